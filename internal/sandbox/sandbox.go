@@ -1,0 +1,104 @@
+// Package sandbox runs untrusted WebAssembly handlers, deterministically.
+//
+// A run is a pure function of the module, the message, the fuel and the Host's
+// answers. Its effects, the fuel it used and the text of its error are the same
+// on every machine, and do not depend on what ran before: after each message the
+// guest's memory, globals and tables are put back to their initialised image.
+// So one instance serves every service of a module, and a replica that has just
+// started agrees with one that has run for a month.
+//
+// Package rewrite adds the meters and the marks that this needs. docs/abi.md is
+// the guest's view.
+package sandbox
+
+import "errors"
+
+// Kind says why a handler runs.
+type Kind uint8
+
+const (
+	KindCall    Kind = iota // a call from a client or a service
+	KindOutcome             // the outcome of a call that this service made
+	KindTimer               // a timer that this service set
+)
+
+// Status says how a call ended.
+type Status uint8
+
+const (
+	Replied  Status = iota // it ran, and the body is its reply
+	Rejected               // it had no effect, and the body is the reason
+	NoReply                // it ran, and gave no reply before its deadline
+)
+
+// A Message is the input of one handler.
+type Message struct {
+	Kind    Kind
+	Method  []byte
+	Body    []byte
+	Context []byte // for an outcome: what the service attached to its call
+	Status  Status // for an outcome
+	Self    string
+	Caller  string // "" for a client; the callee for an outcome
+	Now     int64  // Unix nanoseconds
+	Seed    uint64 // of all the randomness that the handler sees
+}
+
+// A Host is one service's view of its group. It buffers effects, and discards
+// them if Run fails.
+//
+// Slices passed in alias guest memory, and are within the limits of this
+// package. Slices returned must stay valid until the next call. An error ends
+// the run and is returned by Run, except for those named at Call and ReplyTo,
+// which the guest is told of.
+type Host interface {
+	Get(key []byte) ([]byte, bool)
+	Put(key, value []byte) error
+	Delete(key []byte) error
+	// Next returns the first entry with a key in [from, to). An empty to is no end.
+	Next(from, to []byte) (key, value []byte, ok bool)
+	// Call may refuse with ErrUnknownAddress, ErrNoRoom or ErrTooLarge.
+	// An empty onOutcome means that the outcome is ignored.
+	Call(address, method, body, onOutcome, context []byte) error
+	// Reply answers the current call. A call handler that neither replies nor
+	// defers has replied with an empty body. The sandbox lets a call handler
+	// use one of Reply and Defer, once, and other handlers neither.
+	Reply(body []byte) error
+	Defer() (ticket uint64, err error)
+	// ReplyTo may refuse with ErrNoTicket.
+	ReplyTo(ticket uint64, body []byte) error
+	SetTimer(name []byte, at int64, method, body []byte) error
+	CancelTimer(name []byte) error
+}
+
+// A Program is an instance of a module. It is not safe for concurrent use.
+// Its memory is freed when it becomes unreachable.
+type Program interface {
+	// Run handles m with at most min(fuel, MaxFuel), and returns how much it used.
+	// The text of an error is deterministic.
+	Run(h Host, m *Message, fuel int64) (used int64, err error)
+}
+
+// Refusals, which a Host returns and the guest is told of.
+var (
+	ErrUnknownAddress = errors.New("unknown address")
+	ErrNoRoom         = errors.New("no room for another unanswered call")
+	ErrTooLarge       = errors.New("too large")
+	ErrNoTicket       = errors.New("the call is already answered, or has expired")
+)
+
+// Errors of Run, besides those of the Host.
+var (
+	ErrOutOfFuel = errors.New("out of fuel")
+	ErrTooDeep   = errors.New("call stack too deep")
+	ErrTrap      = errors.New("trap") // wrapped, with the cause
+)
+
+// A Reject is the error of a handler that turned its message down: its reason.
+type Reject string
+
+func (r Reject) Error() string { return string(r) }
+
+// ErrInvalidModule is wrapped by the errors of Check and Load that are the
+// module's fault. Any other error is this machine's.
+var ErrInvalidModule = errors.New("invalid module")

@@ -1,0 +1,88 @@
+package sdk
+
+// A Context is a handler's access to its service. It is valid until the handler returns.
+//
+// Methods that return no error end the handler, with no effect, if they break a limit.
+type Context struct {
+	host         host
+	self, caller string
+	now          int64
+	random       uint64
+	deferred     bool
+}
+
+// Self returns the service's own address.
+func (c *Context) Self() string { return c.self }
+
+// Caller returns the address of the service that made this call, or "" if a
+// client did. In an outcome's handler it returns the callee.
+func (c *Context) Caller() string { return c.caller }
+
+// Now returns the group's time in Unix nanoseconds. It stands still during a handler.
+func (c *Context) Now() int64 { return c.now }
+
+// Random returns the next number of a sequence that differs for each message
+// and is the same on all replicas. It is not secret. The method value fits
+// math/rand/v2 through a one-line adapter.
+func (c *Context) Random() uint64 {
+	c.random += 0x9e3779b97f4a7c15 // SplitMix64
+	z := c.random
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+// Get returns a copy of the value stored under key, and whether there is one.
+func (c *Context) Get(key string) ([]byte, bool) { return c.host.Get(key) }
+
+// Put stores a copy of value under key.
+func (c *Context) Put(key string, value []byte) { c.host.Put(key, value) }
+
+// Delete removes key, if it is there.
+func (c *Context) Delete(key string) { c.host.Delete(key) }
+
+// Scan ranges over the entries with keys in [from, to), in order. An empty to
+// is no end. The loop may write to the store, and sees its own writes.
+func (c *Context) Scan(from, to string) func(yield func(key string, value []byte) bool) {
+	return func(yield func(string, []byte) bool) {
+		for at := from; ; {
+			key, value, ok := c.host.Next(at, to)
+			if !ok || !yield(key, value) {
+				return
+			}
+			at = key + "\x00"
+		}
+	}
+}
+
+// Call calls a method of another service, or of this one. If it returns nil, the
+// handler named onOutcome later gets exactly one Outcome, which carries context.
+// Calls to one service run in the order they were made.
+func (c *Context) Call(address, method string, body []byte, onOutcome string, context []byte) error {
+	return c.host.Call(address, method, body, onOutcome, context)
+}
+
+// Send is Call for a caller that ignores the outcome.
+func (c *Context) Send(address, method string, body []byte) error {
+	return c.host.Call(address, method, body, "", nil)
+}
+
+// Defer leaves the current call unanswered, for a later handler to ReplyTo.
+// If none does before the call's deadline, the caller's outcome is NoReply.
+// Only a call's handler may defer, and only once.
+func (c *Context) Defer() Ticket {
+	c.deferred = true
+	return Ticket(c.host.Defer())
+}
+
+// ReplyTo answers a deferred call. It fails with ErrNoTicket if it is too late.
+func (c *Context) ReplyTo(t Ticket, body []byte) error { return c.host.ReplyTo(uint64(t), body) }
+
+// SetTimer arranges for the timer handler named method to get body, once, no
+// earlier than at, in Unix nanoseconds. It replaces any timer of the same name.
+func (c *Context) SetTimer(name string, at int64, method string, body []byte) {
+	c.host.SetTimer(name, at, method, body)
+}
+
+// CancelTimer removes the named timer, if it is set.
+func (c *Context) CancelTimer(name string) { c.host.CancelTimer(name) }

@@ -1,0 +1,63 @@
+// Package sdk is the kit for writing Meridian services in Go.
+//
+// A service is a main package that passes its handlers to Serve:
+//
+//	var service = sdk.Service{Calls: sdk.Calls{"hello": hello}}
+//
+//	func init() { sdk.Serve(service) }
+//	func main() {}
+//
+// A handler is atomic. If it returns an error, panics or runs out of fuel, none
+// of its writes, calls, replies or timers happen. All state lives in the store:
+// variables go back to their values after init when each handler ends.
+//
+// Package sdktest runs services under plain go test.
+package sdk
+
+import "errors"
+
+// A Service is a set of named handlers. The three kinds have separate names, so
+// that a caller can't forge an outcome or fire a timer.
+type Service struct {
+	Calls    Calls
+	Outcomes Outcomes
+	Timers   Timers
+}
+
+// Calls are a service's methods. A method returns its reply, which is ignored if
+// it has used Defer, or an error, whose text the caller gets in a reject.
+type Calls map[string]func(c *Context, body []byte) (reply []byte, err error)
+
+// Outcomes handle the outcomes of the service's own calls. An outcome is
+// delivered once, even if its handler fails.
+type Outcomes map[string]func(c *Context, o Outcome) error
+
+// Timers handle the service's timers.
+type Timers map[string]func(c *Context, body []byte) error
+
+// An Outcome is how a call ended.
+type Outcome struct {
+	Status  Status
+	Body    []byte // the reply, or the reason of a reject
+	Context []byte // what was passed to Call
+}
+
+// Status tells the three outcomes apart.
+type Status uint8
+
+const (
+	Replied  Status = iota // the call ran, and replied
+	Rejected               // the call had no effect, and never will
+	NoReply                // the call ran, and gave no reply before its deadline
+)
+
+// A Ticket names a call whose reply was deferred. It may be stored.
+type Ticket uint64
+
+// Refusals. A call or reply that is refused was not sent, and has no outcome.
+var (
+	ErrUnknownAddress = errors.New("unknown address")
+	ErrNoRoom         = errors.New("no room for another unanswered call")
+	ErrTooLarge       = errors.New("too large")
+	ErrNoTicket       = errors.New("the call is already answered, or has expired")
+)
