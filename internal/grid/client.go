@@ -1,0 +1,106 @@
+package grid
+
+import "meridian/internal/wire"
+
+// A SessionID names a client's session. The gateway derives it from the session's name and the subject
+// of the token, so one client can't reach another's.
+type SessionID [2]uint64
+
+// A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's
+// custody until it runs: any attempt may be lost, and the gateway resends.
+type ClientCall struct {
+	To        ServiceID
+	Epoch     Epoch  // of the route that the gateway used
+	Gateway   uint16 // where the outcome goes
+	Session   SessionID
+	Number    uint64 // from 1, for each session and service
+	Received  uint64 // the client has the outcomes up to this number, and won't ask again
+	FirstSent Time
+	Method    []byte
+	Body      []byte
+}
+
+// Methods that the platform handles itself. Only a token that may deploy can call them.
+const (
+	// MethodImport stores a page of pairs in a service that was created for an import.
+	MethodImport = "$import"
+	// MethodOpen ends an import. Its body is the digest of all pairs, as eight bytes, little end first.
+	MethodOpen = "$open"
+)
+
+// Append encodes c as a message of KindClientCall.
+func (c *ClientCall) Append(b []byte) []byte {
+	b = appendHeader(b, KindClientCall, c.To, c.Epoch)
+	b = wire.Uint(b, c.Gateway)
+	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
+	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
+	b = wire.Uint(b, c.FirstSent)
+	return append(wire.Bytes(b, c.Method), c.Body...)
+}
+
+// Decode is the inverse of Append. The call aliases b.
+func (c *ClientCall) Decode(b []byte) error {
+	r := wire.Read(b)
+	if Kind(r.Uint()) != KindClientCall {
+		return wire.ErrMalformed
+	}
+	c.To, c.Epoch, c.Gateway = ServiceID(r.Uint()), Epoch(r.Uint()), uint16(r.Uint())
+	c.Session = SessionID{r.Fixed(), r.Fixed()}
+	c.Number, c.Received, c.FirstSent = r.Uint(), r.Uint(), Time(r.Uint())
+	c.Method, c.Body = r.Bytes(), r.Rest()
+	return r.Err()
+}
+
+// A Status says what became of a call.
+type Status uint8
+
+// Outcomes. They are final and saved: every resend gets the same.
+const (
+	Replied  Status = iota // the body is the reply
+	Rejected               // the call had no effect and never will; the body says why
+	NoReply                // the call ran, and the service let the deadline for its reply pass
+)
+
+// Answers to one attempt at a client's call. They leave no record.
+const (
+	// Expired: the record is gone. The call will not run now, but it may have run.
+	Expired Status = iota + 16
+	// Moved: this attempt was not accepted. Send it, and every other unanswered call to the service, by
+	// the route in the answer.
+	Moved
+	// Busy: this attempt was not accepted, for lack of room. Try again.
+	Busy
+	// Gap: this attempt was not accepted, because a lower number didn't come within MaxGapWait.
+	Gap
+	// UnknownSession: as Gap, but the service has no record of the session, which may have expired.
+	UnknownSession
+	// BadStamp: this attempt was not accepted, because its stamp is too far in the future.
+	BadStamp
+)
+
+// An Answer is what a group tells a gateway about a ClientCall.
+type Answer struct {
+	Service ServiceID
+	Session SessionID
+	Number  uint64
+	Status  Status
+	Route   Route // where the call ran, or for Moved where to go
+	Body    []byte
+}
+
+// Append encodes a.
+func (a *Answer) Append(b []byte) []byte {
+	b = wire.Uint(b, a.Service)
+	b = wire.Fixed(wire.Fixed(b, a.Session[0]), a.Session[1])
+	b = wire.Uint(wire.Uint(b, a.Number), a.Status)
+	b = wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch)
+	return wire.Bytes(b, a.Body)
+}
+
+// Read takes the next Answer from r.
+func (a *Answer) Read(r *wire.Reader) {
+	a.Service, a.Session = ServiceID(r.Uint()), SessionID{r.Fixed(), r.Fixed()}
+	a.Number, a.Status = r.Uint(), Status(r.Uint())
+	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
+	a.Body = r.Bytes()
+}

@@ -1,0 +1,84 @@
+package grid
+
+import "meridian/internal/wire"
+
+// A Channel is one of the connections between two nodes. Each keeps its frames in order, and may lose
+// any of them.
+type Channel uint8
+
+const (
+	// Urgent carries consensus, streams and calls.
+	Urgent Channel = iota
+	// Bulk carries copies, which must not queue ahead of anything urgent.
+	Bulk
+)
+
+// A FrameKind is the first byte of what one node sends another.
+type FrameKind byte
+
+// Frames between any node and a replica.
+const (
+	// FrameProbe asks who leads the receiver's group. It has no content.
+	FrameProbe FrameKind = iota + 1
+	// FrameLeader holds a Leadership of the sender's group. It answers a probe, or anything that was sent
+	// to a replica that doesn't lead and was therefore dropped. A new leader also announces itself so.
+	FrameLeader
+	// FrameCalls holds ClientCalls for the leader, each behind its length.
+	FrameCalls
+	// FrameAnswers holds Answers for a gateway.
+	FrameAnswers
+	// FrameSubmit holds an exchange whose body the leader puts in the log. A resend is put there again.
+	FrameSubmit
+	// FrameAsk holds an exchange whose body is a control.Question. Any replica answers from what it has.
+	FrameAsk
+	// FrameResponse holds the exchange that answers a FrameSubmit or, as a control.Report, a FrameAsk.
+	FrameResponse
+)
+
+// Frames between replicas.
+const (
+	FrameSlices    FrameKind = iota + 16 // leader to leader: part of a stream
+	FrameConsensus                       // inside a group
+	FrameStanding                        // inside a group: what a replica has done
+	FrameFetch                           // asks for a page of a copy
+	FramePage                            // answers a FrameFetch
+)
+
+// AppendExchange encodes a request or its response, which the asker's id ties together.
+func AppendExchange(b []byte, kind FrameKind, id uint64, body []byte) []byte {
+	return append(wire.Fixed(append(b, byte(kind)), id), body...)
+}
+
+// DecodeExchange takes a frame without its first byte.
+func DecodeExchange(content []byte) (id uint64, body []byte, err error) {
+	r := wire.Read(content)
+	return r.Fixed(), r.Rest(), r.Err()
+}
+
+// A Leadership says which replica leads a group. It is only ever a hint.
+type Leadership struct {
+	Term  uint64
+	Index uint16
+	Known bool
+}
+
+// Frame encodes l as a FrameLeader.
+func (l Leadership) Frame() []byte {
+	return wire.Bool(wire.Uint(wire.Uint([]byte{byte(FrameLeader)}, l.Term), l.Index), l.Known)
+}
+
+// DecodeLeadership takes a FrameLeader without its first byte.
+func DecodeLeadership(content []byte) (Leadership, error) {
+	r := wire.Read(content)
+	return Leadership{Term: r.Uint(), Index: uint16(r.Uint()), Known: r.Bool()}, r.Err()
+}
+
+// Learn takes a hint, and reports whether it is news. If so, all that was sent to the group and has not
+// been answered may be lost.
+func (l *Leadership) Learn(hint Leadership) bool {
+	news := hint.Known && (!l.Known || hint.Term > l.Term)
+	if news {
+		*l = hint
+	}
+	return news
+}

@@ -1,0 +1,107 @@
+// Package grid holds the words that every part of Meridian shares: the names of groups, replicas,
+// services and moves, the messages between them, and the limits that all of them keep.
+package grid
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// A GroupID names a replicated group. Those that run services are numbered from 0.
+type GroupID uint16
+
+const (
+	// MaxGroups bounds the numbers of the groups that run services.
+	MaxGroups = 1024
+	// Registry is the group that decides where each service runs.
+	Registry GroupID = MaxGroups
+	// Gateways is not replicated, but its members are named as a group's are.
+	Gateways GroupID = MaxGroups + 1
+)
+
+func (g GroupID) String() string {
+	switch g {
+	case Registry:
+		return "registry"
+	case Gateways:
+		return "gateway"
+	}
+	return strconv.Itoa(int(g))
+}
+
+// ParseGroup is the inverse of GroupID.String.
+func ParseGroup(s string) (GroupID, error) {
+	switch s {
+	case "registry":
+		return Registry, nil
+	case "gateway":
+		return Gateways, nil
+	}
+	n, err := strconv.Atoi(s)
+	if err != nil || n < 0 || n >= MaxGroups {
+		return 0, fmt.Errorf("%q is not a group: give a number below %d, or registry", s, MaxGroups)
+	}
+	return GroupID(n), nil
+}
+
+// A NodeID names one process: a replica or a gateway. Indices count from 0.
+type NodeID struct {
+	Group GroupID
+	Index uint16
+}
+
+func (n NodeID) String() string { return fmt.Sprintf("%v/%d", n.Group, n.Index) }
+
+// A ServiceID stands for an address inside the grid. The registry hands them out densely from 1, and
+// never twice.
+type ServiceID uint32
+
+// An Epoch counts a service's owners, from 1. Only a committed move raises it.
+type Epoch uint32
+
+// A MoveID names one attempt to move one service. The registry hands them out from 1.
+type MoveID uint64
+
+// A Route is a row of the registry's table: who owns a service, as of which epoch.
+type Route struct {
+	Owner GroupID
+	Epoch Epoch
+}
+
+// Time is nanoseconds since 1970. Inside a state machine it is the stamp of a log entry: it never goes
+// back, and no promise depends on its being right.
+type Time int64
+
+// Never is later than every Time.
+const Never Time = 1<<63 - 1
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// Majority is the size of a quorum in a group of n replicas.
+func Majority(n int) int { return n/2 + 1 }
+
+// Limits that clients and gateways have to know.
+const (
+	MaxReplicas     = 9        // in one group
+	MaxAddressBytes = 128      // of a service's address
+	MaxMethodBytes  = 128      // of a method's name
+	MaxBodyBytes    = 1 << 20  // of a call or a reply
+	MaxFrameBytes   = 40 << 20 // between two nodes: room for a module behind a full batch
+
+	// OutcomeLife is how long a service keeps the outcome of a client's call, from the later of the
+	// call's stamp and its own clock. A resend that comes later never runs.
+	OutcomeLife = 5 * time.Minute
+	// SessionLife is how long a service remembers a session that has sent it nothing.
+	SessionLife = 10 * time.Minute
+	// MaxStampLead is how far in the future a client's stamp may lie.
+	MaxStampLead = time.Minute
+	// MaxGapWait is how long a client's call waits for a lower number that has not come.
+	MaxGapWait = 5 * time.Second
+	// MaxReplyWait is how long a service may put off a reply.
+	MaxReplyWait = 2 * time.Minute
+)

@@ -1,0 +1,82 @@
+package grid
+
+import "meridian/internal/wire"
+
+// A Kind is the first byte of a message.
+type Kind uint8
+
+// The kinds of message. All but KindControl are addressed to a service, and start with the same header.
+const (
+	KindCall       Kind = iota + 1
+	KindOutcome         // answers the call with the same Number
+	KindMayForget       // callee to caller: may I drop my record that Number ran last?
+	KindForget          // caller to callee: yes, no call of mine will name it
+	KindClientCall      // a ClientCall; it never travels on a stream
+	KindControl         // a control.Message
+)
+
+// A Message goes from one service to another.
+type Message struct {
+	Kind   Kind
+	To     ServiceID
+	Epoch  Epoch // of the route to To that the last group to handle the message knew
+	From   ServiceID
+	Number uint64 // the caller numbers all its calls in one sequence, from 1
+	After  uint64 // of a call: the caller's previous call to To if that had no outcome yet, else 0
+	Status Status // of an outcome
+	Method []byte // of a call
+	Body   []byte
+}
+
+func appendHeader(b []byte, kind Kind, to ServiceID, epoch Epoch) []byte {
+	return wire.Uint(wire.Uint(append(b, byte(kind)), to), epoch)
+}
+
+// Header returns what routing needs of an encoded message, and the rest of it.
+func Header(message []byte) (kind Kind, to ServiceID, epoch Epoch, rest []byte) {
+	r := wire.Read(message)
+	return Kind(r.Uint()), ServiceID(r.Uint()), Epoch(r.Uint()), r.Rest()
+}
+
+// Restamp appends message to b with another epoch.
+func Restamp(b, message []byte, epoch Epoch) []byte {
+	kind, to, _, rest := Header(message)
+	return append(appendHeader(b, kind, to, epoch), rest...)
+}
+
+// Append encodes m. Its length is left to the container.
+func (m *Message) Append(b []byte) []byte {
+	b = appendHeader(b, m.Kind, m.To, m.Epoch)
+	b = wire.Uint(wire.Uint(b, m.From), m.Number)
+	switch m.Kind {
+	case KindCall:
+		distance := uint64(0)
+		if m.After != 0 {
+			distance = m.Number - m.After
+		}
+		b = wire.Bytes(wire.Uint(b, distance), m.Method)
+	case KindOutcome:
+		b = wire.Uint(b, m.Status)
+	}
+	return append(b, m.Body...)
+}
+
+// Decode is the inverse of Append. The message aliases b.
+func (m *Message) Decode(b []byte) error {
+	r := wire.Read(b)
+	*m = Message{Kind: Kind(r.Uint()), To: ServiceID(r.Uint()), Epoch: Epoch(r.Uint()), From: ServiceID(r.Uint()), Number: r.Uint()}
+	switch m.Kind {
+	case KindCall:
+		if distance := r.Uint(); distance != 0 {
+			m.After = m.Number - distance
+		}
+		m.Method = r.Bytes()
+	case KindOutcome:
+		m.Status = Status(r.Uint())
+	case KindMayForget, KindForget:
+	default:
+		r.Fail()
+	}
+	m.Body = r.Rest()
+	return r.Err()
+}

@@ -1,0 +1,264 @@
+// Package machine is the frame that the two state machines, host and registry, are set in. It takes a
+// log entry apart, keeps the time and the streams, and collects what is to be sent.
+//
+// Nothing here or above reads a clock, starts a goroutine, touches a socket or depends on the order of
+// a map: the same entries give the same state and the same output on every replica.
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/store"
+	"meridian/internal/stream"
+	"meridian/internal/wire"
+)
+
+// ErrFormat means that an entry or a checkpoint was written by a newer Meridian.
+var ErrFormat = errors.New("unknown format: upgrade this replica")
+
+// Logic is what makes a machine a host or the registry. For each entry it is given the inputs, and then
+// Advance. Bad input is its to refuse: a panic would stop all replicas at once.
+type Logic interface {
+	// Control takes the next control message from a group's stream.
+	Control(from grid.GroupID, m *control.Message)
+	// Deliver takes an encoded message for a service, and may keep it.
+	Deliver(message []byte)
+	// Request takes what a gateway has submitted. It is answered with Env.Respond, now or later.
+	Request(r Request)
+	// Advance ends an entry. It returns when it next needs one even if nothing arrives, or grid.Never.
+	Advance(facts *control.Facts) (wake grid.Time)
+	// Answer is asked between entries, on one replica only, so it must change no replicated state.
+	Answer(q *control.Question) *control.Report
+	// Save writes what it has been holding back to the store, and returns the state that isn't there.
+	// Replicas save at different moments, so saving must not change what the logic does afterwards.
+	Save() []byte
+}
+
+// A Request is a gateway's command. The same one may be in the log more than once.
+type Request struct {
+	Gateway uint16
+	ID      uint64
+	Body    []byte
+}
+
+// A Frame is output for a gateway.
+type Frame struct {
+	Gateway uint16
+	Data    []byte
+}
+
+// Output is what an entry has produced. Only the leader acts on it.
+type Output struct {
+	Streams []stream.Update
+	Frames  []Frame
+	Wake    grid.Time
+}
+
+// Env is a Logic's whole view of its machine.
+type Env struct {
+	Group   grid.GroupID
+	Index   uint64    // of the entry being applied
+	Now     grid.Time // its stamp
+	Store   *store.Store
+	Streams stream.Set
+
+	leading bool
+	answers []Frame
+	frames  []Frame
+	trace   uint64
+	err     error
+}
+
+// Tell sends a control message to a group.
+func (e *Env) Tell(to grid.GroupID, m *control.Message) { e.Streams.Send(to, m.Encode()) }
+
+// Respond answers a Request, whose Body it doesn't need. The response may be lost.
+func (e *Env) Respond(to Request, body []byte) {
+	if e.leading {
+		e.frames = append(e.frames, Frame{to.Gateway, grid.AppendExchange(nil, grid.FrameResponse, to.ID, body)})
+	}
+}
+
+// answerFrameBytes is where a frame of answers is closed.
+const answerFrameBytes = 1 << 20
+
+// Answer tells a gateway about a client's call. The answer may be lost.
+func (e *Env) Answer(gateway uint16, a *grid.Answer) {
+	if !e.leading {
+		return
+	}
+	for i := range e.answers {
+		if f := &e.answers[i]; f.Gateway == gateway && len(f.Data) < answerFrameBytes {
+			f.Data = a.Append(f.Data)
+			return
+		}
+	}
+	e.answers = append(e.answers, Frame{gateway, a.Append(append(make([]byte, 0, 1024), byte(grid.FrameAnswers)))})
+}
+
+// Trace mixes a digest of changed state into the figure that replicas compare.
+func (e *Env) Trace(digest uint64) {
+	e.trace = bits.RotateLeft64((e.trace^digest)*0x9e3779b97f4a7c15, 31)
+}
+
+// Fail says that this replica can't go on from the state that it has. The entry's output is dropped.
+func (e *Env) Fail(err error) {
+	if e.err == nil {
+		e.err = err
+	}
+}
+
+// A Machine is a group's state on one replica.
+type Machine struct {
+	env   Env
+	logic Logic
+}
+
+// A Loader makes a Logic from the store and from what its Save returned, which is nil in a new group.
+type Loader func(env *Env, saved []byte) (Logic, error)
+
+// FirstIndex is the index of the entry that a new group's empty state stands for.
+const FirstIndex = 1
+
+const stateFormat = 1
+
+// Open loads a machine from its store's last checkpoint. An empty store gives a new group's state.
+func Open(group grid.GroupID, s *store.Store, load Loader) (*Machine, error) {
+	index, state, err := s.Saved()
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{env: Env{Group: group, Store: s, Index: max(index, FirstIndex)}}
+	if index > 0 {
+		r := wire.Read(state)
+		if r.Uint() != stateFormat {
+			return nil, ErrFormat
+		}
+		m.env.Now, m.env.trace = grid.Time(r.Uint()), r.Fixed()
+		m.env.Streams.Load(&r)
+		if state = r.Rest(); r.Err() != nil {
+			return nil, fmt.Errorf("%w: checkpoint: %w", store.ErrDamaged, r.Err())
+		}
+	}
+	if m.logic, err = load(&m.env, state); err != nil {
+		return nil, err
+	}
+	return m, s.Err()
+}
+
+// Cut begins a checkpoint of the state after the last entry.
+func (m *Machine) Cut() *store.Checkpoint {
+	head := wire.Fixed(wire.Uint([]byte{stateFormat}, m.env.Now), m.env.trace)
+	parts := append([][]byte{head}, m.env.Streams.Save()...)
+	return m.env.Store.Cut(m.env.Index, append(parts, m.logic.Save()))
+}
+
+// Index returns the index of the last entry applied.
+func (m *Machine) Index() uint64 { return m.env.Index }
+
+// Trace returns a digest of all that the machine has ever written and sent.
+func (m *Machine) Trace() uint64 { return m.env.trace }
+
+// Streams describes all streams, for a new leader.
+func (m *Machine) Streams() []stream.Update { return m.env.Streams.All() }
+
+// Lead says whether anyone will send the answers for gateways. Followers don't bother to encode them.
+func (m *Machine) Lead(leading bool) { m.env.leading = leading }
+
+// Answer passes a question to the logic.
+func (m *Machine) Answer(q *control.Question) *control.Report { return m.logic.Answer(q) }
+
+// An Opened entry is one whose header has been read.
+type Opened struct {
+	Facts  *control.Facts // nil if there are none
+	now    grid.Time
+	inputs wire.Reader
+}
+
+// OpenEntry reads an entry's header. An empty entry is valid: a new leader commits one.
+func OpenEntry(data []byte) (Opened, error) {
+	if len(data) == 0 {
+		return Opened{}, nil
+	}
+	if data[0] != entryFormat {
+		return Opened{}, ErrFormat
+	}
+	r := wire.Read(data[1:])
+	entry := Opened{now: grid.Time(r.Uint())}
+	if facts := r.Bytes(); len(facts) > 0 {
+		entry.Facts = new(control.Facts)
+		if err := proto.Unmarshal(facts, entry.Facts); err != nil {
+			return Opened{}, err
+		}
+	}
+	entry.inputs = r
+	return entry, r.Err()
+}
+
+// Apply runs the next entry. After an error the machine must be dropped, and not checkpointed.
+func (m *Machine) Apply(entry Opened) (Output, error) {
+	e := &m.env
+	e.Index++
+	e.Now = max(e.Now, entry.now)
+	e.Streams.Begin(e.Now)
+	for entry.inputs.More() {
+		m.input(&entry.inputs)
+	}
+	out := Output{Wake: m.logic.Advance(entry.Facts)}
+	out.Streams, out.Frames = e.Streams.End(), append(e.answers, e.frames...)
+	e.answers, e.frames = nil, nil
+	for _, u := range out.Streams {
+		for _, slice := range u.Slices {
+			e.Trace(xxh3.Hash(slice.Data))
+		}
+	}
+	return out, errors.Join(e.Store.Err(), e.err)
+}
+
+// input takes one input. What is malformed is skipped, on every replica alike.
+func (m *Machine) input(r *wire.Reader) {
+	switch r.Uint() {
+	case inputSlice:
+		from, number, data := r.Uint(), r.Uint(), r.Bytes()
+		if r.Err() == nil && from <= uint64(grid.Registry) && m.env.Streams.Take(grid.GroupID(from), number) {
+			m.slice(grid.GroupID(from), data)
+		}
+	case inputAck:
+		if from, number := r.Uint(), r.Uint(); from <= uint64(grid.Registry) {
+			m.env.Streams.Ack(grid.GroupID(from), number)
+		}
+	case inputCalls:
+		for calls := wire.Read(r.Bytes()); calls.More(); {
+			if call := calls.Bytes(); len(call) > 0 && grid.Kind(call[0]) == grid.KindClientCall {
+				m.logic.Deliver(call)
+			}
+		}
+	case inputRequest:
+		if request := (Request{Gateway: uint16(r.Uint()), ID: r.Fixed(), Body: r.Bytes()}); r.Err() == nil {
+			m.logic.Request(request)
+		}
+	default:
+		r.Fail()
+	}
+}
+
+func (m *Machine) slice(from grid.GroupID, data []byte) {
+	for r := wire.Read(data); r.More(); {
+		switch message := r.Bytes(); {
+		case len(message) == 0:
+		case grid.Kind(message[0]) != grid.KindControl:
+			m.logic.Deliver(message)
+		default:
+			if c, err := control.Decode(message); err == nil {
+				m.logic.Control(from, c)
+			}
+		}
+	}
+}

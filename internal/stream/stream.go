@@ -1,0 +1,193 @@
+// Package stream keeps a group's ends of its streams: one to and one from every other group.
+//
+// All that one log entry sends to one group is a slice, and slices are numbered from 1. Streams are
+// derived state: every replica computes the same slices from the same entries, so whoever leads can send
+// them. The receiver takes only the next number, inside its log, and the sender drops a slice only when
+// that has been acknowledged, inside its own. So a message is in the custody of exactly one group at a
+// time, however often frames are lost or repeated.
+package stream
+
+import (
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/wire"
+)
+
+// sliceBytes is where a slice is closed early, so that it fits a frame and an entry.
+const sliceBytes = 256 << 10
+
+// A Slice is a run of messages, each behind its length. Its Data never changes.
+type Slice struct {
+	Data []byte
+	At   grid.Time // when it was made
+}
+
+// An Update is what one entry did to the two streams shared with one group.
+type Update struct {
+	Peer     grid.GroupID
+	Slices   []Slice // new ones
+	Acked    uint64  // the peer has taken this many of ours
+	Received uint64  // we have taken this many of the peer's
+}
+
+type ends struct {
+	peer     grid.GroupID
+	open     []byte  // what this entry has sent so far
+	unacked  []Slice // numbered from acked+1
+	fresh    int     // how many of those this entry made
+	bytes    int     // in open and unacked
+	acked    uint64
+	received uint64
+	touched  bool
+}
+
+// A Set is all the streams of one group.
+type Set struct {
+	peers   [grid.Registry + 1]*ends
+	touched []*ends
+	now     grid.Time
+}
+
+func (s *Set) touch(peer grid.GroupID) *ends {
+	e := s.peers[peer]
+	if e == nil {
+		e = &ends{peer: peer}
+		s.peers[peer] = e
+	}
+	if !e.touched {
+		e.touched = true
+		s.touched = append(s.touched, e)
+	}
+	return e
+}
+
+// Begin starts an entry.
+func (s *Set) Begin(now grid.Time) { s.now = now }
+
+// Send copies message onto the stream to a group. It never refuses: room is checked where a call begins.
+func (s *Set) Send(to grid.GroupID, message []byte) {
+	e := s.touch(to)
+	if len(e.open) >= sliceBytes {
+		s.closeSlice(e)
+	}
+	before := len(e.open)
+	e.open = wire.Bytes(e.open, message)
+	e.bytes += len(e.open) - before
+}
+
+func (s *Set) closeSlice(e *ends) {
+	if len(e.open) == 0 {
+		return
+	}
+	e.unacked = append(e.unacked, Slice{Data: slices.Clone(e.open), At: s.now})
+	e.fresh++
+	if e.open = e.open[:0]; cap(e.open) > 2*sliceBytes {
+		e.open = nil
+	}
+}
+
+// Take reports whether the slice with this number is the next from a group, and if so counts it as taken.
+func (s *Set) Take(from grid.GroupID, number uint64) bool {
+	e := s.touch(from)
+	if number != e.received+1 {
+		return false
+	}
+	e.received++
+	return true
+}
+
+// Ack drops the slices up to number, which the group has taken.
+func (s *Set) Ack(from grid.GroupID, number uint64) {
+	e := s.touch(from)
+	for e.acked < number && len(e.unacked) > e.fresh {
+		e.bytes -= len(e.unacked[0].Data)
+		e.unacked[0] = Slice{}
+		e.unacked = e.unacked[1:]
+		e.acked++
+	}
+}
+
+// End finishes an entry, and returns what it did.
+func (s *Set) End() []Update {
+	updates := make([]Update, len(s.touched))
+	for i, e := range s.touched {
+		s.closeSlice(e)
+		updates[i] = e.update(e.fresh)
+		e.fresh, e.touched = 0, false
+	}
+	s.touched = s.touched[:0]
+	return updates
+}
+
+func (e *ends) update(newest int) Update {
+	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received}
+}
+
+// All describes every stream, between entries, with every slice that has not been acknowledged.
+func (s *Set) All() []Update {
+	var all []Update
+	for _, e := range s.peers {
+		if e != nil {
+			all = append(all, e.update(len(e.unacked)))
+		}
+	}
+	return all
+}
+
+// Backlog returns the bytes that a group has yet to acknowledge.
+func (s *Set) Backlog(to grid.GroupID) int {
+	if e := s.peers[to]; e != nil {
+		return e.bytes
+	}
+	return 0
+}
+
+// Mark returns a number that Acked reaches once the group has applied all that was sent to it so far.
+func (s *Set) Mark(to grid.GroupID) uint64 {
+	e := s.peers[to]
+	if e == nil {
+		return 0
+	}
+	return e.acked + uint64(len(e.unacked)+min(1, len(e.open)))
+}
+
+// Acked returns how many slices a group has acknowledged.
+func (s *Set) Acked(by grid.GroupID) uint64 {
+	if e := s.peers[by]; e != nil {
+		return e.acked
+	}
+	return 0
+}
+
+// Save encodes the set between entries. The slices are shared, not copied, so a long backlog doesn't
+// lengthen the pause for a checkpoint.
+func (s *Set) Save() (parts [][]byte) {
+	all := s.All()
+	parts = append(parts, wire.Uint(nil, len(all)))
+	for _, u := range all {
+		parts = append(parts, wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, u.Peer), u.Acked), u.Received), len(u.Slices)))
+		for _, slice := range u.Slices {
+			parts = append(parts, wire.Uint(wire.Uint(nil, slice.At), len(slice.Data)), slice.Data)
+		}
+	}
+	return parts
+}
+
+// Load fills an empty set from the joined parts of Save.
+func (s *Set) Load(r *wire.Reader) {
+	for range r.Count() {
+		peer := r.Uint()
+		if peer > uint64(grid.Registry) {
+			r.Fail()
+			return
+		}
+		e := &ends{peer: grid.GroupID(peer), acked: r.Uint(), received: r.Uint()}
+		for range r.Count() {
+			slice := Slice{At: grid.Time(r.Uint()), Data: slices.Clone(r.Bytes())}
+			e.unacked = append(e.unacked, slice)
+			e.bytes += len(slice.Data)
+		}
+		s.peers[peer] = e
+	}
+}
