@@ -1,0 +1,97 @@
+// Package cli is the meridian command.
+//
+// A command that talks to a running grid does so through the public client and
+// has no other way in, so whatever it can do, any program can. Results go to
+// standard output, as JSON with --json; progress and advice go to standard
+// error. A command that fails exits non-zero and says what to do next.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// section is one heading of "meridian help" and the commands under it.
+type section struct {
+	title    string
+	commands []*cobra.Command
+}
+
+// sections lists every command.
+func sections() []section {
+	return []section{
+		{"Run a grid:", []*cobra.Command{
+			// demo, up, down, node
+		}},
+		{"Services:", []*cobra.Command{
+			// services
+		}},
+		{"Watch:", []*cobra.Command{
+			// watch
+		}},
+		{"Move:", []*cobra.Command{
+			// moves
+		}},
+		{"Look after a grid:", []*cobra.Command{
+			// upkeep
+		}},
+		{"Measure and test:", []*cobra.Command{
+			// bench, sim
+		}},
+	}
+}
+
+// Main runs one command line and returns the process's exit code. The first
+// SIGINT or SIGTERM ends the command's context; a second one ends the process.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return run(ctx, args, os.Stdin, os.Stdout, os.Stderr)
+}
+
+func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := rootCommand()
+	root.SetArgs(args)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if _, err := root.ExecuteContextC(ctx); err != nil {
+		fmt.Fprintln(stderr, "meridian:", err)
+		return 1
+	}
+	return 0
+}
+
+func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "meridian",
+		Short: "Stateful WebAssembly services that move while they run",
+		Long: `Meridian runs stateful WebAssembly services on replicated groups, and moves a
+running service between groups with no call lost, repeated or reordered.
+
+Commands find a local grid through --dir, and any other through --endpoint and --token.`,
+		Example: `  meridian up --detach
+  meridian deploy ./examples/counter --address visits
+  meridian call visits add 1
+  meridian move visits --to 2`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addSharedFlags(root)
+	for _, s := range sections() {
+		root.AddGroup(&cobra.Group{ID: s.title, Title: s.title})
+		for _, c := range s.commands {
+			c.GroupID = s.title
+			root.AddCommand(c)
+		}
+	}
+	return root
+}
