@@ -1,0 +1,11 @@
+// Package apiv1 holds the messages of Meridian's public API. The .proto files beside it are the
+// reference; start at grid.proto. Package apiv1connect has the client.
+package apiv1
+
+import "strings"
+
+// Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
+func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
+
+// Word returns the phase as operators say it: "copying", for example.
+func (p Phase) Word() string { return strings.ToLower(strings.TrimPrefix(p.String(), "PHASE_")) }
