@@ -1,0 +1,94 @@
+// Package gridtest starts local grids for tests. A package that uses it needs
+//
+//	func TestMain(m *testing.M) { gridtest.Main(m) }
+package gridtest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"meridian/internal/localgrid"
+)
+
+const startPatience = 2 * time.Minute
+
+var binaryDir string
+
+// Main runs a package's tests, and then removes the program that was built for them.
+func Main(m *testing.M) {
+	dir, err := os.MkdirTemp("", "meridian-test-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	binaryDir = dir
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(binaryDir, "meridian")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "meridian/cmd/meridian").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building meridian: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Binary returns the path of the meridian program, which it builds the first time.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binaryDir == "" {
+		t.Fatal("this package's TestMain must call gridtest.Main")
+	}
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Start starts a grid that lasts as long as the test. If that fails, the nodes' complaints are shown.
+func Start(t testing.TB, o localgrid.Options) *localgrid.Grid {
+	t.Helper()
+	o.Binary = Binary(t)
+	if o.Dir == "" {
+		o.Dir = t.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	defer cancel()
+	g, err := localgrid.Start(ctx, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := g.Stop(); err != nil {
+			t.Error(err)
+		}
+		if t.Failed() {
+			showLogs(t, g)
+		}
+	})
+	return g
+}
+
+func showLogs(t testing.TB, g *localgrid.Grid) {
+	const most = 20
+	for _, n := range g.Nodes() {
+		output, _ := os.ReadFile(n.LogPath())
+		var lines []string
+		for line := range strings.Lines(string(output)) {
+			if !strings.Contains(line, `"level":"INFO"`) && len(lines) < most {
+				lines = append(lines, line)
+			}
+		}
+		if len(lines) > 0 {
+			t.Logf("node %v:\n%s", n.ID, strings.Join(lines, ""))
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package localgrid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+const (
+	readyPoll      = 50 * time.Millisecond
+	leaderPatience = 300 * time.Millisecond // for a replica that may be paused
+)
+
+// Connections aren't kept: their ends are killed and paused.
+var adminClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.admin+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+n.grid.Token())
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = errors.New(strings.TrimSpace(string(body)))
+	}
+	return body, err
+}
+
+// Health asks a replica how it is. That works while it is cut off.
+func (n *Node) Health(ctx context.Context) (*control.Health, error) {
+	body, err := n.get(ctx, "/health")
+	if err != nil {
+		return nil, err
+	}
+	health := new(control.Health)
+	return health, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, health)
+}
+
+// WaitReady returns when the node is ready, and fails if it ends first.
+func (n *Node) WaitReady(ctx context.Context) error {
+	for {
+		if !n.Running() {
+			return fmt.Errorf("not running; %s ends:\n%s", n.LogPath(), n.lastWords())
+		}
+		_, why := n.get(ctx, "/readyz")
+		if why == nil {
+			return nil
+		}
+		select {
+		case <-time.After(readyPoll):
+		case <-ctx.Done():
+			return fmt.Errorf("not ready (%v): %w; see %s", why, ctx.Err(), n.LogPath())
+		}
+	}
+}
+
+// lastWords returns the end of the node's output.
+func (n *Node) lastWords() string {
+	output, _ := os.ReadFile(n.LogPath())
+	return strings.TrimSpace(string(output[max(0, len(output)-1500):]))
+}
+
+// WaitReady returns when all nodes are ready, and fails if one isn't running.
+func (g *Grid) WaitReady(ctx context.Context) error { return waitReady(ctx, g.Nodes()) }
+
+func waitReady(ctx context.Context, nodes []*Node) error {
+	for ; ctx.Err() == nil && len(nodes) > 0; nodes = nodes[1:] {
+		if err := waitFirst(ctx, nodes); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// waitFirst waits for the first of nodes. It watches the others, since it may be waiting for one of them.
+func waitFirst(ctx context.Context, nodes []*Node) error {
+	for n := nodes[0]; ; {
+		turn, cancel := context.WithTimeout(ctx, time.Second)
+		err := n.WaitReady(turn)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return fmt.Errorf("node %v: %w", n.ID, err)
+		}
+		for _, other := range nodes {
+			if !other.Running() {
+				n = other
+			}
+		}
+	}
+}
+
+// Leader waits until a replica says that it leads the group, and returns the one with the highest term.
+func (g *Grid) Leader(ctx context.Context, group grid.GroupID) (*Node, error) {
+	for {
+		if leader := g.findLeader(ctx, group); leader != nil {
+			return leader, nil
+		}
+		select {
+		case <-time.After(readyPoll):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("group %v has no leader: %w", group, ctx.Err())
+		}
+	}
+}
+
+func (g *Grid) findLeader(ctx context.Context, group grid.GroupID) (leader *Node) {
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var term uint64
+	_ = each(g.Group(group), func(n *Node) error { // one that doesn't answer doesn't lead
+		n.mu.Lock()
+		paused := n.paused
+		n.mu.Unlock()
+		if paused {
+			return nil
+		}
+		health, err := n.Health(ctx)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && health.Role == "leader" && health.Term >= term {
+			leader, term = n, health.Term
+		}
+		return nil
+	})
+	return leader
+}

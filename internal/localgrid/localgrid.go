@@ -1,0 +1,174 @@
+// Package localgrid runs a whole grid on this machine, each node a process with real sockets and
+// fsynced files, and does to those processes what the world does to machines.
+//
+// A grid's folder holds all there is to know, so any program can Open a grid that another started. The
+// lock on a node's folder says which process plays it, even one that was started by hand.
+package localgrid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian/internal/grid"
+	"meridian/internal/topology"
+)
+
+// DefaultDir is where a grid lives unless it is told otherwise.
+const DefaultDir = ".meridian"
+
+// Options describe a grid. One that Dir already holds keeps its shape: the counts must then be zero or
+// match it.
+type Options struct {
+	Dir    string // default DefaultDir; the caller removes it
+	Binary string // the meridian program; default: this one
+
+	Groups   int // default 3
+	Replicas int // in each group and in the registry; default 7
+	Gateways int // default 1
+
+	// Cores is how many CPUs each replica may use. Replicas get CPUs of their own if there are enough.
+	Cores  int
+	Tuning topology.Tuning
+	Env    []string // added to each process's environment
+
+	// Port is the one that the first gateway takes if it is free. Zero means any.
+	Port int
+	// Detach lets the processes outlive this one.
+	Detach bool
+}
+
+// A Grid is a set of processes. Its methods may be called from any goroutine.
+type Grid struct {
+	options Options
+
+	mu    sync.Mutex // guards the fields below, and the manifest
+	token string
+	nodes []*Node // in the order of topology.Compare
+}
+
+// Start makes a grid, or restarts one from its disks, and returns when every group is ready.
+func Start(ctx context.Context, o Options) (*Grid, error) {
+	g, err := newGrid(o)
+	if err != nil {
+		return nil, err
+	}
+	if err := g.start(ctx); err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Open takes charge of the grid in dir as it is, running or not. What it starts is detached.
+func Open(dir string) (*Grid, error) {
+	m, err := ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	g, err := newGrid(Options{Dir: dir, Detach: true})
+	if err != nil {
+		return nil, err
+	}
+	g.token = m.Token
+	return g, g.load()
+}
+
+func newGrid(o Options) (g *Grid, err error) {
+	if o.Dir == "" {
+		o.Dir = DefaultDir
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if o.Binary, err = filepath.Abs(o.Binary); err != nil {
+		return nil, err
+	}
+	o.Dir, err = filepath.Abs(o.Dir)
+	return &Grid{options: o}, err
+}
+
+// Dir returns the grid's folder.
+func (g *Grid) Dir() string { return g.options.Dir }
+
+// Token returns an operator's token.
+func (g *Grid) Token() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.token
+}
+
+// Gateways returns the gateways' URLs.
+func (g *Grid) Gateways() []string {
+	var urls []string
+	for _, n := range g.Group(grid.Gateways) {
+		urls = append(urls, n.Admin())
+	}
+	return urls
+}
+
+// Nodes returns the replicas of the groups and of the registry, and then the gateways.
+func (g *Grid) Nodes() []*Node {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.nodes)
+}
+
+// Group returns a group's nodes, by index. It takes grid.Registry and grid.Gateways too.
+func (g *Grid) Group(id grid.GroupID) []*Node {
+	return slices.DeleteFunc(g.Nodes(), func(n *Node) bool { return n.ID.Group != id })
+}
+
+// Node returns one node, or nil if the grid has no such.
+func (g *Grid) Node(id grid.NodeID) *Node {
+	if group := g.Group(id.Group); int(id.Index) < len(group) {
+		return group[id.Index]
+	}
+	return nil
+}
+
+// Stop ends every process, cleanly if it can. The disks stay.
+func (g *Grid) Stop() error { return each(g.Nodes(), (*Node).Stop) }
+
+// each does something to all nodes at once.
+func each(nodes []*Node, do func(*Node) error) error {
+	var all errgroup.Group
+	for _, n := range nodes {
+		all.Go(func() error {
+			if err := do(n); err != nil {
+				return fmt.Errorf("node %v: %w", n.ID, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// writeManifest records the processes as they are now.
+func (g *Grid) writeManifest() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	m := Manifest{Token: g.token}
+	for _, n := range g.nodes {
+		e := Entry{
+			Group: n.ID.Group.String(), Index: int(n.ID.Index), PID: n.PID(),
+			Dir: n.DataDir(), Command: n.command(), Folder: string(n.folder), Admin: n.Admin(),
+		}
+		if n.ID.Group == grid.Gateways {
+			m.Gateways, m.GatewayProcesses = append(m.Gateways, n.Admin()), append(m.GatewayProcesses, e)
+		} else {
+			m.Replicas = append(m.Replicas, e)
+		}
+	}
+	return topology.WriteJSON(filepath.Join(g.Dir(), ManifestFile), m)
+}
+
+func (g *Grid) start(context.Context) error { return errors.ErrUnsupported }
+func (g *Grid) load() error                 { return errors.ErrUnsupported }

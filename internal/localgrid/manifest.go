@@ -1,0 +1,47 @@
+package localgrid
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// ManifestFile is the name of a Manifest in its grid's folder.
+const ManifestFile = "grid.json"
+
+// A Manifest tells other programs how to reach a local grid, and how to restart its processes.
+type Manifest struct {
+	Gateways         []string `json:"gateways"` // URLs
+	Token            string   `json:"token"`    // an operator's
+	Replicas         []Entry  `json:"replicas"`
+	GatewayProcesses []Entry  `json:"gateway_processes"`
+}
+
+// An Entry describes one process.
+type Entry struct {
+	Group   string   `json:"group"`
+	Index   int      `json:"index"`
+	PID     int      `json:"pid"`           // as last started by this package
+	Dir     string   `json:"dir,omitempty"` // a replica's data, and nothing else
+	Command []string `json:"command"`
+	Folder  string   `json:"folder"` // its configuration, credentials and output
+	Admin   string   `json:"admin"`  // the URL of its health, metrics and profiles
+}
+
+// ReadManifest reads the manifest of the grid in dir.
+func ReadManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, ManifestFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("there is no grid in %s: start one with `meridian up`, or name its folder with --dir", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(Manifest)
+	if err := json.Unmarshal(data, m); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}

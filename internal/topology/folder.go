@@ -1,0 +1,160 @@
+package topology
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"meridian/internal/grid"
+)
+
+// A Folder is the path of one node's folder.
+type Folder string
+
+// The files of a Folder.
+const (
+	ConfigFile    = "node.json"
+	AuthorityFile = "ca.pem"    // the certificate of the grid's authority
+	KeyFile       = "node.pem"  // the node's certificate and its private key
+	TokenKeyFile  = "token.key" // what the node checks tokens with
+	// FounderFile permits one founding of the replica's disk, which removes it.
+	FounderFile = "founder"
+	// PeersFile holds the members that the node has learned of since it was provisioned.
+	PeersFile = "peers.json"
+	// AdmittedFile says that the group has accepted this replacement in place of its predecessor.
+	AdmittedFile = "admitted"
+	LockFile     = "lock"
+	CutFile      = "cut.json" // the links that a local grid has cut
+	LogFile      = "node.log" // where a local grid keeps the node's output
+)
+
+// Path returns the path of a file in the folder. An absolute name stands for itself.
+func (f Folder) Path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(string(f), name)
+}
+
+// ConfigFormat is the version of Config that this program reads and writes.
+const ConfigFormat = 1
+
+// Config is what a node is told at its start. Relative paths start at its folder.
+type Config struct {
+	Format int    `json:"format"`
+	Node   Name   `json:"node"`
+	Listen string `json:"listen"`           // for peers
+	Admin  string `json:"admin,omitempty"`  // a replica's health, metrics and profiles
+	Public string `json:"public,omitempty"` // a gateway's door for clients
+	// PublicCertificate and PublicKey are PEM files. A gateway needs them off loopback.
+	PublicCertificate string `json:"public_certificate,omitempty"`
+	PublicKey         string `json:"public_key,omitempty"`
+
+	Data  string `json:"data,omitempty"`  // a replica's log and state
+	Cache string `json:"cache,omitempty"` // compiled modules; the nodes of one machine may share it
+	// FaultSwitch makes the node heed CutFile. Only local grids set it.
+	FaultSwitch bool   `json:"fault_switch,omitempty"`
+	Tuning      Tuning `json:"tuning"`
+
+	Grid Topology `json:"grid"`
+}
+
+// Tuning overrides sizes that change a replica's speed and footprint, never its answers. Zero keeps the
+// default.
+type Tuning struct {
+	CacheBytes         int   `json:"cache_bytes,omitempty"`
+	BlockCacheBytes    int   `json:"block_cache_bytes,omitempty"`
+	CheckpointBytes    int64 `json:"checkpoint_bytes,omitempty"`
+	KeepLogBytes       int64 `json:"keep_log_bytes,omitempty"`
+	CopyBytesPerSecond int64 `json:"copy_bytes_per_second,omitempty"`
+	// HeapSlackBytes is the least garbage that may gather between two collections.
+	HeapSlackBytes int `json:"heap_slack_bytes,omitempty"`
+}
+
+// ID returns the node that c is for.
+func (c *Config) ID() grid.NodeID { return grid.NodeID(c.Node) }
+
+// Config reads and checks the folder's configuration.
+func (f Folder) Config() (*Config, error) {
+	c := new(Config)
+	if err := ReadJSON(f.Path(ConfigFile), c); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a node's folder: make one with `meridian provision`", f)
+	} else if err != nil {
+		return nil, err
+	}
+	if c.Format != ConfigFormat {
+		return nil, fmt.Errorf("%s has format %d, and this program reads %d", f.Path(ConfigFile), c.Format, ConfigFormat)
+	}
+	if _, ok := c.Grid.Find(c.ID()); !ok {
+		return nil, fmt.Errorf("%s: node %v is not a member of its grid", f.Path(ConfigFile), c.ID())
+	}
+	if err := c.Grid.Check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Path(ConfigFile), err)
+	}
+	return c, nil
+}
+
+// A Cut names the peers whose frames a node drops, both ways.
+type Cut struct {
+	All    bool           `json:"all,omitempty"`
+	Groups []grid.GroupID `json:"groups,omitempty"`
+}
+
+// ReadJSON decodes a file, and refuses keys that v doesn't have.
+func ReadJSON(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteJSON is WriteFile of v's encoding.
+func WriteJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'))
+}
+
+// WriteFile replaces a file that only its owner may read. After a power cut the file is whole, old or
+// new, and it is the new one if WriteFile had returned.
+func WriteFile(path string, data []byte) error {
+	temp, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	_, err = temp.Write(data)
+	if err = errors.Join(err, temp.Sync(), temp.Close()); err == nil {
+		err = os.Rename(temp.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temp.Name()))
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// RemoveFile removes a file so that no power cut brings it back.
+func RemoveFile(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
