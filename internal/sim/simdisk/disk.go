@@ -1,0 +1,216 @@
+// Package simdisk is a replica's disk in the simulation: Pebble's crashable in-memory file system, with
+// the faults that real disks have.
+//
+// Pebble works on goroutines of its own, so which files the store has at a given moment differs from run
+// to run, though what they mean does not. Therefore chance only ever picks among the files of the log.
+// The store's files are lost or spoiled all alike.
+package simdisk
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// Dir is the replica's folder.
+	Dir      = "/replica"
+	logDir   = Dir + "/log"
+	stateDir = Dir + "/state"
+
+	// Capacity is the size that a disk reports.
+	Capacity    = 64 << 30
+	sectorBytes = 512
+)
+
+// A Disk outlasts the lives of its replica.
+type Disk struct {
+	// BeforeSync, if set, is called before each sync of the log, and may fail it.
+	BeforeSync func() error
+
+	files *vfs.MemFS
+	free  atomic.Uint64
+}
+
+// New returns an empty disk.
+func New() *Disk {
+	d := new(Disk)
+	d.Wipe()
+	d.SetFree(Capacity)
+	return d
+}
+
+// SetFree sets the free space that the disk reports.
+func (d *Disk) SetFree(bytes uint64) { d.free.Store(bytes) }
+
+// Mount returns the file system for one life. After a Crash, what is written to it goes nowhere.
+func (d *Disk) Mount() vfs.FS { return mount{d.files, d} }
+
+// Wipe empties the disk.
+func (d *Disk) Wipe() { d.files = vfs.NewCrashableMem() }
+
+// An Image is an old copy of a disk.
+type Image struct{ files *vfs.MemFS }
+
+// Image copies what has been synced.
+func (d *Disk) Image() *Image { return &Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }
+
+// Rewind puts an old copy back.
+func (d *Disk) Rewind(to *Image) { d.files = to.files.CrashClone(vfs.CrashCloneCfg{}) }
+
+// Kill is the death of the process. The log's unsynced writes stay readable, and stay unsynced.
+func (d *Disk) Kill() { d.crash(func() bool { return true }, false) }
+
+// PowerCut loses all of the log's unsynced writes, or some of their sectors, or none.
+func (d *Disk) PowerCut(r *rand.Rand) {
+	odds := []int{0, 0, 30, 70, 100}[r.IntN(5)]
+	d.crash(func() bool { return r.IntN(100) < odds }, true)
+}
+
+// crash starts from what was synced, and repeats each later change to the log that survives.
+func (d *Disk) crash(survives func() bool, durably bool) {
+	before := d.files
+	d.files = before.CrashClone(vfs.CrashCloneCfg{})
+	if _, err := d.files.Stat(logDir); err != nil {
+		return
+	}
+	synced, present := list(d.files, logDir), list(before, logDir)
+	for _, name := range synced {
+		if !slices.Contains(present, name) && survives() {
+			must(d.files.Remove(name))
+		}
+	}
+	for _, name := range present {
+		if !slices.Contains(synced, name) {
+			if !survives() {
+				continue
+			}
+			write(d.files, name, nil)
+		}
+		d.repeatWrites(name, read(before, name), survives)
+	}
+	if durably {
+		d.settle()
+	}
+}
+
+func (d *Disk) repeatWrites(name string, written []byte, survives func() bool) {
+	synced := read(d.files, name)
+	if bytes.Equal(synced, written) {
+		return
+	}
+	file, err := d.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	must(err)
+	defer file.Close()
+	for at := 0; at < len(written); at += sectorBytes {
+		sector := written[at:min(at+sectorBytes, len(written))]
+		if !bytes.HasPrefix(synced[min(at, len(synced)):], sector) && survives() {
+			_, err := file.WriteAt(slices.Clone(sector), int64(at))
+			must(err)
+		}
+	}
+}
+
+// settle makes all that is readable durable.
+func (d *Disk) settle() {
+	d.files = d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(new(rand.PCG))})
+}
+
+// Damage spoils the disk of a replica that is down, and says how.
+func (d *Disk) Damage(r *rand.Rand) string {
+	defer d.settle()
+	logs := list(d.files, logDir)
+	how := r.IntN(8)
+	switch {
+	case how == 0:
+		must(d.files.RemoveAll(stateDir))
+		return "store removed"
+	case how == 1:
+		d.spoilTables(stateDir)
+		return "store's tables overwritten"
+	case how == 2 || len(logs) == 0:
+		must(d.files.RemoveAll(logDir))
+		return "log removed"
+	}
+	name := logs[r.IntN(len(logs))]
+	data := read(d.files, name)
+	used := len(bytes.TrimRight(data, "\x00"))
+	switch {
+	case how == 3 || used == 0:
+		must(d.files.Remove(name))
+		return "log file removed"
+	case how == 4:
+		write(d.files, name, data[:r.IntN(used)])
+		return "log file cut short"
+	case how == 5:
+		at := r.IntN(used) &^ (sectorBytes - 1)
+		clear(data[at:min(at+sectorBytes, len(data))])
+		write(d.files, name, data)
+		return "log sector zeroed"
+	}
+	data[r.IntN(used)] ^= 1 << r.IntN(8)
+	write(d.files, name, data)
+	return "log bit flipped"
+}
+
+func (d *Disk) spoilTables(dir string) {
+	for _, name := range list(d.files, dir) {
+		if info, err := d.files.Stat(name); err == nil && info.IsDir() {
+			d.spoilTables(name)
+		} else if err == nil && strings.HasSuffix(name, ".sst") {
+			write(d.files, name, bytes.Repeat([]byte{0xa5}, int(info.Size())))
+		}
+	}
+}
+
+// LogBytes returns the size of the log's files.
+func (d *Disk) LogBytes() (total int64) {
+	for _, name := range list(d.files, logDir) {
+		info, err := d.files.Stat(name)
+		must(err)
+		total += info.Size()
+	}
+	return total
+}
+
+// list returns the paths in a folder, in order. A missing folder is empty.
+func list(fs vfs.FS, dir string) []string {
+	names, _ := fs.List(dir)
+	slices.Sort(names)
+	for i, name := range names {
+		names[i] = fs.PathJoin(dir, name)
+	}
+	return names
+}
+
+func read(fs vfs.FS, name string) []byte {
+	file, err := fs.Open(name)
+	must(err)
+	defer file.Close()
+	info, err := file.Stat()
+	must(err)
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	must(err)
+	return data
+}
+
+func write(fs vfs.FS, name string, data []byte) {
+	file, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+	must(err)
+	defer file.Close()
+	_, err = file.Write(data)
+	must(err)
+}
+
+// must is for files in memory that were listed a moment ago.
+func must(err error) {
+	if err != nil {
+		panic("simdisk: " + err.Error())
+	}
+}

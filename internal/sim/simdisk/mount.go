@@ -1,0 +1,66 @@
+package simdisk
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A mount is one life's view of a disk.
+type mount struct {
+	vfs.FS
+	disk *Disk
+}
+
+// List sorts, because the order of a map would make runs differ.
+func (m mount) List(dir string) ([]string, error) {
+	names, err := m.FS.List(dir)
+	slices.Sort(names)
+	return names, err
+}
+
+func (m mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := m.disk.free.Load()
+	return vfs.DiskUsage{AvailBytes: free, TotalBytes: Capacity, UsedBytes: Capacity - free}, nil
+}
+
+func (m mount) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.watch(name)(m.FS.Create(name, category))
+}
+
+func (m mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return m.watch(name)(m.FS.OpenReadWrite(name, category, opts...))
+}
+
+func (m mount) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.watch(to)(m.FS.ReuseForWrite(from, to, category))
+}
+
+func (m mount) OpenDir(name string) (vfs.File, error) { return m.watch(name)(m.FS.OpenDir(name)) }
+
+// watch passes the syncs of the log's files and folder through BeforeSync.
+func (m mount) watch(name string) func(vfs.File, error) (vfs.File, error) {
+	return func(file vfs.File, err error) (vfs.File, error) {
+		if err == nil && strings.HasPrefix(name, logDir) {
+			file = logFile{file, m}
+		}
+		return file, err
+	}
+}
+
+type logFile struct {
+	vfs.File
+	mount mount
+}
+
+func (f logFile) SyncData() error { return f.Sync() }
+
+func (f logFile) Sync() error {
+	if d := f.mount.disk; d.BeforeSync != nil && f.mount.FS == vfs.FS(d.files) {
+		if err := d.BeforeSync(); err != nil {
+			return err
+		}
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,158 @@
+package simworld
+
+import (
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/world"
+)
+
+// Genesis is what a true wall clock shows at the start.
+const Genesis = grid.Time(1_800_000_000 * time.Second)
+
+// Hardware outlasts a node's lives. Its fields may be changed at any time.
+type Hardware struct {
+	// Skew is how far the wall clock is ahead.
+	Skew time.Duration
+	// Drag is the most that is added to the service time of each kind of work.
+	Drag [world.Background + 1]time.Duration
+}
+
+// serviceTimes are those of healthy hardware.
+var serviceTimes = [...]struct{ least, most time.Duration }{
+	world.Compute:    {20 * time.Microsecond, time.Millisecond},
+	world.Sync:       {300 * time.Microsecond, 4 * time.Millisecond},
+	world.Background: {200 * time.Microsecond, 20 * time.Millisecond},
+}
+
+// A Life is one node's world.World, from its start to its end.
+type Life struct {
+	u        *Universe
+	id       grid.NodeID
+	hardware *Hardware
+	born     time.Duration
+	node     world.Node
+	inbox    world.Lane
+	lanes    []*lane
+	paused   bool
+	ended    bool
+}
+
+// NewLife starts a life. It receives nothing until Listen.
+func (u *Universe) NewLife(id grid.NodeID, hardware *Hardware) *Life {
+	l := &Life{u: u, id: id, hardware: hardware, born: u.now}
+	l.inbox = l.NewLane("inbox", world.Brief)
+	return l
+}
+
+// Listen hands the frames for this life to node.
+func (l *Life) Listen(node world.Node) {
+	if !l.ended {
+		l.node = node
+		l.u.lives[l.id] = l
+	}
+}
+
+// End stops the life for good. A function that is running goes on, but nobody hears from it.
+func (l *Life) End() {
+	l.ended = true
+	if l.u.lives[l.id] == l {
+		delete(l.u.lives, l.id)
+	}
+}
+
+// Ended reports whether End has been called.
+func (l *Life) Ended() bool { return l.ended }
+
+// Pause stops all lanes, while frames and timers pile up.
+func (l *Life) Pause() { l.paused = true }
+
+// Paused reports whether the life is between Pause and Resume.
+func (l *Life) Paused() bool { return l.paused }
+
+// Resume ends a pause. The lanes wake in any order.
+func (l *Life) Resume() {
+	l.paused = false
+	for _, lane := range l.lanes {
+		lane.wake(l.u.Between(time.Microsecond, time.Millisecond))
+	}
+}
+
+// Now implements world.World.
+func (l *Life) Now() grid.Time { return Genesis.Add(l.u.now + l.hardware.Skew) }
+
+// Elapsed implements world.World.
+func (l *Life) Elapsed() time.Duration { return l.u.now - l.born }
+
+// Random implements world.World.
+func (l *Life) Random() uint64 { return l.u.Rand.Uint64() }
+
+// Send implements world.World.
+func (l *Life) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
+	if !l.ended {
+		l.u.send(link{l.id, to, channel}, frame)
+	}
+}
+
+// NewLane implements world.World.
+func (l *Life) NewLane(_ string, work world.Work) world.Lane {
+	n := &lane{life: l, work: work}
+	n.step = n.runNext
+	l.lanes = append(l.lanes, n)
+	return n
+}
+
+type lane struct {
+	life    *Life
+	work    world.Work
+	waiting []func()
+	head    int    // of waiting
+	awake   bool   // a step is due, or running
+	step    func() // runNext, bound once
+}
+
+func (n *lane) Do(f func()) {
+	if !n.life.ended {
+		n.waiting = append(n.waiting, f)
+		n.wake(0)
+	}
+}
+
+func (n *lane) After(d time.Duration, f func()) {
+	if !n.life.ended {
+		n.life.u.After(d, func() { n.Do(f) })
+	}
+}
+
+func (n *lane) wake(delay time.Duration) {
+	if !n.awake && n.head < len(n.waiting) {
+		n.awake = true
+		n.life.u.After(delay+n.serviceTime(), n.step)
+	}
+}
+
+func (n *lane) serviceTime() (d time.Duration) {
+	u := n.life.u
+	if n.work != world.Brief {
+		d = u.Between(serviceTimes[n.work].least, serviceTimes[n.work].most)
+	}
+	if drag := n.life.hardware.Drag[n.work]; drag > 0 {
+		d += time.Duration(u.Rand.Int64N(int64(drag)))
+	}
+	return d
+}
+
+func (n *lane) runNext() {
+	if n.life.ended || n.life.paused {
+		n.awake = false
+		return
+	}
+	f := n.waiting[n.head]
+	n.waiting[n.head] = nil
+	if n.head++; n.head == len(n.waiting) {
+		n.waiting, n.head = n.waiting[:0], 0
+	}
+	f()
+	n.awake = false
+	n.wake(0)
+}
