@@ -8,7 +8,6 @@ type Context struct {
 	self, caller string
 	now          int64
 	random       uint64
-	deferred     bool
 }
 
 // Self returns the service's own address.
@@ -22,8 +21,7 @@ func (c *Context) Caller() string { return c.caller }
 func (c *Context) Now() int64 { return c.now }
 
 // Random returns the next number of a sequence that differs for each message
-// and is the same on all replicas. It is not secret. The method value fits
-// math/rand/v2 through a one-line adapter.
+// and is the same on all replicas. It is not secret.
 func (c *Context) Random() uint64 {
 	c.random += 0x9e3779b97f4a7c15 // SplitMix64
 	z := c.random
@@ -70,10 +68,7 @@ func (c *Context) Send(address, method string, body []byte) error {
 // Defer leaves the current call unanswered, for a later handler to ReplyTo.
 // If none does before the call's deadline, the caller's outcome is NoReply.
 // Only a call's handler may defer, and only once.
-func (c *Context) Defer() Ticket {
-	c.deferred = true
-	return Ticket(c.host.Defer())
-}
+func (c *Context) Defer() Ticket { return Ticket(c.host.Defer()) }
 
 // ReplyTo answers a deferred call. It fails with ErrNoTicket if it is too late.
 func (c *Context) ReplyTo(t Ticket, body []byte) error { return c.host.ReplyTo(uint64(t), body) }

@@ -1,18 +1,172 @@
 package sandbox
 
-import "errors"
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"weak"
 
-// An Engine compiles modules and makes Programs of them.
-type Engine struct{}
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/experimental"
+	"golang.org/x/sync/singleflight"
 
-// NewEngine returns an Engine that keeps compiled code in cacheDir.
-func NewEngine(cacheDir string) (*Engine, error) { return &Engine{}, nil }
+	"meridian/internal/sandbox/rewrite"
+	"meridian/internal/sandbox/wasm"
+)
 
-// Load returns a new instance of a module.
-func (e *Engine) Load(code []byte) (Program, error) { return nil, errors.ErrUnsupported }
+// An Engine compiles modules and makes Programs of them. It is safe for concurrent use.
+//
+// Compiled code lives as long as a Program uses it.
+type Engine struct {
+	cache     cache
+	compiling singleflight.Group
 
-// Check reports whether Load would accept a module.
-func (e *Engine) Check(code []byte) error { return errors.ErrUnsupported }
+	mu      sync.Mutex
+	modules map[[sha256.Size]byte]weak.Pointer[compiled] // nil once closed
+	latest  *compiled                                    // kept, as a Load tends to follow a Check
+}
 
-// Close frees the Engine and its Programs.
-func (e *Engine) Close() error { return nil }
+// compiled is a module as machine code. Each has a runtime of its own, so that
+// the garbage collector can free it, and so that it has its own cache folder.
+type compiled struct {
+	runtime wazero.Runtime
+	module  wazero.CompiledModule
+}
+
+const (
+	maxCompilers = 4         // goroutines for one module
+	largeModule  = 256 << 10 // bytes; loading one leaves garbage worth returning to the system
+)
+
+var errClosed = errors.New("the sandbox is closed")
+
+// NewEngine returns an Engine that keeps compiled code in cacheDir, unless that
+// is "". Any number of processes may share the folder; one compiles a module and
+// the others load it. Whoever can write there can run code in this process.
+func NewEngine(cacheDir string) (*Engine, error) {
+	if cacheDir != "" {
+		if err := os.MkdirAll(cacheDir, 0o700); err != nil {
+			return nil, fmt.Errorf("making the cache of compiled modules: %w", err)
+		}
+	}
+	return &Engine{
+		cache:   cache{dir: cacheDir, patience: cachePatience},
+		modules: map[[sha256.Size]byte]weak.Pointer[compiled]{},
+	}, nil
+}
+
+// Load returns a new instance of a module, initialised. It takes seconds for a Go
+// module that this machine has not seen before.
+func (e *Engine) Load(code []byte) (Program, error) {
+	if len(code) > MaxModule {
+		return nil, invalid(fmt.Errorf("it has %d bytes, and the limit is %d", len(code), MaxModule))
+	}
+	c, err := e.compiledFor(code)
+	if err != nil {
+		return nil, err
+	}
+	p, err := newInstance(c)
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Check reports whether Load accepts a module. As that is deterministic, every
+// replica will accept it too.
+func (e *Engine) Check(code []byte) error {
+	_, err := e.Load(code)
+	return err
+}
+
+// Close makes Load fail. Programs go on working, and are freed once unreachable.
+func (e *Engine) Close() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.modules, e.latest = nil, nil
+	return nil
+}
+
+func (e *Engine) compiledFor(code []byte) (*compiled, error) {
+	hash := sha256.Sum256(code)
+	c, err, _ := e.compiling.Do(string(hash[:]), func() (any, error) {
+		if c, err := e.find(hash); c != nil || err != nil {
+			return c, err
+		}
+		c, err := e.build(code)
+		if len(code) >= largeModule {
+			debug.FreeOSMemory()
+		}
+		if err == nil {
+			e.remember(hash, c)
+		}
+		return c, err
+	})
+	return c.(*compiled), err
+}
+
+func (e *Engine) find(hash [sha256.Size]byte) (*compiled, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.modules == nil {
+		return nil, errClosed
+	}
+	return e.modules[hash].Value(), nil
+}
+
+func (e *Engine) remember(hash [sha256.Size]byte, c *compiled) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.modules != nil {
+		maps.DeleteFunc(e.modules, func(_ [sha256.Size]byte, p weak.Pointer[compiled]) bool { return p.Value() == nil })
+		e.modules[hash], e.latest = weak.Make(c), c
+	}
+}
+
+func (e *Engine) build(code []byte) (*compiled, error) {
+	code, err := prepare(code)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if c := e.cache.compile(code); c != nil {
+		return c, nil
+	}
+	return compile(code, wazero.NewRuntimeConfig())
+}
+
+// prepare returns the rewritten module.
+func prepare(code []byte) ([]byte, error) {
+	m, err := wasm.Decode(code)
+	if err != nil {
+		return nil, err
+	}
+	if err := fitToABI(m); err != nil {
+		return nil, err
+	}
+	if err := rewrite.Module(m, exportHandle); err != nil {
+		return nil, err
+	}
+	return m.Encode(), nil
+}
+
+// compile validates and compiles a rewritten module.
+func compile(code []byte, config wazero.RuntimeConfig) (*compiled, error) {
+	ctx := experimental.WithCompilationWorkers(context.Background(), min(runtime.GOMAXPROCS(0), maxCompilers))
+	r := wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false))
+	if err := provideImports(context.Background(), r); err != nil {
+		return nil, err
+	}
+	module, err := r.CompileModule(ctx, code)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return &compiled{r, module}, nil
+}
+
+func invalid(why error) error { return fmt.Errorf("%w: %w", ErrInvalidModule, why) }

@@ -1,5 +1,7 @@
 package sandbox
 
+import "meridian/internal/sandbox/rewrite"
+
 // Every replica of a grid must have the same limits and prices: they decide outcomes.
 
 // Sizes, in bytes.
@@ -10,12 +12,28 @@ const (
 	MaxValue   = 1 << 20
 	MaxName    = 255 // of an address, a method or a timer
 	MaxModule  = 16 << 20
+	MaxMemory  = rewrite.MaxMemory
+	maxReason  = 1024 // the guest's words in an error are cut here
 )
 
 // A unit of fuel is about one simple instruction.
 const (
 	// FuelPerMicrosecond is a rough rate for turning a budget of time into fuel.
 	FuelPerMicrosecond = 5000
-	// MaxFuel is the most that one message may use.
+	// MaxFuel is the most that one message, or a module's initialisation, may use.
 	MaxFuel = 100_000 * FuelPerMicrosecond
+)
+
+// The prices of the host's work, in fuel. Package rewrite has those of instructions.
+const (
+	priceMessage   = FuelPerMicrosecond / 5
+	priceImport    = FuelPerMicrosecond / 10 // any call out of the guest
+	priceAccess    = FuelPerMicrosecond / 2  // get, put or delete
+	priceSeek      = 2 * FuelPerMicrosecond  // next
+	priceEffect    = 2 * FuelPerMicrosecond  // a call, a deferred reply or a timer
+	priceTrap      = 20 * FuelPerMicrosecond // unwinding the engine's stack
+	priceByteIn    = 2                       // given to the guest
+	priceByteOut   = 10                      // kept by the host; so a run's effects are under 50 MB
+	priceDirty     = rewrite.BlockSize / 4   // a block to put back
+	blocksPerPrice = 16                      // marks scanned for one unit
 )

@@ -60,9 +60,8 @@ type Host interface {
 	// Call may refuse with ErrUnknownAddress, ErrNoRoom or ErrTooLarge.
 	// An empty onOutcome means that the outcome is ignored.
 	Call(address, method, body, onOutcome, context []byte) error
-	// Reply answers the current call. A call handler that neither replies nor
-	// defers has replied with an empty body. The sandbox lets a call handler
-	// use one of Reply and Defer, once, and other handlers neither.
+	// Reply answers the current call. Run uses it once, last, for a call whose
+	// handler has not deferred. Only a call's handler can defer, and only once.
 	Reply(body []byte) error
 	Defer() (ticket uint64, err error)
 	// ReplyTo may refuse with ErrNoTicket.

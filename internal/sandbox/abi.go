@@ -1,0 +1,121 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+
+	"meridian/internal/sandbox/wasm"
+)
+
+// The functions that a guest exports. The number is the version of the ABI.
+const (
+	exportInitialize = "_initialize"
+	exportInbox      = "meridian1_inbox"
+	exportHandle     = "meridian1_handle"
+)
+
+var exports = []struct {
+	name      string
+	signature signature
+	optional  bool
+}{
+	{exportInitialize, ":", true},
+	{exportInbox, ":I", false},
+	{exportHandle, "i:I", false},
+}
+
+// imports are all that a guest may import, by module and name.
+var imports = map[string]map[string]hostFunc{
+	"meridian1":              serviceImports,
+	"wasi_snapshot_preview1": wasiImports,
+}
+
+// A hostFunc takes its arguments from args, and leaves its result in args[0].
+type hostFunc struct {
+	signature signature
+	call      func(p *instance, args []uint64)
+}
+
+// Call implements api.GoFunction.
+func (f *hostFunc) Call(ctx context.Context, args []uint64) {
+	p := ctx.(*instance)
+	p.charge(priceImport)
+	f.call(p, args)
+}
+
+// A signature is parameters, a colon and results, with i for i32 and I for i64.
+type signature string
+
+func (s signature) parse() (parsed wasm.Signature) {
+	list := &parsed.Params
+	for _, c := range s {
+		switch c {
+		case ':':
+			list = &parsed.Results
+		case 'i':
+			*list = append(*list, wasm.I32)
+		case 'I':
+			*list = append(*list, wasm.I64)
+		}
+	}
+	return parsed
+}
+
+func (s signature) matches(other wasm.Signature) bool {
+	parsed := s.parse()
+	return slices.Equal(parsed.Params, other.Params) && slices.Equal(parsed.Results, other.Results)
+}
+
+// fitToABI checks a module's imports and exports, and drops the exports that the host won't call.
+func fitToABI(m *wasm.Module) error {
+	for _, i := range m.Imports {
+		f, ok := imports[i.Module][i.Name]
+		if !ok {
+			return fmt.Errorf("it imports %.80q, which doesn't exist", i.Module+"."+i.Name)
+		}
+		if !f.signature.matches(m.Signatures[i.Signature]) {
+			return fmt.Errorf("it imports %s.%s with the wrong signature", i.Module, i.Name)
+		}
+	}
+	var kept []wasm.Export
+	for _, want := range exports {
+		i := slices.IndexFunc(m.Exports, func(e wasm.Export) bool { return e.Name == want.name && e.Kind == wasm.ExportFunc })
+		switch {
+		case i < 0 && want.optional:
+		case i < 0:
+			return fmt.Errorf("it doesn't export %s: build it with the SDK, or see docs/abi.md", want.name)
+		case !want.signature.matches(m.SignatureOf(m.Exports[i].Index)):
+			return fmt.Errorf("it exports %s with the wrong signature", want.name)
+		default:
+			kept = append(kept, m.Exports[i])
+		}
+	}
+	m.Exports = kept
+	return nil
+}
+
+// provideImports makes the imports available to the modules of r.
+func provideImports(ctx context.Context, r wazero.Runtime) error {
+	for module, funcs := range imports {
+		b := r.NewHostModuleBuilder(module)
+		for name, f := range funcs {
+			s := f.signature.parse()
+			b.NewFunctionBuilder().WithGoFunction(&f, engineTypes(s.Params), engineTypes(s.Results)).Export(name)
+		}
+		if _, err := b.Instantiate(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func engineTypes(types []wasm.Type) (converted []api.ValueType) {
+	for _, t := range types {
+		converted = append(converted, api.ValueType(t))
+	}
+	return converted
+}

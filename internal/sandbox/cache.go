@@ -1,0 +1,142 @@
+package sandbox
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tetratelabs/wazero"
+	"golang.org/x/sys/unix"
+)
+
+// A cache keeps machine code on disk: one folder for each rewritten module, named
+// by its hash. The engine writes the code, but checksums only part of it, so each
+// folder also has a seal: the hash of everything else in it.
+//
+// The cache can only save time. A folder that doesn't match its seal is made
+// anew, and on any other trouble the module is compiled without it.
+type cache struct {
+	dir      string
+	patience time.Duration // for another process, which may be paused with the lock held
+}
+
+const (
+	cachePatience = 20 * time.Second
+	cachePoll     = 20 * time.Millisecond
+	maxCached     = 128 // modules
+	sealName      = "seal"
+	entrySuffix   = ".v1"
+)
+
+// compile returns code compiled by way of the cache, or nil.
+func (c cache) compile(code []byte) *compiled {
+	if c.dir == "" {
+		return nil
+	}
+	dir := filepath.Join(c.dir, fmt.Sprintf("%x%s", sha256.Sum256(code), entrySuffix))
+	if os.MkdirAll(dir, 0o700) != nil {
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil
+	}
+	defer folder.Close() // and so unlock it
+	for deadline := time.Now().Add(c.patience); time.Now().Before(deadline); time.Sleep(cachePoll) {
+		if tryLock(folder, unix.LOCK_SH) && isSealed(dir) {
+			return compileIn(dir, code)
+		}
+		// Letting go first keeps two processes that both want to write from blocking each other.
+		if tryLock(folder, unix.LOCK_UN) && tryLock(folder, unix.LOCK_EX) {
+			return c.fill(dir, code)
+		}
+	}
+	return nil
+}
+
+func tryLock(f *os.File, how int) bool { return unix.Flock(int(f.Fd()), how|unix.LOCK_NB) == nil }
+
+// fill compiles code into dir, which the caller has locked for itself.
+func (c cache) fill(dir string, code []byte) *compiled {
+	if isSealed(dir) { // by another process, between the two locks
+		return compileIn(dir, code)
+	}
+	if empty(dir) != nil {
+		return nil
+	}
+	c.prune()
+	result := compileIn(dir, code)
+	if sum, err := digest(dir); result != nil && err == nil {
+		_ = os.WriteFile(filepath.Join(dir, sealName), sum, 0o600) // without it, the next process compiles again
+	}
+	return result
+}
+
+func compileIn(dir string, code []byte) *compiled {
+	files, err := wazero.NewCompilationCacheWithDir(dir)
+	if err != nil {
+		return nil
+	}
+	// An error may be the disk's. If it is the module's, it will come again without the cache.
+	c, _ := compile(code, wazero.NewRuntimeConfig().WithCompilationCache(files))
+	return c
+}
+
+func isSealed(dir string) bool {
+	seal, err := os.ReadFile(filepath.Join(dir, sealName))
+	if err != nil {
+		return false
+	}
+	sum, err := digest(dir)
+	return err == nil && bytes.Equal(sum, seal)
+}
+
+// digest hashes the names and contents of the files under dir, other than the seal.
+func digest(dir string) ([]byte, error) {
+	h, files := sha256.New(), os.DirFS(dir)
+	err := fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || name == sealName {
+			return err
+		}
+		f, err := files.Open(name)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		n, err := io.Copy(h, f)
+		fmt.Fprintf(h, "%q %d", name, n)
+		return err
+	})
+	return h.Sum(nil), err
+}
+
+func empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
+	}
+	return err
+}
+
+// prune removes the oldest folders beyond maxCached. A process that is using one
+// finds its files whole or missing, and in the second case compiles.
+func (c cache) prune() {
+	entries, _ := os.ReadDir(c.dir)
+	var folders []fs.FileInfo
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil && filepath.Ext(e.Name()) == entrySuffix {
+			folders = append(folders, info)
+		}
+	}
+	slices.SortFunc(folders, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, old := range folders[min(len(folders), maxCached):] {
+		_ = os.RemoveAll(filepath.Join(c.dir, old.Name()))
+	}
+}

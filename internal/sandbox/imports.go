@@ -1,0 +1,221 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+var serviceImports = map[string]hostFunc{
+	"read_message": {"i:", (*instance).readMessage},
+	"reject":       {"ii:", (*instance).reject},
+	"get":          {"iiii:i", (*instance).get},
+	"put":          {"iiii:", (*instance).put},
+	"delete":       {"ii:", (*instance).delete},
+	"next":         {"iiiiii:i", (*instance).next},
+	"call":         {"iiiiiiiiii:i", (*instance).call},
+	"defer":        {":I", (*instance).deferReply},
+	"reply_to":     {"Iii:i", (*instance).replyTo},
+	"set_timer":    {"iiIiiii:", (*instance).setTimer},
+	"cancel_timer": {"ii:", (*instance).cancelTimer},
+}
+
+// What imports return.
+const (
+	codeOK = iota
+	codeUnknownAddress
+	codeNoRoom
+	codeTooLarge
+	codeNoTicket
+
+	notFound = math.MaxUint32 // -1
+)
+
+var (
+	errBadAddress = fmt.Errorf("%w: out of bounds memory access", ErrTrap)
+	errNoMessage  = fmt.Errorf("%w: only a handler may use the service's store, calls or timers", ErrTrap)
+	errBadDefer   = fmt.Errorf("%w: only a call's handler may defer its reply, and only once", ErrTrap)
+)
+
+func tooLarge(what string, size, limit int) error {
+	return fmt.Errorf("%w: %s of %d bytes is %w: the limit is %d", ErrTrap, what, size, ErrTooLarge, limit)
+}
+
+// abort ends the run from inside an import. The engine catches the panic.
+func (p *instance) abort(cause error) {
+	if p.failure == nil {
+		p.failure = cause
+	}
+	p.aborted = true
+	panic(cause)
+}
+
+func (p *instance) must(err error) {
+	if err != nil {
+		p.abort(err)
+	}
+}
+
+func (p *instance) charge(price int64) {
+	if !p.pay(price) {
+		p.abort(ErrOutOfFuel)
+	}
+}
+
+// use pays for a use of the Host that hands it so many bytes to keep.
+func (p *instance) use(price int64, bytes int) Host {
+	if p.host == nil {
+		p.abort(errNoMessage)
+	}
+	p.charge(price + int64(bytes)*priceByteOut)
+	return p.host
+}
+
+// input returns the bytes named by the first two of args, an address and a size.
+func (p *instance) input(args []uint64) []byte {
+	b, ok := p.memory.read(uint32(args[0]), uint32(args[1]))
+	if !ok {
+		p.abort(errBadAddress)
+	}
+	return b
+}
+
+func (p *instance) limited(args []uint64, what string, limit int) []byte {
+	b := p.input(args)
+	if len(b) > limit {
+		p.abort(tooLarge(what, len(b), limit))
+	}
+	return b
+}
+
+// output pays for size bytes at a guest's address, and returns them to be filled in.
+func (p *instance) output(address uint64, size int) []byte {
+	p.charge(int64(size) * priceByteIn)
+	b, ok := p.memory.write(uint32(address), uint32(size))
+	if !ok {
+		p.abort(errBadAddress)
+	}
+	return b
+}
+
+// offer returns size bytes of the buffer named by args, or false if it is too
+// small. The guest pays either way, as the host has fetched them.
+func (p *instance) offer(args []uint64, size int) ([]byte, bool) {
+	if uint32(size) > uint32(args[1]) {
+		p.charge(int64(size) * priceByteIn)
+		return nil, false
+	}
+	return p.output(args[0], size), true
+}
+
+// codeOf turns a refusal into its code. Any other error ends the run.
+func (p *instance) codeOf(err error) uint64 {
+	switch {
+	case err == nil:
+	case errors.Is(err, ErrUnknownAddress):
+		return codeUnknownAddress
+	case errors.Is(err, ErrNoRoom):
+		return codeNoRoom
+	case errors.Is(err, ErrTooLarge):
+		return codeTooLarge
+	case errors.Is(err, ErrNoTicket):
+		return codeNoTicket
+	default:
+		p.abort(err)
+	}
+	return codeOK
+}
+
+func (p *instance) readMessage(args []uint64) {
+	p.use(0, 0)
+	encode(p.output(args[0], int(encodedSize(p.message))), p.message)
+}
+
+// reject lets the guest return by itself, which costs far less than unwinding it.
+func (p *instance) reject(args []uint64) {
+	if reason := p.input(args); p.failure == nil {
+		p.failure = Reject(readable(reason))
+	}
+}
+
+func (p *instance) get(args []uint64) {
+	key := p.limited(args, "a key", MaxKey)
+	value, ok := p.use(priceAccess, len(key)).Get(key)
+	if !ok {
+		args[0] = notFound
+		return
+	}
+	if b, ok := p.offer(args[2:], len(value)); ok {
+		copy(b, value)
+	}
+	args[0] = uint64(len(value))
+}
+
+func (p *instance) put(args []uint64) {
+	key, value := p.limited(args, "a key", MaxKey), p.limited(args[2:], "a value", MaxValue)
+	p.must(p.use(priceAccess, len(key)+len(value)).Put(key, value))
+}
+
+func (p *instance) delete(args []uint64) {
+	key := p.limited(args, "a key", MaxKey)
+	p.must(p.use(priceAccess, len(key)).Delete(key))
+}
+
+func (p *instance) next(args []uint64) {
+	// A bound may be one byte longer than a key, to name the key's successor.
+	from, to := p.limited(args, "a bound", MaxKey+1), p.limited(args[2:], "a bound", MaxKey+1)
+	key, value, ok := p.use(priceSeek, len(from)+len(to)).Next(from, to)
+	if !ok {
+		args[0] = notFound
+		return
+	}
+	size := 4 + len(key) + len(value)
+	if b, ok := p.offer(args[4:], size); ok {
+		copy(b[4:], key) // first, as a Host may return from itself, which b may overlap
+		copy(b[4+len(key):], value)
+		binary.LittleEndian.PutUint32(b, uint32(len(key)))
+	}
+	args[0] = uint64(size)
+}
+
+func (p *instance) call(args []uint64) {
+	address, method, body := p.input(args), p.input(args[2:]), p.input(args[4:])
+	onOutcome, context := p.input(args[6:]), p.input(args[8:])
+	if max(len(address), len(method), len(onOutcome)) > MaxName || len(body) > MaxBody || len(context) > MaxContext {
+		args[0] = codeTooLarge
+		return
+	}
+	h := p.use(priceEffect, len(address)+len(method)+len(body)+len(onOutcome)+len(context))
+	args[0] = p.codeOf(h.Call(address, method, body, onOutcome, context))
+}
+
+func (p *instance) deferReply(args []uint64) {
+	h := p.use(priceEffect, 0)
+	if p.message.Kind != KindCall || p.deferred {
+		p.abort(errBadDefer)
+	}
+	ticket, err := h.Defer()
+	p.must(err)
+	p.deferred, args[0] = true, ticket
+}
+
+func (p *instance) replyTo(args []uint64) {
+	body := p.input(args[1:])
+	if len(body) > MaxBody {
+		args[0] = codeTooLarge
+		return
+	}
+	args[0] = p.codeOf(p.use(priceEffect, len(body)).ReplyTo(args[0], body))
+}
+
+func (p *instance) setTimer(args []uint64) {
+	name, at := p.limited(args, "a timer's name", MaxName), int64(args[2])
+	method, body := p.limited(args[3:], "a method's name", MaxName), p.limited(args[5:], "a timer's body", MaxBody)
+	p.must(p.use(priceEffect, len(name)+len(method)+len(body)).SetTimer(name, at, method, body))
+}
+
+func (p *instance) cancelTimer(args []uint64) {
+	name := p.limited(args, "a timer's name", MaxName)
+	p.must(p.use(priceEffect, len(name)).CancelTimer(name))
+}

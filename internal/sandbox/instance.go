@@ -1,0 +1,222 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/api"
+	"github.com/tetratelabs/wazero/experimental"
+
+	"meridian/internal/sandbox/rewrite"
+)
+
+// An instance is the Program of a compiled module.
+type instance struct {
+	// The engine hands each import the context of the call, so the instance is that context.
+	context.Context
+
+	compiled    *compiled // kept alive, for other instances to find
+	module      api.Module
+	memory      *memory
+	handle      api.Function
+	fuel, stack api.MutableGlobal
+	inbox       struct{ address, size uint32 }
+	imageTicks  uint64
+	args        [1]uint64
+	run
+}
+
+// A run is what the host knows of the message at hand.
+type run struct {
+	host     Host     // nil during initialisation
+	message  *Message // likewise
+	failure  error    // the first reason to discard the run
+	aborted  bool     // an import has unwound the guest
+	deferred bool
+	random   uint64
+	ticks    uint64 // readings of the monotonic clock
+	stderr   []byte
+}
+
+// newInstance instantiates a module, initialises it and takes its image.
+func newInstance(c *compiled) (*instance, error) {
+	mem, err := newMemory()
+	if err != nil {
+		return nil, err
+	}
+	ctx := experimental.WithMemoryAllocator(context.Background(), mem)
+	module, err := c.runtime.InstantiateModule(ctx, c.module, wazero.NewModuleConfig().WithName("").WithStartFunctions())
+	if err != nil {
+		mem.unmap()
+		return nil, invalid(err)
+	}
+	mem.engine = module.Memory()
+	p := &instance{
+		Context:  context.Background(),
+		compiled: c,
+		module:   module,
+		memory:   mem,
+		handle:   module.ExportedFunction(exportHandle),
+		fuel:     module.ExportedGlobal(rewrite.Fuel).(api.MutableGlobal),
+		stack:    module.ExportedGlobal(rewrite.Stack).(api.MutableGlobal),
+	}
+	runtime.AddCleanup(p, func(mem *memory) {
+		_ = module.Close(ctx) // it has no files to fail on
+		mem.unmap()
+	}, mem)
+	if err := p.initialise(); err != nil {
+		return nil, invalid(fmt.Errorf("its initialisation failed: %w", err))
+	}
+	return p, nil
+}
+
+func (p *instance) initialise() error {
+	p.fuel.Set(MaxFuel)
+	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
+		if f := p.module.ExportedFunction(name); f != nil {
+			if err := p.enter(f); err != nil {
+				return err
+			}
+		}
+		if name == exportInbox {
+			p.inbox.address, p.inbox.size = unpack(p.args[0])
+		}
+	}
+	if _, ok := p.memory.read(p.inbox.address, p.inbox.size); !ok {
+		return errors.New("its inbox lies outside its memory")
+	}
+	p.memory.saveImage()
+	p.imageTicks = p.ticks
+	p.run = run{}
+	return nil
+}
+
+// Run implements Program.
+func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
+	fuel = max(0, min(fuel, MaxFuel))
+	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, stderr: p.stderr[:0]}
+	p.fuel.Set(uint64(fuel))
+	err = p.deliver()
+	p.host, p.message = nil, nil
+	if !p.pay(p.memory.reset()) && err == nil {
+		err = ErrOutOfFuel
+	}
+	return fuel - max(0, int64(p.fuel.Get())), err
+}
+
+// deliver runs the handler, and passes on its reply.
+func (p *instance) deliver() error {
+	size := encodedSize(p.message)
+	if !p.pay(priceMessage + int64(size)*priceByteIn) {
+		return ErrOutOfFuel
+	}
+	if size <= p.inbox.size {
+		inbox, _ := p.memory.write(p.inbox.address, size)
+		encode(inbox, p.message)
+	}
+	p.args[0] = uint64(size)
+	if err := p.enter(p.handle); err != nil {
+		return err
+	}
+	if p.message.Kind != KindCall || p.deferred {
+		return nil
+	}
+	reply, ok := p.memory.read(unpack(p.args[0]))
+	switch {
+	case !ok:
+		return errBadAddress
+	case len(reply) > MaxBody:
+		return tooLarge("a reply", len(reply), MaxBody)
+	case !p.pay(int64(len(reply)) * priceByteOut):
+		return ErrOutOfFuel
+	}
+	return p.host.Reply(reply)
+}
+
+// enter calls f with p.args, and says why the run must be discarded, if it must.
+func (p *instance) enter(f api.Function) error {
+	p.stack.Set(rewrite.MaxStack)
+	err := f.CallWithStack(p, p.args[:])
+	if err == nil {
+		return p.failure
+	}
+	cause := p.failure
+	if !p.aborted {
+		if trap := p.trapOf(err); cause == nil {
+			cause = trap
+		}
+	}
+	p.pay(priceTrap)
+	return cause
+}
+
+// trapOf turns the engine's error, whose text holds addresses, into a deterministic one.
+func (p *instance) trapOf(err error) error {
+	// The engine also catches the panics of a Host. They are this replica's
+	// trouble, and must never become a service's outcome.
+	if !strings.HasPrefix(err.Error(), "wasm error: ") {
+		panic(fmt.Errorf("sandbox: %w", err))
+	}
+	switch {
+	case int64(p.fuel.Get()) < 0:
+		return ErrOutOfFuel
+	case int64(p.stack.Get()) < 0:
+		p.handle = p.module.ExportedFunction(exportHandle) // lets go of the grown native stack
+		p.pay(rewrite.MaxStack)
+		return ErrTooDeep
+	}
+	return p.trap(errors.Unwrap(err).Error())
+}
+
+// trap prefers the guest's last words, such as a Go panic's, to the bare cause.
+func (p *instance) trap(cause string) error {
+	if line, _, _ := strings.Cut(strings.TrimSpace(string(p.stderr)), "\n"); line != "" {
+		cause = readable([]byte(line))
+	}
+	return fmt.Errorf("%w: %s", ErrTrap, cause)
+}
+
+// pay takes fuel, and reports whether there was enough.
+func (p *instance) pay(price int64) bool {
+	left := int64(p.fuel.Get()) - price
+	p.fuel.Set(uint64(left))
+	return left >= 0
+}
+
+func readable(b []byte) string {
+	return strings.ToValidUTF8(string(b[:min(len(b), maxReason)]), "?")
+}
+
+// unpack splits an address and a size that were returned as one number.
+func unpack(v uint64) (address, size uint32) { return uint32(v), uint32(v >> 32) }
+
+// headerSize is the size of a message before its strings. docs/abi.md has the layout.
+const headerSize = 40
+
+func encodedSize(m *Message) uint32 {
+	return uint32(headerSize + len(m.Method) + len(m.Self) + len(m.Caller) + len(m.Context) + len(m.Body))
+}
+
+func encode(b []byte, m *Message) {
+	le := binary.LittleEndian
+	le.PutUint64(b[0:], uint64(m.Now))
+	le.PutUint64(b[8:], m.Seed)
+	le.PutUint16(b[16:], uint16(m.Kind))
+	le.PutUint16(b[18:], uint16(m.Status))
+	le.PutUint32(b[20:], uint32(len(m.Method)))
+	le.PutUint32(b[24:], uint32(len(m.Self)))
+	le.PutUint32(b[28:], uint32(len(m.Caller)))
+	le.PutUint32(b[32:], uint32(len(m.Context)))
+	le.PutUint32(b[36:], uint32(len(m.Body)))
+	at := headerSize
+	at += copy(b[at:], m.Method)
+	at += copy(b[at:], m.Self)
+	at += copy(b[at:], m.Caller)
+	at += copy(b[at:], m.Context)
+	copy(b[at:], m.Body)
+}

@@ -1,0 +1,134 @@
+package rewrite
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"meridian/internal/sandbox/wasm"
+)
+
+// The locals that are added to each function, after its own.
+const (
+	localI32 = iota
+	localI64
+	localF32
+	localF64
+	localAddress
+	localStack // the value of Stack inside this frame
+)
+
+var addedLocals = []wasm.Type{wasm.I32, wasm.I64, wasm.F32, wasm.F64, wasm.I32, wasm.I64}
+
+// The one NaN of each width.
+const (
+	nan32 = 0x7fc00000
+	nan64 = 0x7ff8000000000000
+)
+
+// A function is the state of one body's rewriting.
+type function struct {
+	added
+	module *wasm.Module
+	locals []wasm.Type // the original's, parameters first
+	out    wasm.Code
+
+	stretch  stretch
+	scopes   []scope
+	previous wasm.Op
+	origins  origins
+	values   int64 // an upper bound of the values that the engine may keep in the frame
+}
+
+// rewriteFunc returns the rewritten function, and the bound of its frame in bytes.
+func rewriteFunc(m *wasm.Module, a added, original wasm.Func) (wasm.Func, int64, error) {
+	f := function{
+		added:  a,
+		module: m,
+		locals: slices.Concat(m.Signatures[original.Signature].Params, original.Locals),
+		out:    make(wasm.Code, 0, 2*len(original.Body)),
+		scopes: []scope{{op: wasm.Block}},
+	}
+	frameSize := f.prologue()
+	if err := m.Instructions(original, f.instruction); err != nil {
+		return wasm.Func{}, 0, err
+	}
+	f.endStretch()
+	frame := 8 * (f.values + int64(len(f.locals)) + 32)
+	if frame > maxFrame {
+		return wasm.Func{}, 0, errors.New("it is too large or too complex: split it")
+	}
+	f.out.Fill(frameSize, uint32(frame))
+	return wasm.Func{Signature: original.Signature, Locals: slices.Concat(original.Locals, addedLocals), Body: f.out}, frame, nil
+}
+
+// prologue takes fuel and a frame, and tests both with one branch. The frame is
+// given back by the caller, so returns need no code.
+func (f *function) prologue() (frameSize wasm.Blank) {
+	f.beginStretch()
+	f.out, frameSize = f.out.Op(wasm.GlobalGet, f.stack).I64Blank()
+	f.out = f.out.Op(wasm.I64Sub).Op(wasm.LocalTee, f.local(localStack)).Op(wasm.GlobalSet, f.stack)
+	f.out = trapIfNegative(f.out.Get(f.local(localStack)).Op(wasm.GlobalGet, f.fuel).Op(wasm.I64Or))
+	return frameSize
+}
+
+func (f *function) local(added int) uint32 { return uint32(len(f.locals) + added) }
+
+// scratch returns an added local of type t.
+func (f *function) scratch(t wasm.Type) uint32 { return f.local(localI32 + int(wasm.I32-t)) }
+
+func (f *function) instruction(in wasm.Instruction) {
+	f.countValues(in)
+	f.payFor(in)
+	f.emit(in)
+	f.origins.follow(in)
+	f.followBranches(in)
+	f.previous = in.Op
+}
+
+// countValues assumes the worst of the engine: a slot for each value that is
+// computed, and for each local wherever two paths join.
+func (f *function) countValues(in wasm.Instruction) {
+	switch op := in.Op; {
+	case op.In(wasm.LocalGet, wasm.LocalTee):
+	case op.In(wasm.Block, wasm.If):
+		f.values += int64(len(f.locals) + 2*in.Width + 4)
+	case op.IsLoad(), op.IsStore():
+		f.values += 3
+	default:
+		f.values += int64(1 + in.Width)
+	}
+}
+
+func (f *function) emit(in wasm.Instruction) {
+	switch op := in.Op; {
+	case op.IsLoad():
+		f.out = f.out.Access(op, shiftedOffset(in.Index))
+	case op.IsStore():
+		f.store(in)
+	case op == wasm.MemorySize:
+		f.out = f.out.Op(op).I32(basePages).Op(wasm.I32Sub)
+	case op == wasm.MemoryGrow:
+		f.out = f.out.Op(wasm.Call, f.grow)
+	case op == wasm.MemoryCopy:
+		f.out = f.out.Op(wasm.Call, f.copy)
+	case op == wasm.MemoryFill:
+		f.out = f.out.Op(wasm.Call, f.fill)
+	case op == wasm.CallIndirect, op == wasm.Call && int(in.Index) >= len(f.module.Imports):
+		f.out = append(f.out, in.Code...).Get(f.local(localStack)).Op(wasm.GlobalSet, f.stack)
+	case op.In(wasm.F32Ceil, wasm.F32Max), op == wasm.F32DemoteF64:
+		t := f.scratch(wasm.F32)
+		f.out = f.out.Op(op).Op(wasm.LocalTee, t).F32(nan32).Get(t).Get(t).Op(wasm.F32Eq).Op(wasm.Select)
+	case op.In(wasm.F64Ceil, wasm.F64Max), op == wasm.F64PromoteF32:
+		t := f.scratch(wasm.F64)
+		f.out = f.out.Op(op).Op(wasm.LocalTee, t).F64(nan64).Get(t).Get(t).Op(wasm.F64Eq).Op(wasm.Select)
+	case op.Operands() > 0:
+		f.out = f.out.Op(op) // in its shortest encoding, which the engine can't read differently
+	default:
+		f.out = append(f.out, in.Code...)
+	}
+}
+
+// shiftedOffset adds Base to the offset of a load or a store. The engine adds
+// the address to it without wrapping around. An offset that is out of bounds stays so.
+func shiftedOffset(offset uint32) uint32 { return min(offset, math.MaxInt32/2) + Base }

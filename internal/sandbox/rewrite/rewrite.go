@@ -1,0 +1,151 @@
+// Package rewrite makes an untrusted module meter itself and record what it changes.
+//
+// The rewritten module computes what the original does, except that:
+//
+//   - It pays for each instruction from the global Fuel before running it, and
+//     traps at the next call or loop once that is negative.
+//   - Each call takes an upper bound of its native frame from the global Stack,
+//     and traps if that is negative, long before the engine's stack is full. So
+//     the depth reached doesn't depend on the engine's compiler.
+//   - Arithmetic gives one NaN, where processors differ.
+//   - Each write to memory sets a mark, so that the host can undo only those.
+//   - Its entry first puts its globals back to what Save saw.
+//
+// The guest can't reach any of this. The globals, locals and functions that are
+// added have indices that package wasm refuses in the original. The marks lie
+// below Base, which is added to every address that the guest uses, in a way that
+// can't wrap around:
+//
+//	0       savedGlobals      Base
+//	| marks | saved globals   | the guest's memory, from its address 0 ...
+package rewrite
+
+import (
+	"fmt"
+	"slices"
+
+	"meridian/internal/sandbox/wasm"
+)
+
+// The layout of memory, in bytes.
+const (
+	// MaxMemory is the most memory that a guest may have.
+	MaxMemory = 64 << 20
+	// Byte i of memory is 1 if the guest may have written to its addresses from
+	// i*BlockSize up to (i+1)*BlockSize+Overhang. The overhang lets one mark
+	// serve a store that straddles two blocks, and all the fields of a small frame.
+	BlockSize = 1 << blockShift
+	Overhang  = 128
+	// Base is where the guest's address 0 is.
+	Base = basePages * wasm.PageSize
+
+	blockShift   = 9
+	savedGlobals = MaxMemory/BlockSize + 8
+	basePages    = (savedGlobals+8*maxMutableGlobals)/wasm.PageSize + 1
+)
+
+// Limits on code. A frame's bound also grows with the work of compiling it.
+const (
+	// MaxStack is what the host sets Stack to. wazero allows 50 MB.
+	MaxStack          = 16 << 20
+	maxFrame          = 4 << 20
+	maxAllFrames      = 512 << 20
+	maxMutableGlobals = 64
+)
+
+// The exports that are added.
+const (
+	Fuel  = "sandbox.fuel"  // an i64 global
+	Stack = "sandbox.stack" // an i64 global
+	Start = "sandbox.start" // the original's start function, if it had one
+	Save  = "sandbox.save"  // a function that records the globals
+)
+
+// added holds the indices of what the rewritten code refers to.
+type added struct {
+	fuel, stack      uint32 // globals
+	copy, fill, grow uint32 // functions
+}
+
+// Module rewrites m in place; entry names an exported function.
+//
+// The memory's declared maximum is one page above what the guest can grow it to.
+// The host needs that page to shrink it again.
+func Module(m *wasm.Module, entry string) error {
+	if m.Memory.Min > MaxMemory/wasm.PageSize {
+		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", m.Memory.Min/16, MaxMemory>>20)
+	}
+	save, restore, err := saveAndRestore(m.Globals)
+	if err != nil {
+		return err
+	}
+	// Until the bodies are done, m must have nothing that the guest may not name.
+	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
+	a := added{fuel: globals, stack: globals + 1, copy: funcs, fill: funcs + 1, grow: funcs + 2}
+	if err := rewriteBodies(m, a); err != nil {
+		return err
+	}
+	maxPages := min(m.Memory.Max, MaxMemory/wasm.PageSize) + basePages
+	a.addTo(m, maxPages)
+	if err := wrapEntry(m, entry, restore); err != nil {
+		return err
+	}
+	m.Exports = append(m.Exports, wasm.Export{Name: Save, Index: m.AddFunc(wasm.Signature{}, nil, save)})
+	if m.Start != nil {
+		m.Exports = append(m.Exports, wasm.Export{Name: Start, Index: *m.Start})
+		m.Start = nil
+	}
+	m.Memory = wasm.Limits{Min: m.Memory.Min + basePages, Max: maxPages + 1}
+	for i := range m.Data {
+		m.Data[i].Offset += Base
+	}
+	return nil
+}
+
+func rewriteBodies(m *wasm.Module, a added) error {
+	var frames int64
+	for i, f := range m.Funcs {
+		rewritten, frame, err := rewriteFunc(m, a, f)
+		if err != nil {
+			return fmt.Errorf("function %d: %w", len(m.Imports)+i, err)
+		}
+		if frames += frame; frames > maxAllFrames {
+			return fmt.Errorf("its code is too complex to compile")
+		}
+		m.Funcs[i] = rewritten
+	}
+	return nil
+}
+
+// saveAndRestore returns code that copies the mutable globals to memory, and back.
+func saveAndRestore(globals []wasm.Global) (save, restore wasm.Code, err error) {
+	var n uint32
+	for i, g := range globals {
+		if !g.Mutable {
+			continue
+		}
+		if n == maxMutableGlobals {
+			return nil, nil, fmt.Errorf("it has more than %d mutable globals", maxMutableGlobals)
+		}
+		nth, at := wasm.Op(wasm.I32-g.Type), savedGlobals+8*n // types and opcodes have one order
+		save = save.I32(0).Op(wasm.GlobalGet, uint32(i)).Access(wasm.I32Store+nth, at)
+		restore = restore.I32(0).Access(wasm.I32Load+nth, at).Op(wasm.GlobalSet, uint32(i))
+		n++
+	}
+	return save, restore, nil
+}
+
+// wrapEntry makes the export named entry run prologue first.
+func wrapEntry(m *wasm.Module, entry string, prologue wasm.Code) error {
+	i := slices.IndexFunc(m.Exports, func(e wasm.Export) bool { return e.Name == entry && e.Kind == wasm.ExportFunc })
+	if i < 0 {
+		return fmt.Errorf("it exports no function %s", entry)
+	}
+	export := &m.Exports[i]
+	signature, body := m.SignatureOf(export.Index), prologue
+	for param := range signature.Params {
+		body = body.Get(uint32(param))
+	}
+	export.Index = m.AddFunc(signature, nil, body.Op(wasm.Call, export.Index))
+	return nil
+}

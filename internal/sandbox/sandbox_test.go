@@ -1,0 +1,150 @@
+package sandbox
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestGoGuest(t *testing.T) {
+	p := probe(t)
+	large := strings.Repeat("0123456789", 30_000) // more than the SDK's inbox holds
+	for _, c := range []struct{ method, body, reply, err string }{
+		{"echo", "hello", "hello", ""},
+		{"echo", large, large, ""},
+		{"echo", strings.Repeat("x", MaxBody+1), "", "trap: a reply of 1048577 bytes is too large: the limit is 1048576"},
+		{"store", "1", "a1c1", ""},
+		{"store", "", "ac", ""},
+		{"store", large, "a" + large + "c" + large, ""},
+		{"churn", "", "done", ""},
+		{"reject", "no\xff", "", "no?"},
+		{"reject", large, "", large[:maxReason]},
+		{"missing", "", "", "unknown method missing"},
+		{"ring", "", "", "unknown method ring"},
+		{"panic", "oops", "", "trap: panic: oops"},
+		{"sleep", "", "", "trap: a handler can't sleep"},
+		{"recurse", "", "", ErrTooDeep.Error()},
+		{"hoard", "", "", "trap: runtime: out of memory"},
+		{"remember", "one service's secret", "", ""},
+		{"remember", "", "", ""},
+	} {
+		got := runCall(p, c.method, c.body)
+		if got.reply != c.reply || !strings.HasPrefix(got.err, c.err) || c.err == "" && got.err != "" {
+			t.Errorf("%s(%.20q) = %.40q, %.100q; want %.40q, %.100q", c.method, c.body, got.reply, got.err, c.reply, c.err)
+		}
+		checkReset(t, p)
+	}
+}
+
+// checkReset compares all of memory with the image, so it finds any write without a mark.
+func checkReset(t testing.TB, program Program) {
+	t.Helper()
+	m := program.(*instance).memory
+	n := min(span, m.imageSize+keptGrowth)
+	if len(m.guest) != m.imageSize || string(m.guest[:n]) != string(m.image[:n]) {
+		t.Fatal("memory was not put back")
+	}
+}
+
+func TestHistoryDoesNotMatter(t *testing.T) {
+	methods := []string{"compute", "churn", "panic", "world", "recurse", "typical", "hoard", "allocate"}
+	veteran := probe(t)
+	for _, method := range methods {
+		runCall(veteran, method, "earlier")
+	}
+	for _, method := range methods {
+		if old, fresh := runCall(veteran, method, "x"), runCall(probe(t), method, "x"); old != fresh {
+			t.Errorf("%s: a used instance gave %+v, and a new one %+v", method, old, fresh)
+		}
+	}
+}
+
+func TestTimeAndRandomnessAreTheMessages(t *testing.T) {
+	p, m := probe(t), callOf("world", "")
+	first := strings.Fields(runOn(p, newRecorder(), m).reply)
+	m.Seed++
+	second := strings.Fields(runOn(p, newRecorder(), m).reply)
+	if len(first) != 6 || strings.Join(first[:4], " ") != "me you 1000 1000" || first[4] == second[4] || first[5] == second[5] {
+		t.Errorf("two seeds gave %q and %q", first, second)
+	}
+}
+
+func TestCallsOutcomesAndTimers(t *testing.T) {
+	p, h := probe(t), newRecorder()
+	for _, m := range []*Message{
+		callOf("relay", "far"),
+		{Kind: KindOutcome, Method: []byte("relayed"), Status: Rejected, Body: []byte("why"), Context: []byte{7, 0, 0, 0, 0, 0, 0, 0}},
+		{Kind: KindTimer, Method: []byte("ring"), Body: []byte("late")},
+	} {
+		if got := runOn(p, h, m); got.err != "" || h.reply != nil {
+			t.Fatalf("%s: %+v", m.Method, got)
+		}
+	}
+	want := []string{
+		"timer alarm at 1005: ring(late)", "defer", "call far.echo(hello) then relayed(0700000000000000)",
+		"cancel alarm", "reply to 7: 1why",
+	}
+	if !slices.Equal(h.effects, want) || string(h.store["rang"]) != "late" {
+		t.Errorf("the effects are %q and the store is %q", h.effects, h.store)
+	}
+}
+
+func TestErrorsOfTheHost(t *testing.T) {
+	p, h := probe(t), newRecorder()
+	for _, h.refusal = range []error{ErrUnknownAddress, ErrNoRoom, ErrTooLarge, ErrNoTicket} {
+		// The guest is told, goes on, and rejects with the SDK's words.
+		if _, err := p.Run(h, callOf("relay", "far"), MaxFuel); err != Reject(h.refusal.Error()) {
+			t.Errorf("a call refused with %q gave %#v", h.refusal, err)
+		}
+	}
+	h.refusal = errors.New("the store is full")
+	for _, method := range []string{"typical", "relay"} {
+		if _, err := p.Run(h, callOf(method, ""), MaxFuel); err != h.refusal {
+			t.Errorf("%s gave %v", method, err)
+		}
+	}
+}
+
+type broken struct{ Host }
+
+func (broken) Get([]byte) ([]byte, bool) { panic(errors.New("the disk failed")) }
+
+func TestAPanicOfTheHostIsNoOutcome(t *testing.T) {
+	p := probe(t)
+	defer func() {
+		if err, _ := recover().(error); err == nil || !strings.Contains(err.Error(), "the disk failed") {
+			t.Errorf("recovered %v", err)
+		}
+	}()
+	p.Run(broken{}, callOf("typical", ""), MaxFuel)
+}
+
+func TestFuelIsExact(t *testing.T) {
+	p, m := probe(t), callOf("typical", "x")
+	need, _ := p.Run(newRecorder(), m, MaxFuel)
+	for fuel := int64(0); fuel < need; fuel += min(97, max(1, need-fuel-1)) {
+		if used, err := p.Run(newRecorder(), m, fuel); err != ErrOutOfFuel || used != fuel {
+			t.Fatalf("with %d of the %d needed: used %d, %v", fuel, need, used, err)
+		}
+		checkReset(t, p)
+	}
+	if used, err := p.Run(newRecorder(), m, need); err != nil || used != need {
+		t.Errorf("with the %d needed: used %d, %v", need, used, err)
+	}
+}
+
+func TestARunAllocatesNothing(t *testing.T) {
+	p, h, m := probe(t), new(idle), callOf("typical", "x")
+	if n := testing.AllocsPerRun(100, func() { p.Run(h, m, MaxFuel) }); n != 0 {
+		t.Errorf("%v allocations", n)
+	}
+}
+
+// A cold allocator, a stack that has to move or a collection would each cost far more.
+func TestGoGuestsStartWarm(t *testing.T) {
+	p := probe(t)
+	if extra := runCall(p, "allocate", "").used - runCall(p, "empty", "").used; extra > 15_000 {
+		t.Errorf("four allocations cost %d fuel", extra)
+	}
+}

@@ -1,0 +1,195 @@
+package sdk
+
+import (
+	"errors"
+	"unsafe"
+)
+
+// This file is the guest's side of docs/abi.md. It runs for every message on
+// every replica, so it allocates nothing and touches little memory.
+
+var (
+	served  Service
+	current Context
+
+	// space holds the message and, after it, the values that the handler reads.
+	// Nothing in it is ever freed: the host puts memory back after each message.
+	space [8 << 10]uint64
+	used  uint32
+)
+
+const spaceSize = uint32(unsafe.Sizeof(space))
+
+// Serve makes s the module's service. Call it from init: main never runs.
+func Serve(s Service) { served = s }
+
+// header is the start of a message.
+type header struct {
+	now                                 int64
+	seed                                uint64
+	kind, status                        uint16
+	method, self, caller, context, body uint32
+}
+
+const (
+	kindCall = iota
+	kindOutcome
+	kindTimer
+)
+
+//go:wasmexport meridian1_inbox
+func inbox() uint64 {
+	warmUp()
+	return pack(unsafe.Pointer(&space), spaceSize)
+}
+
+//go:wasmexport meridian1_handle
+func handle(size uint32) uint64 {
+	at := unsafe.Pointer(&space)
+	if size <= spaceSize {
+		used = size
+	} else {
+		at = data(make([]byte, size))
+		hostReadMessage(at)
+	}
+	h := (*header)(at)
+	at = unsafe.Add(at, unsafe.Sizeof(*h))
+	take := func(n uint32) (b []byte) {
+		b, at = bytesAt(at, n), unsafe.Add(at, n)
+		return b
+	}
+	method, c := text(take(h.method)), &current
+	c.self, c.caller, c.now, c.random = text(take(h.self)), text(take(h.caller)), h.now, h.seed
+	context, body := take(h.context), take(h.body)
+
+	var reply []byte
+	var err error
+	switch h.kind {
+	case kindCall:
+		reply, err = served.call(c, method, body)
+	case kindOutcome:
+		err = served.outcome(c, method, Outcome{Status(h.status), body, context})
+	case kindTimer:
+		err = served.timer(c, method, body)
+	default:
+		err = errors.New("unknown kind of message")
+	}
+	if err != nil {
+		hostReject(err.Error())
+		return 0
+	}
+	return pack(data(reply), uint32(len(reply)))
+}
+
+// host makes the imports look like a Host.
+type host struct{}
+
+func (host) Get(key string) ([]byte, bool) {
+	at, room := freeSpace()
+	n := hostGet(key, at, room)
+	if n < 0 {
+		return nil, false
+	}
+	if uint32(n) <= room {
+		used += uint32(n)
+		return bytesAt(at, uint32(n)), true
+	}
+	value := make([]byte, n)
+	hostGet(key, data(value), uint32(n))
+	return value, true
+}
+
+func (host) Next(from, to string) (key string, value []byte, ok bool) {
+	at, room := freeSpace()
+	n := hostNext(from, to, at, room)
+	if n < 0 {
+		return "", nil, false
+	}
+	// Entries go to the heap, where a long scan's can be collected. If they used
+	// up the space, each later one would have to be sought twice.
+	entry := make([]byte, n)
+	if uint32(n) <= room {
+		copy(entry, bytesAt(at, uint32(n)))
+	} else {
+		hostNext(from, to, data(entry), uint32(n))
+	}
+	keyEnd := 4 + *(*uint32)(data(entry))
+	return text(entry[4:keyEnd]), entry[keyEnd:], true
+}
+
+func (host) Put(key string, value []byte) { hostPut(key, text(value)) }
+func (host) Delete(key string)            { hostDelete(key) }
+func (host) Defer() uint64                { return hostDefer() }
+func (host) CancelTimer(name string)      { hostCancelTimer(name) }
+
+func (host) Call(address, method string, body []byte, onOutcome string, context []byte) error {
+	return refusals[hostCall(address, method, text(body), onOutcome, text(context))]
+}
+
+func (host) ReplyTo(ticket uint64, body []byte) error {
+	return refusals[hostReplyTo(ticket, text(body))]
+}
+
+func (host) SetTimer(name string, at int64, method string, body []byte) {
+	hostSetTimer(name, at, method, text(body))
+}
+
+// refusals are indexed by the codes that imports return.
+var refusals = [...]error{nil, ErrUnknownAddress, ErrNoRoom, ErrTooLarge, ErrNoTicket}
+
+func freeSpace() (unsafe.Pointer, uint32) {
+	return unsafe.Add(unsafe.Pointer(&space), used), spaceSize - used
+}
+
+// bytesAt is unsafe.Slice without its overflow check, which is a long multiplication here.
+func bytesAt(p unsafe.Pointer, n uint32) []byte { return (*[1 << 30]byte)(p)[:n:n] }
+
+func data(b []byte) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(b)) }
+func text(b []byte) string         { return *(*string)(unsafe.Pointer(&b)) }
+
+func pack(p unsafe.Pointer, size uint32) uint64 { return uint64(size)<<32 | uint64(uintptr(p)) }
+
+// A string is passed as its address and its size.
+
+//go:wasmimport meridian1 read_message
+//go:noescape
+func hostReadMessage(to unsafe.Pointer)
+
+//go:wasmimport meridian1 reject
+//go:noescape
+func hostReject(reason string)
+
+//go:wasmimport meridian1 get
+//go:noescape
+func hostGet(key string, to unsafe.Pointer, room uint32) int32
+
+//go:wasmimport meridian1 put
+//go:noescape
+func hostPut(key, value string)
+
+//go:wasmimport meridian1 delete
+//go:noescape
+func hostDelete(key string)
+
+//go:wasmimport meridian1 next
+//go:noescape
+func hostNext(from, end string, to unsafe.Pointer, room uint32) int32
+
+//go:wasmimport meridian1 call
+//go:noescape
+func hostCall(address, method, body, onOutcome, context string) uint32
+
+//go:wasmimport meridian1 defer
+func hostDefer() uint64
+
+//go:wasmimport meridian1 reply_to
+//go:noescape
+func hostReplyTo(ticket uint64, body string) uint32
+
+//go:wasmimport meridian1 set_timer
+//go:noescape
+func hostSetTimer(name string, at int64, method, body string)
+
+//go:wasmimport meridian1 cancel_timer
+//go:noescape
+func hostCancelTimer(name string)
