@@ -1,0 +1,176 @@
+// The console keeps one state. Feeds refresh it from the grid, actions change it, and show draws it.
+
+import { ask, session, takeTokenFromURL } from "./api.js";
+import { $ } from "./dom.js";
+import { counted } from "./format.js";
+import { showHeatmap, showReplicas, showTotals } from "./groups.js";
+import { fetchWaits, showMove } from "./move.js";
+import { fetchMoves, showMoves } from "./moves.js";
+import { planBack, planMove, planRebalance, showPlan } from "./plan.js";
+import { fetchServices, showServices, steady } from "./services.js";
+
+const state = {
+  status: undefined,
+  trouble: "", // why the last refresh failed
+  measure: "cpu",
+  group: undefined, // the name of the group in view
+  search: "",
+  list: undefined, // the services in view
+  chosen: new Map(), // services, by address
+  plan: undefined, // the order being previewed
+  moves: undefined,
+  move: undefined, // the move in view
+  waits: undefined, // its callers'
+};
+
+function show() {
+  $("sign-in").hidden = Boolean(session.token);
+  $("console").hidden = !session.token;
+  if (!session.token) return;
+  for (const view of [showTotals, showHeatmap, showReplicas, showServices, showMoves, showMove, showPlan]) view(state);
+}
+
+const troubles = new Map();
+
+// feed runs refresh again and again while the page is in view, each time after the last has ended, so a
+// slow grid is asked less often. It returns a function that runs it at once.
+function feed(pauseMs, refresh) {
+  async function once() {
+    if (!session.token) return;
+    try {
+      await refresh();
+      troubles.delete(refresh);
+    } catch (error) {
+      if (["unauthenticated", "permission_denied"].includes(error.code)) signOut(error.message);
+      else troubles.set(refresh, error.message.replace(/\.?$/, "."));
+    }
+    [state.trouble] = troubles.values();
+    show();
+  }
+  (async () => {
+    for (;;) {
+      if (!document.hidden) await once();
+      await new Promise((wake) => setTimeout(wake, pauseMs));
+    }
+  })();
+  return once;
+}
+
+takeTokenFromURL();
+
+const refreshStatus = feed(1000, async () => { state.status = await ask("Status"); });
+
+const refreshServices = feed(1500, async () => {
+  const { group, search, measure } = state;
+  const list = await fetchServices(state);
+  if (group === state.group && search === state.search && measure === state.measure) state.list = steady(state.list, list);
+});
+
+const refreshMoves = feed(500, async () => {
+  state.moves = await fetchMoves();
+  const move = state.move = state.moves.find((m) => m.id === state.move?.id) ?? state.move ?? state.moves[0];
+  if (!move) return;
+  const waits = await fetchWaits(move, state.waits);
+  if (move.id === state.move.id) state.waits = waits;
+});
+
+function signOut(why = "") {
+  session.close();
+  $("plan").close();
+  $("sign-in-error").textContent = why;
+}
+
+function look(change) {
+  Object.assign(state, change, { list: undefined });
+  $("search").value = state.search;
+  refreshServices();
+}
+
+function openPlan(plan) {
+  state.plan = plan;
+  show();
+  if (!$("plan").open) $("plan").showModal();
+}
+
+async function steer(procedure, request) {
+  const { moves = [], refusals = [] } = await ask(procedure, request);
+  if (moves.length === 0 && refusals.length > 0) toast(refusals[0].reason);
+  await refreshMoves();
+}
+
+let toastTimer;
+function toast(text) {
+  $("toast").textContent = text;
+  $("toast").hidden = false;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => { $("toast").hidden = true; }, 6000);
+}
+
+const actions = {
+  "sign-out": () => signOut(),
+  theme() {
+    const dark = localStorage.theme ? localStorage.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+    document.documentElement.dataset.theme = localStorage.theme = dark ? "light" : "dark";
+  },
+  measure: (measure) => look({ measure }),
+  group: (name) => look({ group: name === state.group ? undefined : name, search: "" }),
+  choose(address) {
+    if (!state.chosen.delete(address)) state.chosen.set(address, state.list.services.find((s) => s.address === address));
+  },
+  "choose-all"() {
+    const { services } = state.list;
+    const all = services.every((s) => state.chosen.has(s.address));
+    for (const s of services) all ? state.chosen.delete(s.address) : state.chosen.set(s.address, s);
+  },
+  "choose-none": () => state.chosen.clear(),
+  preview: async (to = "spread") => openPlan(await planMove(state, to)),
+  rebalance: async () => openPlan(await planRebalance()),
+  back: async (order) => openPlan(await planBack(order)),
+  "close-plan": () => $("plan").close(),
+  async apply() {
+    const { moves = [], refusals = [] } = await ask(state.plan.procedure, state.plan.request);
+    if (refusals.length > 0) toast(`${counted(refusals.length, "move")} refused: ${refusals[0].reason}`);
+    $("plan").close();
+    state.chosen.clear();
+    Object.assign(state, { move: moves[0], waits: undefined });
+    await refreshMoves();
+  },
+  "show-move"(id) {
+    Object.assign(state, { move: state.moves.find((m) => m.id === id), waits: undefined });
+    refreshMoves();
+  },
+  cancel: (id) => steer("Cancel", { ids: [id] }),
+  "cancel-order": (order) => steer("Cancel", { order }),
+  pause: (order) => steer("Steer", { order, paused: true }),
+  resume: (order) => steer("Steer", { order, paused: false }),
+};
+
+async function act(action, subject) {
+  try {
+    await actions[action](subject);
+  } catch (error) {
+    toast(error.message);
+  }
+  show();
+}
+
+document.addEventListener("click", ({ target }) => {
+  const { dataset } = target.closest("[data-do]") ?? {};
+  if (dataset) act(dataset.do, dataset.on);
+});
+document.addEventListener("keydown", ({ key, target }) => {
+  if (key === "Enter" && target.matches("tr")) target.click();
+});
+$("plan").addEventListener("change", ({ target }) => act("preview", target.value));
+$("search").addEventListener("input", ({ target }) => look({ search: target.value.trim(), group: undefined }));
+$("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  session.open($("token").value.trim());
+  $("token").value = "";
+  for (const refresh of [refreshStatus, refreshServices, refreshMoves]) refresh();
+});
+addEventListener("hashchange", takeTokenFromURL);
+addEventListener("resize", show);
+
+if (localStorage.theme) document.documentElement.dataset.theme = localStorage.theme;
+show();

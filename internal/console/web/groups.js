@@ -1,0 +1,104 @@
+// The grid as a whole: its totals, the heat map, and one group's replicas.
+
+import { does, figures, h, render } from "./dom.js";
+import { compact, count, counted, ms, num, percent, size, time, word } from "./format.js";
+
+// What the heat map and the list of services can be coloured and ranked by. Only CPU has a natural
+// full scale; the others are drawn against the largest.
+export const measures = {
+  cpu: { title: "CPU", by: "BY_CPU", field: "busy", text: percent, full: 1 },
+  calls: { title: "Calls/s", by: "BY_CALLS", field: "callsPerSecond", text: compact },
+  bytes: { title: "Bytes", by: "BY_BYTES", field: "bytes", text: size },
+};
+
+export const serving = (status) => (status?.groups ?? []).filter((g) => g.name !== "registry");
+
+const sum = (groups, field) => groups.reduce((total, g) => total + num(g.load?.[field]), 0);
+
+export function showTotals({ status, trouble }) {
+  const groups = serving(status);
+  const healthy = groups.filter((g) => word(g.condition) === "healthy").length;
+  render("totals", status && figures([
+    ["Healthy groups", h(healthy === groups.length ? "span" : "span.warn", {}, `${healthy} of ${groups.length}`)],
+    ["Services", count(status.services)],
+    ["Calls a second", count(sum(groups, "callsPerSecond"))],
+    ["State", size(sum(groups, "bytes"))],
+    ["Table version", count(status.version)],
+    ["Autopilot", status.autopilot ? "on" : "off"],
+  ]));
+  const stuck = status?.stuck ?? [];
+  const shown = 3;
+  render("alerts",
+    trouble && h("p.bad", {}, `${trouble} What you see may be out of date.`),
+    stuck.slice(0, shown).map((text) => h("p.warn", {}, text)),
+    stuck.length > shown && h("p.warn", {}, `${stuck.length - shown} more: choose a group to see what it waits for.`));
+}
+
+export function showHeatmap({ status, measure, group }) {
+  const m = measures[measure];
+  const groups = serving(status);
+  const full = m.full ?? Math.max(1, ...groups.map((g) => num(g.load?.[m.field])));
+  render("measures", Object.entries(measures).map(([name, { title }]) =>
+    h("button", { ...does("measure", name), "aria-pressed": `${name === measure}` }, title)));
+
+  // Rows about three times as many tiles wide as there are rows fill the card at any number of groups.
+  const rows = Math.max(1, Math.round(Math.sqrt(groups.length / 3)));
+  const columns = Math.min(Math.ceil(groups.length / rows), 16);
+  render("heatmap", h(columns > 6 ? "div.tiles.dense" : "div.tiles", { style: `--columns:${columns}` },
+    groups.map((g) => tile(g, m, full, g.name === group))));
+
+  const registry = status?.groups?.find((g) => g.name === "registry");
+  render("legend",
+    registry && h("button.registry", { ...does("group", "registry"), "aria-pressed": `${group === "registry"}` },
+      "Registry", dots(registry)),
+    h("span", {}, m.text(0)), h("span.ramp"), h("span", {}, m.text(full)));
+}
+
+function tile(g, measure, full, chosen) {
+  const value = num(g.load?.[measure.field]);
+  const heat = Math.min(value / full, 1);
+  const condition = word(g.condition);
+  const leaving = num(g.load?.leaving), arriving = num(g.load?.arriving);
+  return h(`button.tile.${condition}${heat > 0.6 ? ".hot" : ""}`, {
+    ...does("group", g.name),
+    style: `--share:${heat.toFixed(3)}`,
+    "aria-pressed": `${chosen}`,
+    title: [`Group ${g.name}: ${condition}`, ...(g.stuck ?? [])].join("\n"),
+  },
+  h("span.name", {}, h("span", {}, h("span.wide", {}, "Group "), g.name),
+    h("span", {}, leaving > 0 && `↑${leaving}`, arriving > 0 && ` ↓${arriving}`, g.draining && " draining")),
+  h("b", {}, condition === "down" ? "down" : measure.text(value)),
+  h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`),
+  dots(g));
+}
+
+const health = (r) => (r.role === "unreachable" ? "lost" : r.ready ? r.role : "behind");
+
+const dots = (g) => h("span.dots", {}, (g.replicas ?? []).map((r) => h(`i.${health(r)}`)));
+
+export function showReplicas({ status, group }) {
+  const g = status?.groups?.find((g) => g.name === group);
+  if (!g) return render("replicas");
+  const replicas = g.replicas ?? [];
+  const newest = Math.max(...replicas.map((r) => num(r.applied)));
+  const backlog = (g.backlog ?? []).toSorted((a, b) => ms(b.age) - ms(a.age));
+  const backlogBytes = backlog.reduce((total, b) => total + num(b.bytes), 0);
+  render("replicas",
+    h("ul", {}, replicas.map((r) => h(`li.${health(r)}`, { title: replicaTitle(r) },
+      h("b", {}, `${num(r.index)} ${r.role}`),
+      h("span", {}, r.role === "unreachable" ? "no answer" : lag(r, newest))))),
+    h("p.quiet", {},
+      g.load && `${counted(g.load.waiting, "call")} waiting · `,
+      backlog.length === 0 ? "no stream backlog"
+        : `streams hold ${size(backlogBytes)}; the oldest, to ${backlog[0].to}, for ${time(ms(backlog[0].age))}`),
+    (g.stuck ?? []).slice(0, 5).map((text) => h("p.warn", {}, text)));
+}
+
+const lag = (r, newest) => (num(r.applied) === newest ? `at ${count(newest)}` : `${count(newest - num(r.applied))} behind`);
+
+const replicaTitle = (r) => [
+  `term ${count(r.term)}, applied ${count(r.applied)}, checkpoint ${count(r.checkpoint)}`,
+  `log ${size(r.logBytes)}, ${size(r.freeBytes)} free`,
+  r.waitingFor && `waiting for ${r.waitingFor}`,
+  r.lastRepair && `last repair: ${r.lastRepair}`,
+].filter(Boolean).join("\n");

@@ -1,0 +1,72 @@
+// The preview of an order. What is ordered is exactly what was previewed.
+
+import { ask, newKey } from "./api.js";
+import { does, h, meter, render } from "./dom.js";
+import { count, counted, ms, num, percent, size, time } from "./format.js";
+import { serving } from "./groups.js";
+
+const candidates = (status) => serving(status).filter((g) => g.load && !g.draining);
+
+// spread gives each service, busiest first, to the group that is then the coolest, other than its own.
+function spread(services, status) {
+  const groups = candidates(status).map((g) => ({ group: num(g.group), busy: num(g.load.busy) }));
+  const crumb = 1e-3; // so that idle services don't all land on one group
+  return services.toSorted((a, b) => num(b.busy) - num(a.busy)).map((s) => {
+    const others = groups.filter((g) => g.group !== num(s.group));
+    if (others.length === 0) return { address: s.address, group: num(s.group) }; // the grid will say why not
+    const coolest = others.reduce((a, b) => (b.busy < a.busy ? b : a));
+    coolest.busy += num(s.busy) + crumb;
+    return { address: s.address, group: coolest.group };
+  });
+}
+
+async function preview(title, procedure, request, more = {}) {
+  const dry = await ask(procedure, { ...request, dryRun: true });
+  return { title, procedure, request: { ...request, key: newKey() }, dry, ...more };
+}
+
+export async function planMove({ chosen, status }, to) {
+  const services = [...chosen.values()];
+  const moves = to === "spread" ? spread(services, status) : services.map((s) => ({ address: s.address, group: num(to) }));
+  return preview(`Move ${counted(services.length, "service")}`, "Order", { moves }, { to });
+}
+
+export async function planRebalance() {
+  const { moves, notes } = await ask("Plan", { rebalance: {} });
+  if (!moves) return { title: "Rebalance", dry: {}, notes: notes ?? ["No group is hot."] };
+  return preview("Rebalance", "Order", { moves }, { notes });
+}
+
+export const planBack = (order) => preview(`Move order ${order} back`, "MoveBack", { order });
+
+export function showPlan({ plan, status }) {
+  if (!plan) return;
+  const { moves = [], refusals = [], forecast = {} } = plan.dry;
+  const changed = (forecast.groups ?? []).filter((g) =>
+    moves.some((m) => num(m.source) === num(g.group) || num(m.destination) === num(g.group)));
+  render("plan",
+    h("div.title", {}, h("h2", {}, plan.title), plan.to !== undefined && destinations(plan.to, status)),
+    h("div.scroll", {},
+      moves.length > 0 && h("p.lead", {}, `${counted(moves.length, "move")} · ${size(forecast.bytes)} to copy · about ${time(ms(forecast.time))}`),
+      (plan.notes ?? []).map((note) => h("p.quiet", {}, note)),
+      refusals.map((r) => h("p.warn", {}, `${r.address} is refused: ${r.reason}`)),
+      changed.length > 0 && h("table", {},
+        h("thead", {}, h("tr", {}, h("th", {}, "Group"), h("th.n.load", {}, "CPU now"), h("th.n.load", {}, "Afterwards"),
+          h("th.n", {}, "Services"), h("th.n", {}, "State"))),
+        h("tbody", {}, changed.map(groupRow))),
+      h("ul.planned", {}, moves.slice(0, 200).map((m) =>
+        h("li", {}, h("span.address", {}, m.address), ` ${num(m.source)} → ${num(m.destination)}`)))),
+    h("div.buttons", {},
+      h("button", does("close-plan"), "Close"),
+      h("button.primary", { ...does("apply"), id: "apply", disabled: moves.length === 0 }, `Move ${counted(moves.length, "service")}`)));
+}
+
+const destinations = (to, status) => h("select", { id: "destination", "aria-label": "Destination" },
+  h("option", { value: "spread", selected: to === "spread" }, "to the coolest groups"),
+  candidates(status).map((g) => h("option", { value: g.name, selected: to === g.name }, `to group ${g.name}`)));
+
+const groupRow = (g) => h("tr", {},
+  h("td", {}, num(g.group)),
+  [g.busyBefore, g.busyAfter].map((busy) => h("td.n.load", {}, meter(num(busy)), h("span", {}, percent(busy)))),
+  h("td.n", {}, `${count(g.servicesBefore)} → ${count(g.servicesAfter)}`),
+  h("td.n", {}, `${size(g.bytesBefore)} → ${size(g.bytesAfter)}`));

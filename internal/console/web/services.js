@@ -1,0 +1,70 @@
+// The list of services: the busiest of the grid or of one group, or those that match a search.
+
+import { ask } from "./api.js";
+import { $, does, empty, h, meter, render } from "./dom.js";
+import { count, counted, num, percent, size } from "./format.js";
+import { measures } from "./groups.js";
+
+const rows = 50;
+
+// fetchServices returns a page of services with their loads. The registry does the searching, so the
+// page never holds more than it shows.
+export async function fetchServices({ group, search, measure }) {
+  if (group === "registry" && !search) return { services: [] };
+  if (!search) {
+    const top = await ask("Top", { group: group && num(group), limit: rows, by: measures[measure].by });
+    return { services: top.services ?? [] };
+  }
+  const found = await ask("ListServices", { search, limit: rows });
+  const services = found.services ?? [];
+  if (services.length === 0) return { services, total: 0 };
+  const top = await ask("Top", { addresses: services.map((s) => s.address), limit: rows });
+  const loads = new Map((top.services ?? []).map((s) => [s.address, s]));
+  return { services: services.map((s) => ({ ...loads.get(s.address), ...s })), total: num(found.total) };
+}
+
+// steady keeps the rows where they are while the pointer is over them, so that one can be chosen.
+export function steady(old, fresh) {
+  if (!old?.services.length || !$("services").matches(":hover")) return fresh;
+  const now = new Map(fresh.services.map((s) => [s.address, s]));
+  return { ...fresh, services: old.services.map((s) => now.get(s.address) ?? s) };
+}
+
+export function showServices({ list, group, search, chosen }) {
+  const where = group === "registry" ? "The registry" : `Group ${group}`;
+  render("scope",
+    search ? (list ? counted(list.total, "service") + " found" : "Searching") : group ? where : "Busiest services",
+    group && !search && h("button.plain", does("group", group), "all groups"));
+
+  const services = list?.services ?? [];
+  const most = Math.max(0.01, ...services.map((s) => num(s.busy)));
+  render("services", list && (services.length === 0 ? empty(whyNone(group, search)) : h("table", {},
+    h("thead", {}, h("tr", {},
+      h("th.tick", {}, h("input", {
+        type: "checkbox", "aria-label": "Choose all", "data-do": "choose-all",
+        checked: services.every((s) => chosen.has(s.address)),
+      })),
+      h("th", {}, "Service"), h("th.n", {}, "Group"), h("th.n.load", {}, "CPU"),
+      h("th.n", {}, "Calls/s"), h("th.n", {}, "State"), h("th.n", {}, "Waiting"))),
+    h("tbody", {}, services.map((s) => row(s, most, chosen.has(s.address)))))));
+
+  render("chosen", chosen.size > 0 && [
+    h("b", {}, `${counted(chosen.size, "service")} chosen`),
+    h("button.plain", does("choose-none"), "Clear"),
+    h("button.primary", { ...does("preview"), id: "preview" }, "Preview a move…"),
+  ]);
+}
+
+function whyNone(group, search) {
+  if (search) return "No address contains that.";
+  return group === "registry" ? "The registry keeps the table of services, and runs none." : "No services yet.";
+}
+
+const row = (s, most, chosen) => h("tr", { ...does("choose", s.address), "aria-selected": `${chosen}` },
+  h("td.tick", {}, h("input", { type: "checkbox", checked: chosen, "aria-label": s.address })),
+  h("td.address", { title: s.address }, s.address, s.pinned && h("span.tag", {}, "pinned"), s.move && h("span.tag", {}, "moving")),
+  h("td.n", {}, num(s.group)),
+  h("td.n.load", {}, meter(num(s.busy) / most, "accent"), h("span", {}, percent(s.busy))),
+  h("td.n", {}, count(s.callsPerSecond)),
+  h("td.n", {}, size(s.bytes)),
+  h("td.n", {}, count(s.waiting)));
