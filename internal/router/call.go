@@ -1,0 +1,326 @@
+package router
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+)
+
+// A Call is a client's call, with the identity that makes it safe to resend. Its fields must keep to the
+// limits in package grid, and its address must be UTF-8.
+type Call struct {
+	Address   []byte
+	Method    []byte
+	Body      []byte
+	Session   grid.SessionID
+	Number    uint64 // from 1, for each session and service
+	Received  uint64 // the client has the outcomes up to this number
+	FirstSent grid.Time
+	Timeout   time.Duration
+	Tag       uint64 // comes back in the Outcome
+}
+
+// An Outcome ends a Call.
+type Outcome struct {
+	Tag   uint64
+	Code  outcome.Code
+	Route grid.Route // where the call ran, if it did
+	Body  []byte     // the reply, or the reason for a reject; it may be kept, but not changed
+}
+
+// Call sends calls in the order given, and calls done once for each. The caller must leave the slice,
+// and the bytes that it points to, as they are. A call whose identity is already under way joins that one.
+func (r *Router) Call(calls []Call, done func(Outcome)) {
+	r.do(func() {
+		for i := range calls {
+			r.accept(&calls[i], done)
+		}
+	})
+}
+
+type identity struct {
+	service *service
+	session grid.SessionID
+	number  uint64
+}
+
+type waiter struct {
+	done     func(Outcome)
+	tag      uint64
+	deadline time.Duration
+}
+
+type callState uint8
+
+const (
+	queued  callState = iota // to be sent as soon as the service's route, leader and room allow
+	flying                   // its latest attempt has had no answer
+	closing                  // refused in a way that resending won't cure; other attempts may be open
+)
+
+// A call is one identity under way.
+type call struct {
+	identity
+	received  uint64
+	firstSent grid.Time
+	payload   []byte // the method and then the body; a copy, so that a slow call pins no one's batch
+	methodLen int
+	waiters   []waiter
+
+	state   callState
+	refusal outcome.Code // what to report if it ends with no attempt open
+	open    int          // attempts that have not been turned away
+	doubted bool         // counting can't show that no attempt ran
+	sent    bool
+	sentAt  time.Duration // of the latest attempt; before the first, of arrival; when closing, of the refusal
+	backoff time.Duration
+
+	prev, next *call // in its service's queue
+}
+
+// Finished calls are kept for reuse, within these bounds.
+const (
+	maxSpareCalls   = 16 << 10
+	maxSparePayload = 2 << 10
+)
+
+func (r *Router) accept(in *Call, done func(Outcome)) {
+	s := r.service(in.Address)
+	id := identity{s, in.Session, in.Number}
+	c := r.calls[id]
+	if c == nil {
+		c = r.newCall(id, in)
+		r.calls[id] = c
+		r.enqueue(s, c)
+	} else if c.state == closing {
+		c.state = queued
+	}
+	w := waiter{done, in.Tag, r.now + in.Timeout}
+	c.waiters = append(c.waiters, w)
+	s.due = min(s.due, w.deadline)
+	if c.state == queued && s.reachable() && !s.throttled {
+		r.send(c)
+	}
+}
+
+func (r *Router) newCall(id identity, in *Call) *call {
+	var c *call
+	if n := len(r.spare); n > 0 {
+		c, r.spare = r.spare[n-1], r.spare[:n-1]
+	} else {
+		c = new(call)
+	}
+	c.identity, c.received, c.firstSent = id, in.Received, in.FirstSent
+	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
+	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, firstResend
+	c.doubted, c.sentAt = r.abandoned.has(id), r.now
+	return c
+}
+
+// send adds an attempt to the frame for the service's owner.
+func (r *Router) send(c *call) {
+	s, g := c.service, c.service.group
+	if c.sent {
+		r.counts.resends.Add(1)
+	}
+	r.counts.attempts.Add(1)
+	c.state, c.sent, c.sentAt = flying, true, r.now
+	c.open++
+	c.doubted = c.doubted || r.cfg.Repeats
+	s.due = min(s.due, r.now+c.backoff)
+
+	if len(g.frame) == 0 {
+		g.frame = append(g.frame, byte(grid.FrameCalls))
+	}
+	attempt := grid.ClientCall{
+		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway,
+		Session: c.session, Number: c.number, Received: c.received, FirstSent: c.firstSent,
+		Method: c.payload[:c.methodLen],
+	}
+	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
+	var buffer [96 + grid.MaxMethodBytes]byte
+	head, body := attempt.Append(buffer[:0]), c.payload[c.methodLen:]
+	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
+	if len(g.frame) >= frameBytes {
+		r.sendFrame(g)
+	} else if !g.filled {
+		g.filled = true
+		r.filled = append(r.filled, g)
+	}
+}
+
+// takeAnswer accepts an answer from any group: a reply that was put off comes from wherever the service is
+// by then.
+func (r *Router) takeAnswer(a *grid.Answer) {
+	s := r.byID[a.Service]
+	if s == nil {
+		return
+	}
+	if c := r.calls[identity{s, a.Session, a.Number}]; c != nil {
+		r.settle(c, a)
+	}
+	r.learnRoute(s, a.Route)
+}
+
+func (r *Router) settle(c *call, a *grid.Answer) {
+	switch a.Status {
+	case grid.Replied:
+		r.answered(c, outcome.Replied, a)
+	case grid.Rejected:
+		r.answered(c, outcome.Rejected, a)
+	case grid.NoReply:
+		r.answered(c, outcome.NoReply, a)
+	case grid.Expired:
+		r.answered(c, outcome.Expired, a)
+	case grid.Moved:
+		// Learning the route resends the whole queue once. Later bounces only close their attempts.
+		r.turnedAway(c)
+	case grid.Busy:
+		r.retryLater(c, outcome.Busy)
+	case grid.Gap:
+		r.gap(c, outcome.Gap)
+	case grid.UnknownSession:
+		r.gap(c, outcome.UnknownSession)
+	case grid.BadStamp:
+		r.refuse(c, outcome.BadStamp)
+	}
+}
+
+func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
+	s := c.service
+	s.answeredAt, s.reached = r.now, max(s.reached, c.sentAt)
+	s.answers++
+	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body})
+}
+
+// turnedAway closes one attempt, and reports whether the call goes on.
+func (r *Router) turnedAway(c *call) bool {
+	if c.open == 0 {
+		c.doubted = c.sent // more refusals than attempts: the count is not to be trusted
+	} else {
+		c.open--
+	}
+	if c.state == closing && c.open == 0 {
+		r.finish(c, Outcome{Code: c.verdict()})
+		return false
+	}
+	return true
+}
+
+func (r *Router) retryLater(c *call, why outcome.Code) {
+	if r.turnedAway(c) && c.state != closing {
+		c.state, c.refusal = queued, why
+		r.throttle(c.service)
+	}
+}
+
+// gapSearch bounds the search for a lower number. Missing one costs the client a resend.
+const gapSearch = 1024
+
+// gap tells a gap that this router will fill, having lost a frame, from one that the client has left.
+func (r *Router) gap(c *call, why outcome.Code) {
+	other := c.service.first
+	for i := 0; other != nil && i < gapSearch; i, other = i+1, other.next {
+		if other.session == c.session && other.number < c.number && other.state != closing {
+			r.retryLater(c, outcome.Gap)
+			return
+		}
+	}
+	r.refuse(c, why)
+}
+
+// closingWait is how long a refused call waits for its other attempts to be turned away too.
+const closingWait = grid.MaxGapWait + time.Second
+
+func (r *Router) refuse(c *call, why outcome.Code) {
+	if c.state != closing {
+		c.state, c.refusal, c.sentAt = closing, why, r.now
+		c.service.due = min(c.service.due, r.now+closingWait)
+	}
+	r.turnedAway(c)
+}
+
+// verdict is all that can be said of a call that has no outcome.
+func (c *call) verdict() outcome.Code {
+	if c.open > 0 || c.doubted {
+		return outcome.Timeout
+	}
+	return c.refusal
+}
+
+// expire dismisses the waiters whose time is up, and returns the earliest deadline of the rest. If there
+// are none, the call is finished.
+func (r *Router) expire(c *call) (next time.Duration, live bool) {
+	next = never
+	for _, w := range c.waiters {
+		if w.deadline > r.now {
+			next = min(next, w.deadline)
+		}
+	}
+	if next == never || c.state == closing && r.now-c.sentAt >= closingWait {
+		r.finish(c, Outcome{Code: c.verdict()})
+		return never, false
+	}
+	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
+		if w.deadline <= r.now {
+			w.done(Outcome{Tag: w.tag, Code: outcome.Timeout}) // not a refusal: the others keep it going
+		}
+		return w.deadline <= r.now
+	})
+	return next, true
+}
+
+func (r *Router) finish(c *call, o Outcome) {
+	if o.Code == outcome.Timeout {
+		r.abandoned.add(c.identity, r.now)
+	}
+	delete(r.calls, c.identity)
+	c.service.remove(c)
+	for _, w := range c.waiters {
+		o.Tag = w.tag
+		w.done(o)
+	}
+	if len(r.spare) < maxSpareCalls && cap(c.payload) <= maxSparePayload {
+		clear(c.waiters)
+		*c = call{payload: c.payload[:0], waiters: c.waiters[:0]}
+		r.spare = append(r.spare, c)
+	}
+}
+
+// abandoned remembers calls that timed out with attempts open. Answers don't say which attempt they are
+// for, so if such a call comes again, a late refusal of an old attempt could pass for that of a new one.
+// Two generations bound it in size and age.
+type abandoned struct {
+	young, old map[identity]struct{}
+	turned     time.Duration
+}
+
+const (
+	maxAbandoned  = 256 << 10
+	abandonedLife = time.Minute
+)
+
+func (a *abandoned) add(id identity, now time.Duration) {
+	if a.young == nil || len(a.young) >= maxAbandoned {
+		if a.young != nil {
+			a.old = a.young
+		}
+		a.young, a.turned = map[identity]struct{}{}, now
+	}
+	a.young[id] = struct{}{}
+}
+
+func (a *abandoned) has(id identity) bool {
+	_, young := a.young[id]
+	_, old := a.old[id]
+	return young || old
+}
+
+func (a *abandoned) age(now time.Duration) {
+	if now-a.turned >= abandonedLife {
+		a.young, a.old, a.turned = nil, a.young, now
+	}
+}

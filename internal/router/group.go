@@ -1,0 +1,109 @@
+package router
+
+import (
+	"bytes"
+	"time"
+
+	"meridian/internal/grid"
+)
+
+// A group is what the router knows of one: who leads it, and whether that still seems true.
+type group struct {
+	id     grid.GroupID
+	leader grid.Leadership
+	// suspect means that the leader's connection broke, or that it denies leading. Nothing is sent until it
+	// or a successor speaks: followers go on naming a dead leader, and resending on their word would loop.
+	suspect bool
+
+	heard  time.Duration // from the leader, or when the group last had no work
+	probed time.Duration
+	wanted bool // some work waits for the group; each tick finds this out afresh
+
+	frame  []byte // the FrameCalls being filled
+	filled bool   // listed in Router.filled
+}
+
+func (g *group) leads(index uint16) bool { return g.leader.Known && g.leader.Index == index }
+
+func (g *group) usable() bool { return g.leader.Known && !g.suspect }
+
+func (g *group) leaderNode() grid.NodeID { return grid.NodeID{Group: g.id, Index: g.leader.Index} }
+
+func (r *Router) group(id grid.GroupID) *group {
+	g := r.groups[id]
+	if g == nil {
+		g = &group{id: id, heard: r.now}
+		r.groups[id] = g
+		r.ordered = append(r.ordered, g)
+		r.probe(g)
+	}
+	return g
+}
+
+// probe asks every replica, which also makes each announce itself here if it comes to lead.
+func (r *Router) probe(g *group) {
+	g.probed = r.now
+	frame := []byte{byte(grid.FrameProbe)}
+	for i := range r.cfg.Replicas {
+		r.world.Send(grid.NodeID{Group: g.id, Index: uint16(i)}, grid.Urgent, frame)
+	}
+}
+
+func (r *Router) tendGroup(g *group) {
+	if !g.wanted {
+		g.heard = r.now
+	} else if (!g.usable() || r.now-g.heard >= silence) && r.now-g.probed >= probeEvery {
+		r.probe(g)
+	}
+	g.wanted = false
+}
+
+func (r *Router) takeHint(g *group, from uint16, hint grid.Leadership) {
+	if hint.Known && int(hint.Index) >= r.cfg.Replicas {
+		return
+	}
+	wasUsable, claims := g.usable(), hint.Known && hint.Index == from
+	switch {
+	case g.leader.Learn(hint), g.suspect && g.leads(from) && claims:
+		if !wasUsable {
+			r.counts.leaders.Add(1)
+		}
+		g.suspect, g.heard = false, r.now
+		r.resendGroup(g)
+	case g.leads(from) && !claims:
+		r.suspect(g)
+	}
+}
+
+func (r *Router) suspect(g *group) {
+	if g.usable() {
+		g.suspect = true
+		r.counts.leaders.Add(-1)
+		r.probe(g)
+	}
+}
+
+// resendGroup sends all of a group's unanswered work, any of which may have been lost.
+func (r *Router) resendGroup(g *group) {
+	for _, s := range r.active {
+		if s.group == g {
+			r.resendService(s)
+		}
+	}
+	for _, e := range r.waiting {
+		if e.done != nil && e.leaderOf == g {
+			r.sendExchange(e)
+		}
+	}
+}
+
+// sendFrame sends a copy, so that the buffer serves again and a frame costs one allocation.
+func (r *Router) sendFrame(g *group) {
+	if len(g.frame) == 0 {
+		return
+	}
+	r.world.Send(g.leaderNode(), grid.Urgent, bytes.Clone(g.frame))
+	if g.frame = g.frame[:0]; cap(g.frame) > 2*frameBytes {
+		g.frame = nil
+	}
+}

@@ -1,0 +1,181 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/outcome"
+)
+
+// ErrUnknownAddress means that no service has the address.
+var ErrUnknownAddress = errors.New("no service has this address")
+
+const (
+	lookupTimeout   = 300 * time.Millisecond // of one question, after which others are asked
+	lookupAgain     = 500 * time.Millisecond // for one service
+	lookupAddresses = 1024                   // in one question
+	maxLookups      = 16                     // at once; addresses that have to wait make larger batches
+)
+
+// Resolve gives done an address's row, or ErrUnknownAddress, or ErrTimeout. Like a call, it works while
+// the registry is down, and so the row may be a little old.
+func (r *Router) Resolve(address string, timeout time.Duration, done func(*control.Row, error)) {
+	r.do(func() { r.resolve(address, r.now+timeout, done) })
+}
+
+func (r *Router) resolve(address string, deadline time.Duration, done func(*control.Row, error)) {
+	var found *control.Row
+	r.search([]string{address}, func(row *control.Row) { found = row }, func(_ []string, certain bool) {
+		switch {
+		case found != nil:
+			done(found, nil)
+		case certain:
+			done(nil, ErrUnknownAddress)
+		case r.now >= deadline:
+			done(nil, ErrTimeout)
+		default:
+			r.after(tickEvery, func() { r.resolve(address, deadline, done) })
+		}
+	})
+}
+
+// lookups batches the addresses whose routes are wanted.
+type lookups struct {
+	queue   []*service
+	running int
+	turn    int // of the groups, at being asked first
+}
+
+func (l *lookups) ready() bool { return len(l.queue) > 0 && l.running < maxLookups }
+
+func (r *Router) lookUp(s *service) {
+	s.lookingUp, s.lookedUp = true, r.now
+	r.lookups.queue = append(r.lookups.queue, s)
+}
+
+func (r *Router) lookUpAgain(s *service) {
+	if !s.lookingUp && r.now-s.lookedUp >= lookupAgain {
+		r.lookUp(s)
+	}
+}
+
+func (r *Router) startLookups() {
+	for l := &r.lookups; l.ready(); {
+		n := min(len(l.queue), lookupAddresses)
+		addresses := make([]string, n)
+		for i, s := range l.queue[:n] {
+			addresses[i] = s.address
+		}
+		l.queue = l.queue[n:]
+		l.running++
+		r.search(addresses, r.takeRow, func(missing []string, certain bool) {
+			l.running--
+			for _, address := range missing {
+				r.notFound(r.byAddress[address], certain)
+			}
+		})
+	}
+}
+
+func (r *Router) takeRow(row *control.Row) {
+	s := r.byAddress[row.Address]
+	if s.lookingUp = false; s.id == 0 {
+		s.id = grid.ServiceID(row.Service)
+		r.byID[s.id] = s
+	}
+	r.learnRoute(s, grid.Route{Owner: grid.GroupID(row.Owner), Epoch: grid.Epoch(row.Epoch)})
+}
+
+func (r *Router) notFound(s *service, certain bool) {
+	s.lookingUp = false
+	if certain && s.id == 0 {
+		// A call that came after the question may have come after the service's creation too.
+		for s.first != nil && s.first.sentAt <= s.lookedUp {
+			r.finish(s.first, Outcome{Code: outcome.UnknownAddress})
+		}
+		if s.first != nil {
+			r.lookUp(s)
+		}
+	}
+	r.forgetIfUnknown(s)
+}
+
+// forgetIfUnknown keeps invented addresses from filling the router's memory.
+func (r *Router) forgetIfUnknown(s *service) {
+	if s.id == 0 && s.first == nil && !s.lookingUp && r.byAddress[s.address] == s {
+		delete(r.byAddress, s.address)
+	}
+}
+
+// A search looks for rows, widening as it fails. Every group has the table, so one of them is asked first,
+// which keeps the registry off the path of calls. But a group may be behind, so an address is certain to
+// be unknown only if the registry says so or, while that is down, every group does.
+type search struct {
+	missing []string
+	found   func(*control.Row)
+}
+
+func (r *Router) search(addresses []string, found func(*control.Row), done func(missing []string, certain bool)) {
+	s := &search{addresses, found}
+	r.consult(s, r.nextInTurn(), func(bool) {
+		r.consult(s, []*group{r.group(grid.Registry)}, func(certain bool) {
+			if certain {
+				done(s.missing, true)
+				return
+			}
+			hosts := slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry })
+			r.consult(s, hosts, func(certain bool) { done(s.missing, certain) })
+		})
+	})
+}
+
+// nextInTurn returns one group that seems well, or none.
+func (r *Router) nextInTurn() []*group {
+	for range r.ordered {
+		r.lookups.turn = (r.lookups.turn + 1) % len(r.ordered)
+		if g := r.ordered[r.lookups.turn]; g.id != grid.Registry && g.usable() {
+			return []*group{g}
+		}
+	}
+	return nil
+}
+
+// consult asks groups for what is missing, and tells done whether all of them answered.
+func (r *Router) consult(s *search, groups []*group, done func(all bool)) {
+	if len(s.missing) == 0 || len(groups) == 0 {
+		done(len(s.missing) == 0)
+		return
+	}
+	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}}
+	left, all := len(groups), true
+	for _, g := range groups {
+		r.ask(&exchange{leaderOf: g}, q, lookupTimeout, func(report *control.Report, err error) {
+			all = all && err == nil && report.Error == ""
+			s.take(report.GetRows().GetRows())
+			if left--; left == 0 {
+				done(all)
+			}
+		})
+	}
+}
+
+func (s *search) take(rows []*control.Row) {
+	byAddress := make(map[string]*control.Row, len(rows))
+	for _, row := range rows {
+		if row.Service != 0 && row.Epoch != 0 && row.Owner < grid.MaxGroups {
+			byAddress[row.Address] = row
+		}
+	}
+	var missing []string
+	for _, address := range s.missing {
+		if row := byAddress[address]; row != nil {
+			s.found(row)
+		} else {
+			missing = append(missing, address)
+		}
+	}
+	s.missing = missing
+}

@@ -1,0 +1,207 @@
+// Package router is a gateway's core. It finds the group that owns a service and the replica that leads
+// that group, and resends until there is an outcome or the time is up.
+//
+// It is written against a world.World and does all its work on one lane, so the simulation runs it as it
+// is. It keeps nothing that it can't learn again: routes and leaders are hints, and only a service's own
+// record of a session keeps a call from running twice. Three rules hold throughout:
+//
+//   - A route's epoch only rises.
+//   - A service's calls are sent, and resent, in the order in which they came.
+//   - A refusal is reported only if every attempt is known to have been turned away.
+//
+// All methods may be called from any goroutine. Callbacks run on the router's lane, and must not block.
+// The router holds what it is given until its timeout: callers bound how much that is.
+package router
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/wire"
+	"meridian/internal/world"
+)
+
+// Config describes the grid to a router.
+type Config struct {
+	Gateway  uint16 // this gateway's index
+	Groups   int    // that run services; more may turn up in routes later
+	Replicas int    // in every group
+	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
+	// attempt might then still run, so a call that has been sent is never reported as refused.
+	Repeats bool
+}
+
+// ErrTimeout means that no response came in time. What was submitted may still take effect.
+var ErrTimeout = errors.New("no response in time")
+
+const (
+	tickEvery   = 25 * time.Millisecond  // while there is work; all timeouts are this coarse
+	surveyEvery = time.Second            // groups with no known leader are probed, with or without work
+	silence     = 100 * time.Millisecond // of a leader that has work, before its group is probed
+	probeEvery  = 50 * time.Millisecond
+
+	firstResend = time.Second // of what has had no answer, with no other sign of loss
+	lastResend  = 4 * time.Second
+
+	frameBytes = 256 << 10 // at which a frame of calls is closed
+
+	never = time.Duration(1<<63 - 1)
+)
+
+// A Router serves one life of one gateway.
+type Router struct {
+	cfg   Config
+	world world.World
+	lane  world.Lane
+	now   time.Duration // when the lane's current function began
+
+	groups  map[grid.GroupID]*group
+	ordered []*group // the same, in the order of first use
+	filled  []*group // those with calls in their buffers
+
+	byAddress map[string]*service
+	byID      map[grid.ServiceID]*service
+	active    []*service // all that have calls, and until the next tick some that no longer do
+	calls     map[identity]*call
+	spare     []*call
+	abandoned abandoned
+	lookups   lookups
+
+	exchanges map[uint64]*exchange
+	waiting   []*exchange // the same in order, and until the next tick some that are done
+
+	ticking, flushing bool
+	counts            counts
+}
+
+// New starts a router. The caller has the world deliver to it.
+func New(cfg Config, w world.World) *Router {
+	r := &Router{
+		cfg: cfg, world: w, lane: w.NewLane("router", world.Brief),
+		groups:    map[grid.GroupID]*group{},
+		byAddress: map[string]*service{},
+		byID:      map[grid.ServiceID]*service{},
+		calls:     map[identity]*call{},
+		exchanges: map[uint64]*exchange{},
+	}
+	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
+	r.after(0, func() {
+		r.group(grid.Registry)
+		for id := range cfg.Groups {
+			r.group(grid.GroupID(id))
+		}
+		r.after(surveyEvery, r.survey)
+	})
+	return r
+}
+
+// Receive implements world.Node. A frame that is malformed is dropped, as if lost.
+func (r *Router) Receive(from grid.NodeID, frame []byte) {
+	if len(frame) == 0 || from.Group > grid.Registry {
+		return
+	}
+	r.do(func() {
+		g := r.group(from.Group)
+		switch content := frame[1:]; grid.FrameKind(frame[0]) {
+		case grid.FrameLeader:
+			if hint, err := grid.DecodeLeadership(content); err == nil {
+				r.takeHint(g, from.Index, hint)
+			}
+		case grid.FrameAnswers:
+			r.takeAnswers(content)
+		case grid.FrameResponse:
+			r.takeResponse(from.Group, content)
+		}
+		if g.leads(from.Index) {
+			g.heard = r.now
+		}
+	})
+}
+
+func (r *Router) takeAnswers(content []byte) {
+	var answer grid.Answer
+	for reader := wire.Read(content); reader.More(); {
+		if answer.Read(&reader); reader.Err() == nil {
+			r.takeAnswer(&answer)
+		}
+	}
+}
+
+// Lost implements world.Node.
+func (r *Router) Lost(peer grid.NodeID) {
+	r.do(func() {
+		if g := r.groups[peer.Group]; g != nil && g.leads(peer.Index) {
+			r.suspect(g)
+		}
+	})
+}
+
+func (r *Router) do(f func()) { r.lane.Do(func() { r.run(f) }) }
+
+func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.run(f) }) }
+
+// run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
+// grow with the load, and an idle router sends at once.
+func (r *Router) run(f func()) {
+	r.now = r.world.Elapsed()
+	f()
+	if !r.flushing && (len(r.filled) > 0 || r.lookups.ready()) {
+		r.flushing = true
+		r.do(r.flush)
+	}
+	if !r.ticking && len(r.active)+len(r.waiting) > 0 {
+		r.ticking = true
+		r.after(tickEvery, r.tick)
+	}
+}
+
+func (r *Router) flush() {
+	r.flushing = false
+	r.startLookups()
+	for _, g := range r.filled {
+		r.sendFrame(g)
+		g.filled = false
+	}
+	r.filled = r.filled[:0]
+}
+
+// tick is the only timer that work needs, however much there is.
+func (r *Router) tick() {
+	r.ticking = false
+	r.tendServices()
+	r.tendExchanges()
+	for _, g := range r.ordered {
+		r.tendGroup(g)
+	}
+}
+
+func (r *Router) survey() {
+	for _, g := range r.ordered {
+		if !g.usable() {
+			r.probe(g)
+		}
+	}
+	r.abandoned.age(r.now)
+	r.after(surveyEvery, r.survey)
+}
+
+// Stats counts what a router has done since it began.
+type Stats struct {
+	Attempts uint64 // calls sent to groups, resends included
+	Resends  uint64
+	Reroutes uint64 // times that a known service turned out to have moved
+	Leaders  int    // groups, the registry among them, whose leader is known and not suspect
+}
+
+type counts struct {
+	attempts, resends, reroutes atomic.Uint64
+	leaders                     atomic.Int64
+}
+
+// Stats doesn't wait for the lane.
+func (r *Router) Stats() Stats {
+	c := &r.counts
+	return Stats{c.attempts.Load(), c.resends.Load(), c.reroutes.Load(), int(c.leaders.Load())}
+}

@@ -1,0 +1,185 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+)
+
+// A service is an address that has been called: its route, and its unanswered calls in order of arrival.
+type service struct {
+	address string
+	id      grid.ServiceID // 0 until it is resolved
+	route   grid.Route
+	group   *group // the owner; nil until it is resolved
+
+	first, last *call
+	listed      bool          // in Router.active
+	due         time.Duration // no call needs attention before this
+
+	answeredAt time.Duration // when the latest outcome came
+	reached    time.Duration // the latest time of sending among the calls that have had outcomes
+
+	// A service that has had no room is throttled: its queued calls go in portions, until none is left.
+	throttled bool
+	pause     time.Duration // between portions
+	releaseAt time.Duration
+	answers   int // since the last portion
+
+	lookingUp bool
+	lookedUp  time.Duration
+}
+
+const (
+	leastPortion = 16
+	longestPause = 800 * time.Millisecond
+	// leastReview keeps a long queue from being walked at every tick.
+	leastReview = 100 * time.Millisecond
+)
+
+func (r *Router) service(address []byte) *service {
+	s := r.byAddress[string(address)]
+	if s == nil {
+		s = &service{address: string(address)}
+		r.byAddress[s.address] = s
+		r.lookUp(s)
+	}
+	return s
+}
+
+func (s *service) reachable() bool { return s.group != nil && s.group.usable() }
+
+func (r *Router) enqueue(s *service, c *call) {
+	if c.prev = s.last; s.last == nil {
+		s.first, s.due = c, never
+	} else {
+		s.last.next = c
+	}
+	s.last = c
+	if !s.listed {
+		s.listed = true
+		r.active = append(r.active, s)
+	}
+}
+
+func (s *service) remove(c *call) {
+	if c.prev == nil {
+		s.first = c.next
+	} else {
+		c.prev.next = c.next
+	}
+	if c.next == nil {
+		s.last = c.prev
+	} else {
+		c.next.prev = c.prev
+	}
+	if s.first == nil {
+		s.throttled = false
+	}
+}
+
+// learnRoute follows a service to a newer owner at once: this is on the path of a move's stall.
+func (r *Router) learnRoute(s *service, route grid.Route) {
+	if route.Epoch <= s.route.Epoch || route.Owner >= grid.MaxGroups {
+		return
+	}
+	if s.group != nil {
+		r.counts.reroutes.Add(1)
+	}
+	s.route, s.group = route, r.group(route.Owner)
+	r.resendService(s)
+}
+
+func (r *Router) resendService(s *service) {
+	s.throttled = false
+	for c := s.first; c != nil; c = c.next {
+		if c.state == closing {
+			continue
+		}
+		if c.state = queued; s.reachable() {
+			r.send(c)
+		}
+	}
+}
+
+func (r *Router) throttle(s *service) {
+	if !s.throttled {
+		s.throttled, s.pause, s.releaseAt, s.answers = true, tickEvery, r.now, 0
+	}
+}
+
+// release sends a throttled service twice what it has answered since the last portion. So a full mailbox
+// costs its group a bounded share of wasted attempts, and one that has emptied is soon fed at full rate.
+func (r *Router) release(s *service) {
+	if s.answers == 0 {
+		s.pause = min(2*s.pause, longestPause)
+	} else {
+		s.pause = tickEvery
+	}
+	portion, sent := max(leastPortion, 2*s.answers), 0
+	for c := s.first; c != nil && sent < portion; c = c.next {
+		if c.state == queued {
+			r.send(c)
+			sent++
+		}
+	}
+	s.answers, s.releaseAt = 0, r.now+s.pause
+	// A service that answers, and has caught up, is let go. One that only bounces keeps its long pause.
+	s.throttled = sent == portion || sent > 0 && s.pause > tickEvery
+}
+
+func (r *Router) tendServices() {
+	r.active = slices.DeleteFunc(r.active, func(s *service) bool {
+		if s.first != nil && s.due <= r.now {
+			r.review(s)
+		}
+		if s.first == nil {
+			s.listed = false
+			r.forgetIfUnknown(s)
+			return true
+		}
+		if s.throttled && s.reachable() && (s.releaseAt <= r.now || s.answers > 0) {
+			r.release(s)
+		}
+		if s.group != nil {
+			s.group.wanted = true
+		}
+		if !s.reachable() {
+			r.lookUpAgain(s)
+		}
+		return false
+	})
+}
+
+// review ends the calls whose time is up, and resends those that seem lost.
+func (r *Router) review(s *service) {
+	due := never
+	for c, next := s.first, (*call)(nil); c != nil; c = next {
+		next = c.next
+		deadline, live := r.expire(c)
+		switch due = min(due, deadline); {
+		case live && c.state == closing:
+			due = min(due, c.sentAt+closingWait)
+		case live && c.state == flying:
+			r.resendIfLost(c)
+			due = min(due, c.sentAt+c.backoff)
+		}
+	}
+	s.due = max(due, r.now+leastReview)
+}
+
+// resendIfLost tells loss from overload. A mailbox is served in order, so while a service is answering
+// calls that were sent no later than this one, this one is only waiting, and a resend would add to the load.
+func (r *Router) resendIfLost(c *call) {
+	s := c.service
+	silent, overtaken := r.now-s.answeredAt >= c.backoff, s.reached > c.sentAt
+	if r.now-c.sentAt < c.backoff || !s.reachable() || !silent && !overtaken {
+		return
+	}
+	if silent {
+		r.lookUpAgain(s) // it may have moved, from a group that has since died
+	}
+	c.backoff = min(2*c.backoff, lastResend)
+	r.send(c)
+}

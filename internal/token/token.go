@@ -1,0 +1,175 @@
+// Package token makes and checks the bearer tokens of the public API.
+//
+// A token is a JSON Web Token, signed with a key that only the gateways and the grid's owner hold. So a
+// gateway checks it without asking anyone, and calls flow while the registry is down. The price is that a
+// token can't be taken back by forgetting it: Revocations lists those that must be turned away.
+package token
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"meridian/internal/grid"
+	"meridian/internal/wire"
+)
+
+// A Role says what a token may do.
+type Role string
+
+// The roles. Call and View don't include each other: a dashboard changes nothing, and an application
+// learns nothing about its neighbours.
+const (
+	Call    Role = "call"    // call services
+	View    Role = "view"    // read status and metrics
+	Deploy  Role = "deploy"  // both, and create, upgrade, delete, export and import services
+	Operate Role = "operate" // everything
+)
+
+// ParseRole checks the name of a role.
+func ParseRole(s string) (Role, error) {
+	switch r := Role(s); r {
+	case Call, View, Deploy, Operate:
+		return r, nil
+	}
+	return "", fmt.Errorf("%q is not a role: give call, view, deploy or operate", s)
+}
+
+// Allows reports whether a token with role r may do what needs the other role.
+func (r Role) Allows(needed Role) bool {
+	return r == needed || r == Operate || r == Deploy && (needed == Call || needed == View)
+}
+
+// Claims are what a token says of its bearer. Limits hold at each gateway separately.
+type Claims struct {
+	ID       string // names the token in revocations; Sign draws one if it is empty
+	Subject  string // who bears it: the owner of its sessions, and the name in the audit trail
+	Role     Role
+	Expires  time.Time
+	Rate     int // calls and requests a second; 0 is no limit
+	InFlight int // unanswered calls; 0 is DefaultInFlight
+}
+
+const (
+	// DefaultInFlight carries a million calls a second through a wait of half a second.
+	DefaultInFlight = 1 << 19
+	// MaxSubjectBytes bounds Claims.Subject.
+	MaxSubjectBytes = 128
+
+	maxTokenBytes = 4 << 10
+	keyBytes      = 32
+	issuer        = "meridian"
+)
+
+// The reasons for turning a token away.
+var (
+	ErrInvalid = errors.New("the token was not issued by this grid")
+	ErrExpired = errors.New("the token has expired")
+	ErrRevoked = errors.New("the token has been revoked")
+)
+
+// NewID draws a token's id.
+func NewID() string { return strings.ToLower(rand.Text()[:16]) }
+
+// Session returns the grid's name for one of the bearer's sessions. It depends on the subject and not on
+// the token, so a session outlives the token that began it.
+func (c *Claims) Session(name []byte) grid.SessionID {
+	var buffer [256]byte
+	sum := sha256.Sum256(append(wire.Bytes(buffer[:0], c.Subject), name...))
+	return grid.SessionID{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+func (c *Claims) check() error {
+	switch {
+	case c.Subject == "" || len(c.Subject) > MaxSubjectBytes || !utf8.ValidString(c.Subject):
+		return fmt.Errorf("a token needs a subject: text of 1 to %d bytes", MaxSubjectBytes)
+	case c.ID == "":
+		return errors.New("a token needs an id")
+	case c.Expires.IsZero():
+		return errors.New("a token needs an expiry")
+	case c.Rate < 0 || c.InFlight < 0:
+		return errors.New("a token's limits can't be negative")
+	}
+	_, err := ParseRole(string(c.Role))
+	return err
+}
+
+type payload struct {
+	jwt.RegisteredClaims
+	Role     Role `json:"role"`
+	Rate     int  `json:"rate,omitempty"`
+	InFlight int  `json:"in_flight,omitempty"`
+}
+
+// A Key signs and checks a grid's tokens. Whoever holds it can make any token.
+type Key []byte
+
+// NewKey draws a key.
+func NewKey() Key {
+	key := make(Key, keyBytes)
+	rand.Read(key)
+	return key
+}
+
+// Encode returns the key as the contents of a file.
+func (k Key) Encode() []byte { return append(hex.AppendEncode(nil, k), '\n') }
+
+// ParseKey is the inverse of Key.Encode.
+func ParseKey(text []byte) (Key, error) {
+	key, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil {
+		return nil, errWeakKey
+	}
+	return key, Key(key).Check()
+}
+
+var errWeakKey = fmt.Errorf("a token key is at least %d bytes, written in hexadecimal", keyBytes)
+
+// Check refuses a key that is short enough to guess.
+func (k Key) Check() error {
+	if len(k) < keyBytes {
+		return errWeakKey
+	}
+	return nil
+}
+
+// Sign makes a token.
+func (k Key) Sign(c Claims) (string, error) {
+	if c.ID == "" {
+		c.ID = NewID()
+	}
+	if err := errors.Join(k.Check(), c.check()); err != nil {
+		return "", err
+	}
+	registered := jwt.RegisteredClaims{Issuer: issuer, ID: c.ID, Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(c.Expires)}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{registered, c.Role, c.Rate, c.InFlight}).SignedString([]byte(k))
+}
+
+// Verify returns the claims of a token that k has signed, and that has not expired by now.
+func (k Key) Verify(token string, now time.Time) (Claims, error) {
+	if len(token) > maxTokenBytes || k.Check() != nil {
+		return Claims{}, ErrInvalid
+	}
+	var p payload
+	_, err := jwt.ParseWithClaims(token, &p, func(*jwt.Token) (any, error) { return []byte(k), nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithIssuer(issuer), jwt.WithStrictDecoding(),
+		jwt.WithExpirationRequired(), jwt.WithTimeFunc(func() time.Time { return now }))
+	if errors.Is(err, jwt.ErrTokenExpired) {
+		return Claims{}, ErrExpired
+	} else if err != nil {
+		return Claims{}, ErrInvalid
+	}
+	c := Claims{ID: p.ID, Subject: p.Subject, Role: p.Role, Expires: p.ExpiresAt.Time, Rate: p.Rate, InFlight: p.InFlight}
+	if c.check() != nil {
+		return Claims{}, ErrInvalid
+	}
+	return c, nil
+}
