@@ -1,0 +1,211 @@
+package store
+
+import (
+	"bytes"
+	"unsafe"
+)
+
+const (
+	// One write may sweep sweepChunks chunks, and more in proportion to its own size. After the
+	// first lenientChunks even hot records go, so a cache that is hot all over still makes room.
+	sweepChunks   = 16
+	lenientChunks = 6
+)
+
+// A cache holds recently used pairs, and all that have been written since the last finished
+// checkpoint. A record is in one of three states, told by its epoch, so that starting or finishing
+// a checkpoint changes them all without visiting any:
+//
+//	dirty   written since the last cut    overwritten in place   never evicted
+//	frozen  in the running checkpoint     copied on write        never evicted
+//	clean   the same as the disk          overwritten in place   evicted unless it is hot
+//
+// The checkpoint's lane reads frozen records where they lay at the cut. Only their hot and dead
+// marks, which it doesn't read, may change, and their chunks aren't reused until it has finished.
+type cache struct {
+	ring
+	index   index
+	budget  int
+	dirty   *generation
+	frozen  *generation // nil unless a checkpoint is running
+	retired []int       // swept chunks that the checkpoint may still be reading
+}
+
+// A generation lists the records written between two cuts.
+type generation struct {
+	epoch   uint32
+	bytes   int
+	changes []change           // changes[0] is unused, and ends every chain
+	latest  map[SpaceID]uint32 // the head of each space's chain of changes
+	sorted  map[SpaceID]*sortedKeys
+}
+
+type change struct {
+	address  address // 0 if the change was undone
+	previous uint32  // in the same space
+}
+
+const changeBytes = int(unsafe.Sizeof(change{}))
+
+func newCache(budget int) *cache {
+	return &cache{ring: newRing(budget), index: newIndex(), budget: budget, dirty: newGeneration(1, 0)}
+}
+
+func newGeneration(epoch uint32, expected int) *generation {
+	return &generation{epoch: epoch, changes: make([]change, 1, expected+1), latest: map[SpaceID]uint32{}}
+}
+
+func (c *cache) isDirty(r *record) bool  { return r.epoch == c.dirty.epoch }
+func (c *cache) isFrozen(r *record) bool { return c.frozen != nil && r.epoch == c.frozen.epoch }
+
+// A place is the result of a lookup. It is valid until the cache next changes.
+type place struct {
+	*record // nil if the key isn't cached
+	address address
+	hash    uint32
+}
+
+func (c *cache) find(sp SpaceID, key []byte) place {
+	hash := c.index.hash(sp, key)
+	for i := c.index.home(hash); ; i = c.index.after(i) {
+		cell := c.index.cells[i]
+		if cell.address == 0 {
+			return place{hash: hash}
+		}
+		if cell.hash == hash {
+			if r := c.at(cell.address); r.space == sp && bytes.Equal(r.key(), key) {
+				return place{r, cell.address, hash}
+			}
+		}
+	}
+}
+
+// fill caches what the disk holds for a key that wasn't found.
+func (c *cache) fill(p place, sp SpaceID, key, value []byte, absent bool) {
+	p = c.replace(p, sp, key, value)
+	p.absent = absent
+	c.makeRoom(p.needed())
+}
+
+// write changes a key. If it wasn't found, unborn says that the disk is known to lack it.
+func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn bool) {
+	g := c.dirty
+	var position uint32
+	cached := p.record != nil
+	switch {
+	case cached && c.isDirty(p.record):
+		position, unborn = p.change, p.unborn
+		g.bytes -= p.needed()
+	case cached:
+		unborn = p.absent && !c.isFrozen(p.record)
+	}
+	// A key that comes back to life is listed afresh, because scans learn of keys from the list.
+	if position != 0 && (p.absent || absent && unborn) {
+		g.changes[position].address, position = 0, 0
+	}
+
+	size := recordSize(len(key), len(value))
+	if cached && size <= int(p.size) && !c.isFrozen(p.record) {
+		p.valueLen = uint32(len(value))
+		copy(p.value(), value)
+	} else {
+		p = c.replace(p, sp, key, value)
+	}
+	p.absent, p.unborn, p.hot, p.epoch = absent, unborn, cached && !absent, 0
+	if !absent || !unborn { // otherwise it is the same as the disk again
+		if position == 0 {
+			position = g.add(sp)
+		}
+		p.epoch, p.change = g.epoch, position
+		g.changes[position].address = p.address
+		g.bytes += size
+	}
+	c.makeRoom(size)
+}
+
+func (g *generation) add(sp SpaceID) uint32 {
+	position := uint32(len(g.changes))
+	g.changes = append(g.changes, change{previous: g.latest[sp]})
+	g.latest[sp] = position
+	g.bytes += changeBytes
+	return position
+}
+
+// replace makes a new clean record for a key, in place of its old one if it has one.
+func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
+	size := recordSize(len(key), len(value))
+	a := c.allocate(size)
+	r := c.at(a)
+	*r = record{space: sp, size: uint32(size), keyLen: uint32(len(key)), valueLen: uint32(len(value))}
+	copy(r.key(), key)
+	copy(r.value(), value)
+	if old.record == nil {
+		c.index.insert(old.hash, a)
+	} else {
+		old.dead = true
+		c.index.move(old.hash, old.address, a)
+	}
+	return place{r, a, old.hash}
+}
+
+// makeRoom does a bounded share of the work of getting back within budget. It comes last in each
+// operation, when the arguments, which may point into the cache, are no longer needed.
+func (c *cache) makeRoom(added int) {
+	if c.bytes <= c.budget {
+		return
+	}
+	unwritten := c.dirty.bytes
+	if c.frozen != nil {
+		unwritten += c.frozen.bytes
+	}
+	// Sweeping a ring that is full of records that must stay would only move them round.
+	limit := max(c.budget, unwritten+unwritten/2+2*c.chunkBytes)
+	most := min(len(c.queue), sweepChunks+2*added/c.chunkBytes)
+	for swept := 0; swept < most && c.bytes > limit; swept++ {
+		c.sweep(c.takeOldest(), swept < lenientChunks)
+	}
+}
+
+// sweep empties a chunk: records that stay go to the ring's tail, and the rest are forgotten.
+func (c *cache) sweep(number int, keepHot bool) {
+	inCheckpoint := false
+	for offset, used := 0, c.chunks[number].used; offset < used; {
+		a := c.address(number, offset)
+		r := c.at(a)
+		offset += int(r.size)
+		inCheckpoint = inCheckpoint || c.isFrozen(r) && c.frozen.changes[r.change].address == a
+		if r.dead {
+			continue
+		}
+		p := place{r, a, c.index.hash(r.space, r.key())}
+		if !c.isDirty(r) && !c.isFrozen(r) && !(r.hot && keepHot) {
+			c.index.remove(p.hash, a)
+			continue
+		}
+		moved := c.replace(p, r.space, r.key(), r.value())
+		moved.epoch, moved.change, moved.absent, moved.unborn = r.epoch, r.change, r.absent, r.unborn
+		if c.isDirty(r) {
+			c.dirty.changes[r.change].address = moved.address
+		}
+	}
+	if inCheckpoint {
+		c.retired = append(c.retired, number)
+	} else {
+		c.free(number)
+	}
+}
+
+// freeze starts a checkpoint of the dirty records.
+func (c *cache) freeze() *generation {
+	c.frozen = c.dirty
+	c.dirty = newGeneration(c.frozen.epoch+1, len(c.frozen.changes))
+	return c.frozen
+}
+
+// thaw makes the frozen records clean, now that the disk has them.
+func (c *cache) thaw() {
+	for _, number := range c.retired {
+		c.free(number)
+	}
+	c.frozen, c.retired = nil, c.retired[:0]
+}

@@ -1,0 +1,233 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	statePieceBytes = 256 << 10
+
+	// A dropped space of this size is cut out of the tables at once. Doing so cancels the
+	// compactions that overlap it, so smaller ones are left for compactions to find.
+	exciseBytes = 4 << 20
+)
+
+// A Checkpoint is the store as it was at one log index, on its way to the disk.
+type Checkpoint struct {
+	store   *Store
+	era     uint64
+	index   uint64
+	state   [][]byte
+	drops   []SpaceID
+	changes *generation
+	memory  chunkTable
+	written bool
+}
+
+// Cut starts a checkpoint of everything written so far, together with the caller's own state,
+// whose parts must not change until Write returns. The last checkpoint must have been finished.
+func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
+	if s.running != nil {
+		panic("store: a checkpoint is already running")
+	}
+	s.running = &Checkpoint{
+		store: s, era: s.era, index: index, state: state, drops: s.drops,
+		changes: s.cache.freeze(),
+		memory:  chunkTable{slices.Clone(s.cache.chunks), s.cache.offsetBits},
+	}
+	s.drops = nil
+	return s.running
+}
+
+// Finish ends a checkpoint whose Write has returned, and lets its records be evicted.
+func (s *Store) Finish(c *Checkpoint) {
+	if c != s.running {
+		return // a restore has superseded it
+	}
+	s.running = nil
+	s.closeIterators()
+	if !c.written {
+		s.fail(errors.New("a checkpoint was finished without being written"))
+	}
+	s.cache.thaw()
+}
+
+// Write makes the checkpoint durable, all or nothing, while the machine lane goes on.
+// If it fails, so has the store.
+func (c *Checkpoint) Write() error {
+	s := c.store
+	if err := s.enterEra(c.era); err != nil {
+		return err
+	}
+	defer s.leave()
+	if err := c.write(); err != nil {
+		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
+	}
+	c.written = true
+	return nil
+}
+
+func (c *Checkpoint) write() error {
+	s := c.store
+	if _, restoring := s.Restoring(); restoring {
+		return ErrRestoring
+	}
+	// The state gets a table of its own, which replaces the last one without ever being compacted.
+	state, data := s.newTable(), s.newTable()
+	defer state.discard()
+	defer data.discard()
+	c.writeState(state)
+	slices.Sort(c.drops)
+	c.drops = slices.Compact(c.drops)
+	dropped, err := c.writeDrops(data)
+	if err != nil {
+		return err
+	}
+	c.writeChanges(data)
+	if err := s.ingest(savedRange, nil, state, data); err != nil {
+		return err
+	}
+	return s.reclaim(dropped)
+}
+
+func (c *Checkpoint) writeState(t *table) {
+	var length uint64
+	for _, part := range c.state {
+		length += uint64(len(part))
+	}
+	t.set(savedKey, be.AppendUint64(be.AppendUint64(nil, c.index), length))
+
+	var number uint32
+	piece := make([]byte, 0, min(length, statePieceBytes))
+	for _, part := range c.state {
+		for len(part) > 0 {
+			n := min(len(part), statePieceBytes-len(piece))
+			piece, part, length = append(piece, part[:n]...), part[n:], length-uint64(n)
+			if len(piece) == statePieceBytes || length == 0 {
+				t.set(be.AppendUint32([]byte{tagSaved}, number), piece)
+				piece, number = piece[:0], number+1
+			}
+		}
+	}
+}
+
+// writeDrops deletes the dropped spaces that have anything on the disk, and returns their ranges.
+func (c *Checkpoint) writeDrops(t *table) (dropped []pebble.KeyRange, err error) {
+	if len(c.drops) == 0 {
+		return nil, nil
+	}
+	// Any intake that got past the drop has landed before this view is taken.
+	it, err := c.store.view()
+	if err != nil {
+		return nil, err
+	}
+	for _, sp := range c.drops {
+		r := spaceRange(sp)
+		if it.SetBounds(r.Start, r.End); it.First() {
+			t.deleteRange(r)
+			dropped = append(dropped, r)
+		} else if it.Error() != nil {
+			break
+		}
+	}
+	return dropped, it.Close()
+}
+
+// reclaim gives back the room of large dropped spaces. If a crash prevents it, compactions do.
+func (s *Store) reclaim(dropped []pebble.KeyRange) error {
+	for _, r := range dropped {
+		size, err := s.db.EstimateDiskUsage(r.Start, r.End)
+		if err == nil && size >= exciseBytes {
+			err = s.db.Excise(context.Background(), r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A sortItem lets most comparisons be made without visiting the records.
+type sortItem struct {
+	abbreviation uint64
+	address      address
+}
+
+func (c *Checkpoint) writeChanges(t *table) {
+	var items []sortItem
+	var key []byte
+	for _, sp := range slices.Sorted(maps.Keys(c.changes.latest)) {
+		if _, dropped := slices.BinarySearch(c.drops, sp); dropped {
+			continue
+		}
+		items = c.sortSpace(sp, items[:0])
+		for _, item := range items {
+			r := c.memory.at(item.address)
+			if key = appendDataKey(key[:0], sp, r.key()); r.absent {
+				t.delete(key)
+			} else {
+				t.set(key, r.value())
+			}
+		}
+	}
+}
+
+// sortSpace abbreviates each key to the eight bytes after the prefix that they all share.
+func (c *Checkpoint) sortSpace(sp SpaceID, items []sortItem) []sortItem {
+	var shared []byte
+	g := c.changes
+	for i := g.latest[sp]; i != 0; i = g.changes[i].previous {
+		if a := g.changes[i].address; a != 0 {
+			key := c.memory.at(a).key()
+			if len(items) == 0 {
+				shared = key
+			}
+			shared = commonPrefix(shared, key)
+			items = append(items, sortItem{address: a})
+		}
+	}
+	for i := range items {
+		var word [8]byte
+		copy(word[:], c.memory.at(items[i].address).key()[len(shared):])
+		items[i].abbreviation = be.Uint64(word[:])
+	}
+	slices.SortFunc(items, func(a, b sortItem) int {
+		if a.abbreviation != b.abbreviation {
+			return cmp.Compare(a.abbreviation, b.abbreviation)
+		}
+		return bytes.Compare(c.memory.at(a.address).key(), c.memory.at(b.address).key())
+	})
+	return items
+}
+
+func commonPrefix(a, b []byte) []byte {
+	n := 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
+}
+
+// Saved returns the last checkpoint's index and state. They are zero for a new store,
+// and from the start of a restore until its last page.
+func (s *Store) Saved() (index uint64, state []byte, err error) {
+	snap, err := s.Pin()
+	if errors.Is(err, ErrRestoring) {
+		return 0, nil, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	defer snap.Close()
+	if state, err = snap.State(); err != nil {
+		return 0, nil, err
+	}
+	return snap.Index(), state, nil
+}

@@ -1,0 +1,74 @@
+package store
+
+import "hash/maphash"
+
+const minIndexBits = 6
+
+// An index finds records by key: an open-addressed table with linear probing. A cell holds 32 bits
+// of the hash beside the address, so a lookup usually touches one cell and one record, and growing
+// or deleting touches no record at all.
+//
+// The seed is random so that a service can't choose keys that collide. Nothing that can be
+// observed depends on it, not even which records are evicted.
+type index struct {
+	cells []cell
+	shift uint // a hash's top bits are its home
+	count int
+	seed  maphash.Seed
+}
+
+type cell struct {
+	hash    uint32
+	address address
+}
+
+func newIndex() index {
+	return index{cells: make([]cell, 1<<minIndexBits), shift: 32 - minIndexBits, seed: maphash.MakeSeed()}
+}
+
+func (x *index) hash(sp SpaceID, key []byte) uint32 {
+	return uint32((maphash.Bytes(x.seed, key) ^ uint64(sp)) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+func (x *index) home(hash uint32) int { return int(hash >> x.shift) }
+func (x *index) after(i int) int      { return (i + 1) & (len(x.cells) - 1) }
+
+// position returns the cell that holds an address, or the first free one if the address is 0.
+func (x *index) position(hash uint32, a address) int {
+	i := x.home(hash)
+	for x.cells[i].address != a {
+		i = x.after(i)
+	}
+	return i
+}
+
+func (x *index) insert(hash uint32, a address) {
+	if x.count++; x.count > len(x.cells)/8*5 {
+		x.grow()
+	}
+	x.cells[x.position(hash, 0)] = cell{hash, a}
+}
+
+func (x *index) grow() {
+	old := x.cells
+	x.cells, x.shift = make([]cell, 2*len(old)), x.shift-1
+	for _, c := range old {
+		if c.address != 0 {
+			x.cells[x.position(c.hash, 0)] = c
+		}
+	}
+}
+
+func (x *index) move(hash uint32, from, to address) { x.cells[x.position(hash, from)].address = to }
+
+// remove closes the gap that it leaves, so that lookups never wade through deleted cells.
+func (x *index) remove(hash uint32, a address) {
+	gap, mask := x.position(hash, a), len(x.cells)-1
+	for i := x.after(gap); x.cells[i].address != 0; i = x.after(i) {
+		if (i-x.home(x.cells[i].hash))&mask >= (i-gap)&mask {
+			x.cells[gap], gap = x.cells[i], i
+		}
+	}
+	x.cells[gap] = cell{}
+	x.count--
+}

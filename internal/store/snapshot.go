@@ -1,0 +1,167 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// ReadPage returns a space's pairs from a key on, as of the last checkpoint or intake: about
+// maxBytes of them, and at least one. Next is where the following page starts, or nil at the end.
+func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (page, next []byte, err error) {
+	if err := s.enter(); err != nil {
+		return nil, nil, err
+	}
+	defer s.leave()
+	it, err := s.view()
+	if err != nil {
+		return nil, nil, err
+	}
+	page, next = readPage(it, dataRange(sp, from), dataPrefixBytes, maxBytes)
+	if err := s.fail(it.Close()); err != nil {
+		return nil, nil, err
+	}
+	return page, next, nil
+}
+
+// readPage leaves any error in the iterator. It strips the first skip bytes from each key.
+func readPage(it *pebble.Iterator, r pebble.KeyRange, skip, maxBytes int) (page, next []byte) {
+	const small, large = 16 << 10, 16 << 20
+	it.SetBounds(r.Start, r.End)
+	for ok := it.First(); ok; ok = it.Next() {
+		key, value := it.Key()[skip:], it.Value()
+		if len(page) > 0 && len(page)+len(key)+len(value) > maxBytes {
+			return page, bytes.Clone(key)
+		}
+		// Most spaces are tiny. One that isn't will probably fill the page, so grow it only once.
+		if full := min(maxBytes, large) + 16; len(page) > small && cap(page) < full {
+			page = append(make([]byte, 0, full), page...)
+		}
+		page = AppendPair(page, key, value)
+	}
+	return page, nil
+}
+
+// A Snapshot is the whole store as of one checkpoint, with the intakes that had landed when it was
+// pinned. It keeps those files on the disk until it is closed. Any lane may use it.
+type Snapshot struct {
+	store      *Store
+	index      uint64
+	stateBytes uint64
+
+	mu   sync.Mutex
+	iter *pebble.Iterator // nil once closed
+}
+
+// Pin takes a snapshot. Closing or restoring the store closes it.
+func (s *Store) Pin() (*Snapshot, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	if _, restoring := s.Restoring(); restoring {
+		return nil, ErrRestoring
+	}
+	it, err := s.view()
+	if err != nil {
+		return nil, err
+	}
+	p := &Snapshot{store: s, iter: it}
+	if it.SeekPrefixGE(savedKey) {
+		if head := it.Value(); len(head) == 16 {
+			p.index, p.stateBytes = be.Uint64(head), be.Uint64(head[8:])
+		} else {
+			err = fmt.Errorf("%w: the checkpoint's record is malformed", ErrDamaged)
+		}
+	} else {
+		err = it.Error()
+	}
+	if err != nil {
+		it.Close()
+		return nil, s.fail(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.snapshots[p] = struct{}{}
+	return p, nil
+}
+
+// Index returns the log index of the snapshot's checkpoint, or 0 if there had been none.
+func (p *Snapshot) Index() uint64 { return p.index }
+
+// State returns the state that was saved with the snapshot's checkpoint.
+func (p *Snapshot) State() (state []byte, err error) {
+	err = p.read(func(it *pebble.Iterator) {
+		it.SetBounds([]byte{tagSaved, 0}, savedRange.End)
+		for ok := it.First(); ok; ok = it.Next() {
+			if state == nil {
+				state = make([]byte, 0, min(p.stateBytes, 1<<30))
+			}
+			state = append(state, it.Value()...)
+		}
+	})
+	if err == nil && uint64(len(state)) != p.stateBytes {
+		err = p.store.fail(fmt.Errorf("%w: the saved state has %d bytes, not %d", ErrDamaged, len(state), p.stateBytes))
+	}
+	return state, err
+}
+
+// ReadPage is like [Store.ReadPage] over everything, for a peer's [Store.Restore]. Its keys are opaque.
+func (p *Snapshot) ReadPage(from []byte, maxBytes int) (page, next []byte, err error) {
+	r := sharedRange
+	if len(from) > 0 {
+		if !contains(r, from) {
+			return nil, nil, fmt.Errorf("%w: no page starts at that key", ErrBadPage)
+		}
+		r.Start = from
+	}
+	err = p.read(func(it *pebble.Iterator) { page, next = readPage(it, r, 0, maxBytes) })
+	return page, next, err
+}
+
+// ReadSpace is [Store.ReadPage] as of the snapshot.
+func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (page, next []byte, err error) {
+	err = p.read(func(it *pebble.Iterator) { page, next = readPage(it, dataRange(sp, from), dataPrefixBytes, maxBytes) })
+	return page, next, err
+}
+
+// Get returns a copy of a key's value as of the snapshot.
+func (p *Snapshot) Get(sp SpaceID, key []byte) (value []byte, found bool, err error) {
+	err = p.read(func(it *pebble.Iterator) {
+		it.SetBounds(nil, nil)
+		if found = it.SeekPrefixGE(appendDataKey(nil, sp, key)); found {
+			value = bytes.Clone(it.Value())
+		}
+	})
+	return value, found, err
+}
+
+func (p *Snapshot) read(use func(*pebble.Iterator)) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.iter == nil {
+		return ErrClosed
+	}
+	use(p.iter)
+	return p.store.fail(p.iter.Error())
+}
+
+// Close releases the snapshot's files. It may be called more than once.
+func (p *Snapshot) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.iter == nil {
+		return
+	}
+	p.store.fail(p.iter.Close())
+	p.iter = nil
+	p.store.mu.Lock()
+	defer p.store.mu.Unlock()
+	delete(p.store.snapshots, p)
+}
+
+func contains(r pebble.KeyRange, key []byte) bool {
+	return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0
+}

@@ -1,0 +1,290 @@
+// Package store holds a replica's keys and values: Pebble under a write-back cache.
+//
+// The Raft log is the only write-ahead log, so the disk need only hold the state as of some log
+// index. Writes stay in the cache until a checkpoint sorts them into a table and ingests it together
+// with that index. Bulk copies are ingested the same way. Nothing else writes to Pebble, so after a
+// crash the disk is at exactly one checkpoint, and each copy at exactly one page.
+//
+// Keys live in numbered spaces, one for each copy of a service, which are copied and dropped whole.
+//
+// The package has no clock, and no goroutines but Pebble's, whose timing changes no answer.
+// Its caller runs it on serial lanes. The machine lane reads and writes through the cache, without
+// locks: Get, Put, Delete, Set, Unset, Scan, Drop, Dirty, Cut and Finish. Everything else is for
+// background lanes, which see only what is on the disk.
+//
+// The first I/O error or bad checksum fails the store for good: see [Store.Err].
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrDamaged reports bytes on disk that are not the ones that were written.
+	ErrDamaged = errors.New("the store is damaged")
+	// ErrFormat reports a store written in a format that this build doesn't know.
+	ErrFormat = errors.New("the store has an unknown format")
+	// ErrClosed reports the use of something that has been closed, or superseded by a restore.
+	ErrClosed = errors.New("closed")
+	// ErrRestoring reports the use of a store whose restore is unfinished.
+	ErrRestoring = errors.New("the store is being restored")
+	// ErrDropped reports an intake into a space that has been dropped.
+	ErrDropped = errors.New("the space has been dropped")
+)
+
+// The format's version is the name of an empty file, which can't be half written.
+const (
+	formatPrefix = "store-format-"
+	formatName   = formatPrefix + "1"
+)
+
+// A SpaceID names an ordered set of keys. Every value is valid.
+type SpaceID uint64
+
+// Options tune a store. They may differ from one Open to the next, and zero picks a default.
+type Options struct {
+	// CacheBytes is the write-back cache's budget. It is exceeded while unwritten records take more
+	// than two thirds of it, and by the memory that a running checkpoint holds on to.
+	CacheBytes int
+	// BlockCacheBytes is the budget for Pebble's filters, indices and blocks.
+	BlockCacheBytes int
+	// IntakeBytes is how much of a bulk copy is made durable at a time.
+	IntakeBytes int
+	Log         *slog.Logger
+	// OnDamage is called once, on any goroutine, if the store fails after it has opened.
+	// It must not call the store.
+	OnDamage func(error)
+}
+
+// A Store is one replica's state.
+type Store struct {
+	machine
+
+	fs           vfs.FS
+	dir          string
+	lock         *pebble.Lock
+	db           *pebble.DB
+	tableOptions sstable.WriterOptions
+	intakeBytes  int
+
+	failure  atomic.Pointer[error]
+	onDamage atomic.Pointer[func(error)]
+	restore  atomic.Pointer[uint64] // the id of the unfinished restore
+	staged   atomic.Uint64          // numbers the tables being built
+	ingests  atomic.Uint64
+	dropped  recentDrops
+
+	// Background work holds life for reading; Close and Restore wait for it, and start a new era.
+	life   sync.RWMutex
+	era    uint64
+	closed bool
+
+	ingesting sync.Mutex
+
+	mu        sync.Mutex
+	snapshots map[*Snapshot]struct{}
+}
+
+// Open opens the store in dir, or creates it.
+func Open(fsys vfs.FS, dir string, o Options) (*Store, error) {
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, defaultBlockCacheBytes)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	s := &Store{
+		machine:     machine{cache: newCache(cmp.Or(o.CacheBytes, defaultCacheBytes))},
+		fs:          fsys,
+		dir:         fsys.PathJoin(dir),
+		intakeBytes: cmp.Or(o.IntakeBytes, defaultIntakeBytes),
+		snapshots:   map[*Snapshot]struct{}{},
+	}
+	err := s.open(o)
+	if o.OnDamage != nil && err == nil {
+		s.onDamage.Store(&o.OnDamage)
+	}
+	if err = cmp.Or(err, s.Err()); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+func (s *Store) open(o Options) (err error) {
+	if err := s.fs.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	if s.lock, err = pebble.LockDirectory(s.dir, s.fs); err != nil {
+		return err
+	}
+	if err := s.prepareDir(); err != nil {
+		return err
+	}
+	options := s.pebbleOptions(o)
+	if s.db, err = openPebble(s.dir, options); err != nil {
+		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
+		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
+	}
+	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
+	id, _, restoring, err := s.readProgress(restoreKey)
+	if restoring {
+		s.restore.Store(&id)
+	}
+	return err
+}
+
+func openPebble(dir string, o *pebble.Options) (db *pebble.DB, err error) {
+	defer func() {
+		if r := recover(); r != nil { // Pebble's answer to some manifests that make no sense
+			err = fmt.Errorf("%v", r)
+		}
+	}()
+	return pebble.Open(dir, o)
+}
+
+// prepareDir checks or records the format, and deletes the tables that a crash left unfinished.
+func (s *Store) prepareDir() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, formatPrefix) && name != formatName {
+			return fmt.Errorf("%w: %s", ErrFormat, name)
+		}
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, stagedSuffix) {
+			if err := s.fs.Remove(s.fs.PathJoin(s.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	if !slices.Contains(names, formatName) {
+		f, err := s.fs.Create(s.fs.PathJoin(s.dir, formatName), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := f.Close(); err != nil {
+			return err
+		}
+	}
+	return syncUpward(s.fs, s.dir)
+}
+
+// syncUpward syncs a directory and its ancestors, up to one that this process can't have changed.
+func syncUpward(fsys vfs.FS, dir string) error {
+	for child := ""; dir != child; child, dir = dir, fsys.PathDir(dir) {
+		f, err := fsys.OpenDir(dir)
+		if err == nil {
+			err = errors.Join(f.Sync(), f.Close())
+		}
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Err returns the store's first failure. After one, the machine lane's answers mean nothing,
+// so it must check before it lets anything that it has computed be seen. Any lane may ask.
+func (s *Store) Err() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// fail records an error, if there is one, and returns the store's first.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	failure := err
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
+		failure = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if s.failure.CompareAndSwap(nil, &failure) {
+		if report := s.onDamage.Load(); report != nil {
+			(*report)(failure)
+		}
+	}
+	return s.Err()
+}
+
+func (s *Store) usable() error {
+	if s.closed {
+		return ErrClosed
+	}
+	return s.Err()
+}
+
+// enter begins a piece of background work, which must leave unless it gets an error.
+func (s *Store) enter() error {
+	s.life.RLock()
+	err := s.usable()
+	if err != nil {
+		s.leave()
+	}
+	return err
+}
+
+// enterEra is enter for work that began earlier, and that a restore would have superseded.
+func (s *Store) enterEra(era uint64) error {
+	err := s.enter()
+	if err == nil && era != s.era {
+		s.leave()
+		return ErrClosed
+	}
+	return err
+}
+
+func (s *Store) leave() { s.life.RUnlock() }
+
+// forget ends an era, letting go of everything in memory that describes the disk.
+func (s *Store) forget() {
+	s.era++
+	s.mu.Lock()
+	snapshots := slices.Collect(maps.Keys(s.snapshots))
+	s.mu.Unlock()
+	for _, p := range snapshots {
+		p.Close()
+	}
+	s.closeIterators()
+	s.cache.close()
+	s.dropped.newer, s.dropped.older = nil, nil
+}
+
+// Close waits for the background calls in progress, and releases the store. The machine lane must
+// have stopped. Writes since the last checkpoint are lost, as they would be in a crash.
+func (s *Store) Close() (err error) {
+	s.life.Lock()
+	defer s.life.Unlock()
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	s.forget()
+	s.cache = newCache(0) // a stray call must not reach unmapped memory
+	if s.db != nil {
+		err = s.db.Close()
+	}
+	if s.lock != nil {
+		err = errors.Join(err, s.lock.Close())
+	}
+	s.failure.CompareAndSwap(nil, &ErrClosed)
+	return err
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	defaultCacheBytes      = 64 << 20
+	defaultBlockCacheBytes = 32 << 20
+	defaultIntakeBytes     = 32 << 20
+
+	// bytesPerSync keeps tables trickling to the disk, not bursting ahead of the logs' syncs.
+	bytesPerSync = 512 << 10
+)
+
+// pebbleOptions suit a database that only ingests, and whose hot pairs are cached above it.
+// journal/store-tuning.md has the measurements.
+func (s *Store) pebbleOptions(o Options) *pebble.Options {
+	p := &pebble.Options{
+		FS:                 fuse{s.fs, s},
+		Lock:               s.lock,
+		Logger:             pebbleLog{s, o.Log},
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          int64(o.BlockCacheBytes),
+		BytesPerSync:       bytesPerSync,
+
+		DisableWAL:          true,
+		MemTableSize:        4 << 10, // never written
+		MaxManifestFileSize: 4 << 20, // it is replayed at each start
+
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 1 << 20, // ingests never stop
+		LBaseMaxBytes:         256 << 20,
+
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					s.fail(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			},
+		},
+	}
+	p.Experimental.FileCacheShards = 1
+	p.Experimental.ReadSamplingMultiplier = -1 // reads never start compactions
+	p.Experimental.IngestSplit = func() bool { return true }
+	p.Experimental.EnableColumnarBlocks = func() bool { return false }
+	for i := range p.Levels {
+		p.Levels[i] = pebble.LevelOptions{
+			BlockSize:      4 << 10,
+			IndexBlockSize: 256 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+		}
+		p.TargetFileSizes[i] = 32 << 20
+	}
+	p.EnsureDefaults()
+	return p
+}
+
+type pebbleLog struct {
+	store *Store
+	log   *slog.Logger
+}
+
+func (l pebbleLog) Infof(format string, args ...any) {
+	l.log.Debug("pebble", "says", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	if l.store.Err() == nil { // after that they are only echoes
+		l.log.Warn("pebble", "says", fmt.Sprintf(format, args...))
+	}
+}
+
+// Fatalf returns, having blown the fuse.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.store.fail(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package wal
+
+import "errors"
+
+func openDirect(string) (file, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,266 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// The label is a file of one block that is written once: checksum:8 version:8 secret:8, then zeros.
+const (
+	labelName     = "label"
+	formatVersion = 1
+)
+
+// Open opens the log in dir, or creates it. A flush that a crash tore is forgotten. After any
+// other loss the log keeps the entries before the hole and the newest term and vote that it can
+// read, and reports [Log.Damaged].
+func Open(fsys vfs.FS, dir string, o Options) (*Log, error) {
+	d := &disk{fs: fsys, dir: fsys.PathJoin(dir), alignment: frameAlignment}
+	if o.Direct {
+		d.alignment = blockBytes
+	}
+	d.segmentBytes = roundUp(int64(cmp.Or(o.SegmentBytes, defaultSegmentBytes)), d.alignment)
+	l := &Log{disk: d, tailBytes: int64(o.TailBytes), next: 1}
+
+	err := fsys.MkdirAll(dir, 0o700)
+	if err == nil {
+		d.lock, err = fsys.Lock(d.path("lock"))
+	}
+	if err == nil {
+		if err = l.load(o.Direct); err != nil {
+			d.close()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
+	}
+	return l, nil
+}
+
+func (l *Log) load(direct bool) error {
+	d := l.disk
+	names, err := d.listSegments()
+	if err != nil {
+		return err
+	}
+	labelled, err := d.readLabel()
+	if err != nil {
+		return err
+	}
+	if !labelled {
+		if err := l.startOver(len(names) > 0); err != nil {
+			return err
+		}
+	}
+	if direct && vfs.Root(d.fs) == vfs.Default {
+		d.direct = true
+		if _, err := d.readFile(labelName); unsupported(err) {
+			d.direct = false
+		}
+	}
+	if labelled {
+		if err := l.recover(names); err != nil {
+			return err
+		}
+	}
+	// Only now may the other files be overwritten: they can hold the only evidence of damage.
+	if err := l.releaseUnused(names); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(d.fs, d.dir), syncPath(d.fs, d.dir))
+}
+
+// unsupported reports whether the file system refused a kind of operation, as opposed to failing at it.
+func unsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL)
+}
+
+func (d *disk) listSegments() ([]string, error) {
+	all, err := d.fs.List(d.dir)
+	var names []string
+	for _, name := range all {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "%d.segment", &number); err == nil {
+			names = append(names, name)
+			d.lastFile = max(d.lastFile, number)
+		}
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// readLabel learns the log's secret, if the label is there and intact.
+func (d *disk) readLabel() (ok bool, err error) {
+	label, err := d.readFile(labelName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil || len(label) < 24 || le.Uint64(label) != xxh3.Hash(label[8:24]) {
+		return false, err
+	}
+	if version := le.Uint64(label[8:]); version != formatVersion {
+		return false, fmt.Errorf("%w: version %d", ErrFormat, version)
+	}
+	d.secret = le.Uint64(label[16:])
+	return true, nil
+}
+
+// startOver begins an empty log under a new secret. The secret changes the bytes on disk, but
+// nothing that a caller can see, so simulations still replay.
+func (l *Log) startOver(damaged bool) error {
+	d := l.disk
+	label := make([]byte, blockBytes)
+	le.PutUint64(label[8:], formatVersion)
+	rand.Read(label[16:24])
+	le.PutUint64(label, xxh3.Hash(label[8:24]))
+	d.secret = le.Uint64(label[16:])
+	if damaged { // recorded first: a good label with no frames is a healthy new log
+		if err := l.recordDamage(); err != nil {
+			return err
+		}
+	}
+	if err := d.writeFile(labelName+".new", label); err != nil {
+		return err
+	}
+	return d.fs.Rename(d.path(labelName+".new"), d.path(labelName))
+}
+
+func (l *Log) recordDamage() error {
+	l.damaged, l.changed = true, true
+	err := l.Pending().Flush()
+	l.tail = nil
+	return err
+}
+
+// A frame is one that was found intact on disk.
+type frame struct {
+	header
+	slots  []slot
+	file   string
+	offset int64
+	size   int64
+}
+
+// scan finds every intact frame in a file, whether or not it is part of the chain.
+func (d *disk) scan(name string) ([]*frame, error) {
+	buf, err := d.readFile(name)
+	var frames []*frame
+	for offset := int64(0); offset < int64(len(buf)); {
+		h, slots, ok := decodeFrame(buf[offset:], d.secret)
+		if !ok {
+			offset += frameAlignment
+			continue
+		}
+		size := headerBytes + int64(h.BodyBytes)
+		frames = append(frames, &frame{h, slots, name, offset, roundUp(size, d.alignment)})
+		offset += roundUp(size, frameAlignment)
+	}
+	return frames, err
+}
+
+// recover rebuilds the view from the disk. It leaves no tail, so the next flush starts a new
+// segment and whatever a crash tore stays as it is.
+func (l *Log) recover(names []string) error {
+	var frames []*frame
+	for _, name := range names {
+		found, err := l.disk.scan(name)
+		if err != nil {
+			return err
+		}
+		frames = append(frames, found...)
+	}
+	if len(frames) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(frames, func(a, b *frame) int { return cmp.Compare(a.Number, b.Number) })
+	newest := frames[len(frames)-1]
+	// If only the process died, its last write may be readable without being durable.
+	if err := l.disk.syncFile(newest.file); err != nil {
+		return err
+	}
+	l.state, l.damaged = newest.State, newest.Damaged
+	l.baseIndex, l.baseTerm = newest.BaseIndex, newest.BaseTerm
+	l.next = newest.Number + 1
+	l.disk.flushed.Store(newest.Number)
+
+	commit := l.baseIndex
+	for _, f := range chain(frames, newest.Oldest) {
+		l.replay(f)
+		commit = max(commit, f.Commit)
+	}
+	if l.previous == newest.Number {
+		return nil
+	}
+	// The lost frames may have replaced entries, so later commit indices don't vouch for these.
+	l.state.Commit = min(l.state.Commit, commit, l.Last())
+	return l.recordDamage()
+}
+
+// chain follows frames, sorted by number, from the oldest needed for as long as they lead on.
+// Where two follow the same frame, the later was written to step over damage, and wins.
+func chain(frames []*frame, oldest uint64) []*frame {
+	var f *frame
+	after := make(map[uint64]*frame, len(frames))
+	for _, candidate := range frames {
+		if candidate.Number == oldest {
+			f = candidate
+		}
+		if candidate.Previous < candidate.Number {
+			after[candidate.Previous] = candidate
+		}
+	}
+	var linked []*frame
+	for ; f != nil; f = after[f.Number] {
+		linked = append(linked, f)
+	}
+	return linked
+}
+
+func (l *Log) replay(f *frame) {
+	if n := len(l.segments); n == 0 || l.segments[n-1].name != f.file {
+		l.segments = append(l.segments, &segment{first: f.Number, name: f.file})
+	}
+	seg := l.segments[len(l.segments)-1]
+	seg.size = f.offset + f.size
+	l.previous = f.Number
+	start := l.position
+	l.position += f.size
+
+	// Entries that don't join up followed ones that have since been replaced and truncated.
+	if len(f.slots) == 0 || f.FirstIndex <= l.baseIndex || f.FirstIndex > l.Last()+1 {
+		return
+	}
+	l.keep(int(f.FirstIndex - l.baseIndex - 1))
+	for _, s := range f.slots {
+		s.position = start + s.offset - headerBytes
+		s.segment, s.offset, s.frame = seg, f.offset+s.offset, f.Number
+		l.slots = append(l.slots, s)
+	}
+	l.inMemory, l.placed = len(l.slots), len(l.slots)
+}
+
+func (l *Log) releaseUnused(names []string) error {
+	used := make(map[string]bool, len(l.segments))
+	for _, s := range l.segments {
+		used[s.name] = true
+	}
+	for _, name := range names {
+		if used[name] {
+			continue
+		}
+		info, err := l.disk.fs.Stat(l.disk.path(name))
+		if err != nil {
+			return err
+		}
+		l.disk.release(name, info.Size() == l.disk.segmentBytes)
+	}
+	return nil
+}
