@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meridian/internal/grid"
 )
@@ -102,6 +103,9 @@ type Cut struct {
 	All    bool           `json:"all,omitempty"`
 	Groups []grid.GroupID `json:"groups,omitempty"`
 }
+
+// Covers reports whether the members of a group are cut off.
+func (c *Cut) Covers(g grid.GroupID) bool { return c.All || slices.Contains(c.Groups, g) }
 
 // ReadJSON decodes a file, and refuses keys that v doesn't have.
 func ReadJSON(path string, v any) error {

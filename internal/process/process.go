@@ -1,0 +1,198 @@
+// Package process is the real world.World: goroutines, the machine's clocks, and a network.
+//
+// Waking a goroutine costs more than most of what a replica does with a frame. So a Brief lane has no
+// goroutine: whoever finds it idle runs it, and with it whatever others queue meanwhile. A frame then
+// goes from the socket through consensus to its answer on one thread.
+package process
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/world"
+)
+
+const (
+	// maxCapture bounds how long a caller runs other callers' functions before a goroutine takes over.
+	maxCapture = 200 * time.Microsecond
+	// congestedQueue is the number of waiting functions at which a lane is congested.
+	congestedQueue = 1 << 16
+)
+
+// A Network carries a World's frames.
+type Network interface {
+	Send(to grid.NodeID, channel grid.Channel, frame []byte)
+}
+
+// A World serves one life of a node, until Stop.
+type World struct {
+	network   Network
+	born      time.Time
+	stopped   atomic.Bool
+	congested atomic.Int32 // lanes
+
+	mu    sync.Mutex
+	lanes []*lane
+}
+
+var _ world.World = (*World)(nil)
+
+// New returns a World that sends on a network.
+func New(network Network) *World { return &World{network: network, born: time.Now()} }
+
+// Now implements world.World.
+func (w *World) Now() grid.Time { return grid.Time(time.Now().UnixNano()) }
+
+// Elapsed implements world.World.
+func (w *World) Elapsed() time.Duration { return time.Since(w.born) }
+
+// Random implements world.World. The runtime's generator is ChaCha8, seeded by the kernel.
+func (w *World) Random() uint64 { return rand.Uint64() }
+
+// Send implements world.World.
+func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
+	if !w.stopped.Load() {
+		w.network.Send(to, channel, frame)
+	}
+}
+
+// NewLane implements world.World.
+func (w *World) NewLane(_ string, work world.Work) world.Lane {
+	l := &lane{world: w, inline: work == world.Brief}
+	l.changed.L = &l.mu
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lanes = append(w.lanes, l)
+	if !l.inline {
+		go l.serve()
+	}
+	return l
+}
+
+// Congested reports whether a lane has fallen far behind. A lane can't refuse a function, so the owner
+// bounds its queue by dropping the frames that would feed it.
+func (w *World) Congested() bool { return w.congested.Load() > 0 }
+
+// Stop waits for the functions that are running, and drops the rest. None of them may call it.
+func (w *World) Stop() {
+	w.stopped.Store(true)
+	w.mu.Lock()
+	lanes := w.lanes
+	w.mu.Unlock()
+	for _, l := range lanes {
+		l.mu.Lock()
+		l.changed.Broadcast()
+		for l.running {
+			l.changed.Wait()
+		}
+		l.queue = nil
+		l.mu.Unlock()
+	}
+}
+
+// A lane is run by at most one goroutine: the one that set running.
+type lane struct {
+	world  *World
+	inline bool
+
+	mu      sync.Mutex
+	changed sync.Cond // there is work for the lane's goroutine, or a stopped lane has come to rest
+	running bool
+	queue   []func()
+
+	taken []func() // the runner's share of the queue; the two swap their arrays
+}
+
+func (l *lane) After(d time.Duration, f func()) {
+	if !l.world.stopped.Load() {
+		time.AfterFunc(d, func() { l.Do(f) })
+	}
+}
+
+func (l *lane) Do(f func()) {
+	l.mu.Lock()
+	if l.world.stopped.Load() {
+		l.mu.Unlock()
+		return
+	}
+	if l.inline && !l.running {
+		l.running = true
+		l.mu.Unlock()
+		f()
+		l.drain(maxCapture)
+		return
+	}
+	l.queue = append(l.queue, f)
+	if len(l.queue) == congestedQueue {
+		l.world.congested.Add(1)
+	}
+	wake := !l.running
+	l.mu.Unlock()
+	if wake {
+		l.changed.Signal()
+	}
+}
+
+// serve is the goroutine of a lane that doesn't run inline.
+func (l *lane) serve() {
+	for {
+		l.mu.Lock()
+		for len(l.queue) == 0 && !l.world.stopped.Load() {
+			l.changed.Wait()
+		}
+		stopped := l.world.stopped.Load()
+		l.running = !stopped
+		l.mu.Unlock()
+		if stopped {
+			return
+		}
+		l.drain(0)
+	}
+}
+
+// drain runs the lane until it is idle. After limit, unless that is zero, a new goroutine carries on.
+func (l *lane) drain(limit time.Duration) {
+	if !l.take() {
+		return
+	}
+	l.run(0, limit)
+}
+
+func (l *lane) run(next int, limit time.Duration) {
+	deadline := l.world.Elapsed() + limit
+	for {
+		for ; next < len(l.taken) && !l.world.stopped.Load(); next++ {
+			if limit > 0 && l.world.Elapsed() > deadline {
+				go l.run(next, 0)
+				return
+			}
+			f := l.taken[next]
+			l.taken[next] = nil
+			f()
+		}
+		if next = 0; !l.take() {
+			return
+		}
+	}
+}
+
+// take moves the queue to taken. If there is nothing to run, it leaves the lane idle and returns false.
+func (l *lane) take() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if stopped := l.world.stopped.Load(); stopped || len(l.queue) == 0 {
+		l.running = false
+		if stopped {
+			l.changed.Broadcast()
+		}
+		return false
+	}
+	if len(l.queue) >= congestedQueue {
+		l.world.congested.Add(-1)
+	}
+	l.taken, l.queue = l.queue, l.taken[:0]
+	return true
+}
