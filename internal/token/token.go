@@ -2,7 +2,7 @@
 //
 // A token is a JSON Web Token, signed with a key that only the gateways and the grid's owner hold. So a
 // gateway checks it without asking anyone, and calls flow while the registry is down. The price is that a
-// token can't be taken back by forgetting it: Revocations lists those that must be turned away.
+// token can't be taken back by forgetting it: the registry lists those that must be turned away.
 package token
 
 import (
@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -25,27 +26,28 @@ import (
 // A Role says what a token may do.
 type Role string
 
-// The roles. Call and View don't include each other: a dashboard changes nothing, and an application
-// learns nothing about its neighbours.
+// The roles. Each includes those before it.
 const (
-	Call    Role = "call"    // call services
+	Call    Role = "call"    // call services, and ask where they are
 	View    Role = "view"    // read status and metrics
-	Deploy  Role = "deploy"  // both, and create, upgrade, delete, export and import services
-	Operate Role = "operate" // everything
+	Deploy  Role = "deploy"  // create, upgrade, delete, export and import services
+	Operate Role = "operate" // move services, change the grid, and issue tokens
 )
+
+var roles = []Role{Call, View, Deploy, Operate}
 
 // ParseRole checks the name of a role.
 func ParseRole(s string) (Role, error) {
-	switch r := Role(s); r {
-	case Call, View, Deploy, Operate:
-		return r, nil
+	if !slices.Contains(roles, Role(s)) {
+		return "", fmt.Errorf("%q is not a role: give call, view, deploy or operate", s)
 	}
-	return "", fmt.Errorf("%q is not a role: give call, view, deploy or operate", s)
+	return Role(s), nil
 }
 
-// Allows reports whether a token with role r may do what needs the other role.
+// Allows reports whether a token with role r may do what needs the other role. Nothing allows an unknown one.
 func (r Role) Allows(needed Role) bool {
-	return r == needed || r == Operate || r == Deploy && (needed == Call || needed == View)
+	rank := slices.Index(roles, needed)
+	return rank >= 0 && slices.Index(roles, r) >= rank
 }
 
 // Claims are what a token says of its bearer. Limits hold at each gateway separately.

@@ -1,0 +1,177 @@
+// Package client calls the services of a Meridian grid, and gives access to its API for operators.
+//
+//	c, err := client.Dial(ctx, client.Config{Gateways: gateways, Token: token})
+//	if err != nil { ... }
+//	defer c.Close()
+//	reply, err := c.Call(ctx, "counter", "add", []byte("5"))
+//
+// A call runs at most once, and the calls that one Session makes to one service run in the order in which
+// they were made. That holds through lost connections, failed gateways, elections and moves, all of which
+// the client rides out by resending. So don't retry on top of it: a second Call is a second call. If there
+// is no reply, the error says which of three things is true. See Error.
+//
+// Calls are pipelined and batched over a few connections. An idle client sends at once.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/api/v1/apiv1connect"
+)
+
+// Config says how to reach a grid. Only Gateways and Token are needed.
+type Config struct {
+	// Gateways are URLs, such as https://grid.example.com:7100. Plain http is only for loopback.
+	Gateways []string
+	Token    string
+	// CA holds, in PEM, the certificates that the gateways' are checked against. The default is the system's.
+	CA []byte
+	// Timeout is how long a call may take, resends included. The default is a minute.
+	Timeout time.Duration
+	// Connections is how many are used for calls. The default is one for each gateway.
+	Connections int
+	// MaxInFlight and MaxInFlightBytes bound the calls that have no outcome yet. Beyond them a call is
+	// refused. The defaults are 2^19 calls and 512 MiB.
+	MaxInFlight      int
+	MaxInFlightBytes int
+}
+
+func (cfg *Config) setDefaults() {
+	setDefault(&cfg.Timeout, time.Minute)
+	setDefault(&cfg.Connections, len(cfg.Gateways))
+	setDefault(&cfg.MaxInFlight, 1<<19)
+	setDefault(&cfg.MaxInFlightBytes, 512<<20)
+}
+
+func setDefault[T int | time.Duration](field *T, value T) {
+	if *field <= 0 {
+		*field = value
+	}
+}
+
+// A Client is safe for use by many goroutines.
+type Client struct {
+	cfg      Config
+	gateways []*url.URL
+	tls      *tls.Config
+	api      *failover
+	grid     apiv1connect.GridClient
+	session  *Session
+	links    []*link
+	epoch    time.Time // the links' clocks count from here
+
+	inFlight, inFlightBytes atomic.Int64
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// New returns a client that connects when it is first used.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Gateways) == 0 {
+		return nil, errors.New("no gateway was given")
+	}
+	if strings.ContainsFunc(cfg.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return nil, errors.New("the token holds a space or another character that no token has")
+	}
+	cfg.setDefaults()
+	c := &Client{cfg: cfg, tls: &tls.Config{MinVersion: tls.VersionTLS13}, epoch: time.Now()}
+	for _, gateway := range cfg.Gateways {
+		u, err := parseGateway(gateway)
+		if err != nil {
+			return nil, err
+		}
+		c.gateways = append(c.gateways, u)
+	}
+	if len(cfg.CA) > 0 {
+		if c.tls.RootCAs = x509.NewCertPool(); !c.tls.RootCAs.AppendCertsFromPEM(cfg.CA) {
+			return nil, errors.New("the CA holds no certificate in PEM")
+		}
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.api = newFailover(c)
+	c.grid = apiv1connect.NewGridClient(c.api, c.gateways[0].String())
+	for i := range cfg.Connections {
+		c.links = append(c.links, newLink(c, i))
+	}
+	c.session = c.NewSession()
+	return c, nil
+}
+
+// Dial is New, and then checks that some gateway answers and accepts the token.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	c, err := New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	var failures []error
+	for _, gateway := range c.gateways {
+		conn, err := c.connect(ctx, gateway)
+		if err == nil {
+			conn.Close()
+			return c, nil
+		}
+		if failures = append(failures, err); isFinal(err) {
+			break
+		}
+	}
+	c.Close()
+	return nil, errors.Join(failures...)
+}
+
+func parseGateway(s string) (*url.URL, error) {
+	u, err := url.Parse(strings.TrimSuffix(s, "/"))
+	if err != nil || u.Host == "" || u.Path != "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not a gateway: write it as https://HOST:PORT", s)
+	}
+	if host := u.Hostname(); u.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, fmt.Errorf("%s would carry the token in the clear: use https off loopback", s)
+	}
+	return u, nil
+}
+
+// Grid returns the API for deploying, moving and watching. A request goes to another gateway if the first
+// can't be connected to; one that has been sent is not sent again.
+func (c *Client) Grid() apiv1connect.GridClient { return c.grid }
+
+// Call is Session.Call on a session that belongs to the client.
+func (c *Client) Call(ctx context.Context, address, method string, body []byte) (Reply, error) {
+	return c.session.Call(ctx, address, method, body)
+}
+
+// Close ends every call that is under way with an error, and waits for their callbacks. It must not be
+// called from one.
+func (c *Client) Close() error {
+	c.cancel()
+	for _, l := range c.links {
+		l.close()
+	}
+	c.running.Wait()
+	c.api.transport.CloseIdleConnections()
+	return nil
+}
+
+func (c *Client) reserve(bytes int) bool {
+	calls, total := c.inFlight.Add(1), c.inFlightBytes.Add(int64(bytes))
+	if calls > int64(c.cfg.MaxInFlight) || total > int64(c.cfg.MaxInFlightBytes) {
+		c.release(bytes)
+		return false
+	}
+	return true
+}
+
+func (c *Client) release(bytes int) {
+	c.inFlight.Add(-1)
+	c.inFlightBytes.Add(-int64(bytes))
+}

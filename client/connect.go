@@ -1,0 +1,142 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+)
+
+// connectTimeout covers a connection and its handshakes.
+const connectTimeout = 3 * time.Second
+
+// A connection is a pipeline to one gateway.
+type connection struct {
+	net.Conn
+	socket   net.Conn // under any TLS
+	in       *bufio.Reader
+	extended time.Time
+}
+
+// Read fails when the gateway has missed its heartbeats: a paused process breaks no connection.
+func (c *connection) Read(b []byte) (int, error) {
+	if now := time.Now(); now.Sub(c.extended) > pipeline.Heartbeat {
+		c.extended = now
+		c.SetReadDeadline(now.Add(silenceLimit))
+	}
+	return c.Conn.Read(b)
+}
+
+// Close skips TLS's farewell, which could wait on a gateway that has stopped reading.
+func (c *connection) Close() error { return c.socket.Close() }
+
+func (c *Client) connect(ctx context.Context, gateway *url.URL) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), gateway.Scheme)))
+	if err != nil {
+		return nil, err
+	}
+	conn := &connection{Conn: socket, socket: socket}
+	if gateway.Scheme == "https" {
+		config := c.tls.Clone()
+		config.ServerName, config.NextProtos = gateway.Hostname(), []string{"http/1.1"}
+		conn.Conn = tls.Client(socket, config)
+	}
+	conn.in = bufio.NewReaderSize(conn, 64<<10)
+	disarm := context.AfterFunc(ctx, func() { conn.Close() })
+	err = c.upgrade(conn, gateway)
+	if !disarm() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("%v: %w", gateway, err)
+	}
+	return conn, nil
+}
+
+func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
+	target := *gateway
+	target.Path = pipeline.Path
+	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{
+		"Authorization": {"Bearer " + c.cfg.Token},
+		"Connection":    {"Upgrade"},
+		"Upgrade":       {pipeline.Protocol},
+	}}
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(conn.in, request)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == pipeline.Protocol {
+		return nil
+	}
+	var problem outcome.Problem
+	if json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(&problem) == nil {
+		if code, ok := outcome.Parse(problem.Code); ok && code.Kind() == outcome.Refusal {
+			return newError(code, problem.Detail)
+		}
+	}
+	return fmt.Errorf("this is no gateway: it answered %q", response.Status)
+}
+
+// failover sends the API's requests to a gateway that can be reached.
+type failover struct {
+	client    *Client
+	transport *http.Transport
+	preferred atomic.Int64
+}
+
+func newFailover(c *Client) *failover {
+	// HTTP/2 pings, so a gateway that is paused fails its requests instead of holding them.
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &failover{client: c, transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     c.tls.Clone(),
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     time.Minute,
+		Protocols:           protocols,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: silenceLimit, PingTimeout: 2 * silenceLimit},
+	}}
+}
+
+// Do implements connect.HTTPClient.
+func (f *failover) Do(request *http.Request) (response *http.Response, err error) {
+	gateways, first := f.client.gateways, f.preferred.Load()
+	for turn := range int64(len(gateways)) {
+		i := (first + turn) % int64(len(gateways))
+		attempt := request.Clone(request.Context())
+		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = gateways[i].Scheme, gateways[i].Host, ""
+		attempt.Header.Set("Authorization", "Bearer "+f.client.cfg.Token)
+		if turn > 0 {
+			if attempt.Body, err = request.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+		if response, err = f.transport.RoundTrip(attempt); err == nil {
+			return response, nil
+		}
+		f.preferred.Store(i + 1)
+		if failure, ok := errors.AsType[*net.OpError](err); !ok || failure.Op != "dial" || request.GetBody == nil {
+			break
+		}
+	}
+	return nil, err
+}

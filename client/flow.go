@@ -1,0 +1,306 @@
+package client
+
+import (
+	"strconv"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+)
+
+// A flow is the unfinished calls of one session to one service, in order. The first of them have numbers,
+// and the rest are held. A call gets its number only as it is first written to a connection.
+//
+// The service runs numbers in order, so a number that never runs, a hole, stops all behind it. That is a
+// hazard, and also the proof by which a flow goes on:
+//
+//   - A call that may have run is never dropped, even when its caller has stopped waiting. It is resent until
+//     it has an outcome, or is too old to run. Otherwise a stray attempt could run after a later call.
+//   - A call whose every attempt was refused can be dropped. Nothing behind that hole has run or ever will,
+//     so those calls lose their numbers.
+//   - After a hole the flow is closed: it gives out no numbers until the calls before the hole have ended.
+//     Then it begins again from 1, under a name that has never been used.
+//
+// All of this runs under the link's lock.
+type flow struct {
+	flowKey
+	address    []byte
+	generation uint64
+	name       []byte // of the session, as the grid sees it
+	number     uint64 // the last one given out
+	closed     bool
+
+	first, last *call
+	held        *call // the first with no number
+	overdue     int   // calls that have outlasted the timeout; while there are any, new ones are held
+	idleSince   time.Duration
+
+	retryAt time.Duration // when the refused calls are sent again; 0 if there are none
+	pause   time.Duration
+}
+
+type flowKey struct {
+	session *Session
+	target  string
+}
+
+type call struct {
+	flow       *flow // nil once it has left
+	prev, next *call
+	payload    []byte // the method and then the body
+	methodLen  int
+	done       func(Reply, error) // nil once the caller has been told
+	deadline   time.Duration
+
+	number    uint64
+	firstSent int64        // in milliseconds since 1970
+	tag       uint64       // of the attempt that is in flight; 0 if none is
+	doubted   bool         // some earlier attempt may have run, or may yet
+	overdue   bool         // counted in its flow's
+	refusal   outcome.Code // of the latest attempt; 0 if there was none
+}
+
+func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
+
+const (
+	// attemptTimeout is how long one gateway may work on a call before the client thinks again.
+	attemptTimeout = 10 * time.Second
+	// flowLife is how long an idle flow is kept: well inside the time that a service remembers it.
+	flowLife = grid.SessionLife / 4
+	// callLife is how long after its stamp a call could still run.
+	callLife = grid.OutcomeLife + grid.MaxStampLead
+
+	shortestPause = 20 * time.Millisecond
+	longestPause  = time.Second
+)
+
+func newFlow(key flowKey) *flow {
+	f := &flow{flowKey: key, address: []byte(key.target)}
+	f.begin(key.session.floor.Load())
+	return f
+}
+
+func (f *flow) begin(generation uint64) {
+	f.generation, f.number, f.closed = generation, 0, false
+	f.name = strconv.AppendUint(append(append(f.name[:0], f.session.name...), '.'), generation, 10)
+}
+
+func (f *flow) push(c *call) {
+	c.flow, c.prev = f, f.last
+	if f.last == nil {
+		f.first = c
+	} else {
+		f.last.next = c
+	}
+	if f.last = c; f.held == nil {
+		f.held = c
+	}
+}
+
+// remove takes a call out of its flow for good.
+func (l *link) remove(c *call) {
+	f := c.flow
+	if f.held == c {
+		f.held = c.next
+	}
+	if c.prev == nil {
+		f.first = c.next
+	} else {
+		c.prev.next = c.next
+	}
+	if c.next == nil {
+		f.last = c.prev
+	} else {
+		c.next.prev = c.prev
+	}
+	if c.overdue {
+		f.overdue--
+	}
+	l.forgetAttempt(c)
+	l.client.release(len(c.payload))
+	c.flow, c.prev, c.next, f.idleSince = nil, nil, nil, l.now
+}
+
+func (l *link) forgetAttempt(c *call) {
+	if c.tag != 0 {
+		delete(l.attempts, c.tag)
+		c.tag = 0
+	}
+}
+
+// advance numbers and sends the held calls, if it may.
+func (l *link) advance(f *flow) {
+	if f.held == nil || l.conn == nil || f.overdue > 0 {
+		return
+	}
+	if f.closed {
+		if f.first != f.held {
+			return
+		}
+		f.begin(f.generation + 1)
+	}
+	stamp := time.Now().UnixMilli()
+	for ; f.held != nil; f.held = f.held.next {
+		f.number++
+		f.held.number, f.held.firstSent = f.number, stamp
+		l.send(f.held)
+	}
+}
+
+// resend sends, in order, the numbered calls that have no attempt in flight.
+func (l *link) resend(f *flow) {
+	f.retryAt = 0
+	for c := f.first; c != f.held; c = c.next {
+		if c.tag == 0 {
+			l.send(c)
+		}
+	}
+	l.advance(f)
+}
+
+func (l *link) send(c *call) {
+	f := c.flow
+	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
+	c.tag, l.attempts[l.tag] = l.tag, c
+	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
+	timeout := attemptTimeout
+	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
+		timeout = min(timeout, max(left, sweepEvery))
+	}
+	l.write(&pipeline.Call{
+		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
+		Session: f.name, Number: c.number, Received: f.first.number - 1,
+		FirstSent: uint64(c.firstSent), Timeout: uint64(timeout.Milliseconds()),
+	})
+}
+
+// settle takes the gateway's answer to a call's attempt.
+func (l *link) settle(c *call, o *pipeline.Outcome) {
+	f := c.flow
+	l.forgetAttempt(c)
+	switch code := o.Code; {
+	case code == outcome.Timeout:
+		c.doubted = true
+		l.retryLater(f)
+	case code.Kind() != outcome.Refusal:
+		f.pause, f.closed = 0, f.closed || !code.Ran()
+		l.report(c, o)
+		l.remove(c)
+	case c.doubted || c.prev != nil && isGap(code):
+		c.refusal = code
+		l.retryLater(f)
+	case isGap(code):
+		// The calls before it have ended, so the service has lost the session, or its last number.
+		c.refusal = code
+		l.unnumber(c)
+	case code.Retryable():
+		c.refusal = code
+		l.retryLater(f)
+	default:
+		l.refuse(c, o)
+	}
+	l.advance(f)
+}
+
+func isGap(code outcome.Code) bool { return code == outcome.Gap || code == outcome.UnknownSession }
+
+// refuse ends a call that can never be accepted. If the address is at fault, those behind it end too.
+func (l *link) refuse(c *call, o *pipeline.Outcome) {
+	f, end := c.flow, c.next
+	if o.Code == outcome.UnknownAddress {
+		end = f.held
+	}
+	var refused []*call
+	for ; c != end; c = c.next {
+		l.report(c, o)
+		refused = append(refused, c)
+	}
+	l.unnumber(refused[0])
+	for _, c := range refused {
+		if c.flow != nil {
+			l.remove(c)
+		}
+	}
+}
+
+// unnumber leaves a hole at a call that has never been accepted. It and all behind it are held again, but
+// for those that nobody waits for.
+func (l *link) unnumber(hole *call) {
+	f, end := hole.flow, hole.flow.held
+	f.closed, f.held = true, hole
+	for c, next := hole, (*call)(nil); c != end; c = next {
+		next = c.next
+		l.forgetAttempt(c)
+		if c.number, c.doubted = 0, false; c.done == nil {
+			l.remove(c)
+		}
+	}
+}
+
+func (l *link) retryLater(f *flow) {
+	if f.retryAt == 0 {
+		f.pause = min(max(2*f.pause, shortestPause), longestPause)
+		f.retryAt = l.now + f.pause
+		l.retrying = append(l.retrying, f)
+	}
+}
+
+// abandon tells the caller that the wait is over, and drops the call if that is safe.
+func (l *link) abandon(c *call, cause error) {
+	if c.mayRun() {
+		l.fail(c, l.explain(c, outcome.Timeout, cause))
+		return
+	}
+	code := c.refusal
+	if code == 0 || !code.Retryable() {
+		code = outcome.Unavailable
+	}
+	l.fail(c, l.explain(c, code, cause))
+	if c.number != 0 {
+		l.unnumber(c)
+	} else {
+		l.remove(c)
+	}
+}
+
+func (l *link) explain(c *call, code outcome.Code, cause error) *Error {
+	e := newError(code, "")
+	switch e.cause = cause; {
+	case l.conn == nil && l.lastError != nil:
+		e.Detail = "no gateway can be reached: " + l.lastError.Error()
+	case cause != nil:
+		e.Detail = cause.Error()
+	case c.mayRun() && c.refusal != 0:
+		e.Detail += "; lately: " + c.refusal.Title()
+	}
+	return e
+}
+
+// sweep ends what has waited too long. Calls expire in order, so it looks no further than the first that has not.
+func (l *link) sweep(f *flow, nowMillis int64) {
+	var kept *call // the last call that stays; abandoning one may remove any behind it
+	for c := f.first; c != nil && c.deadline <= l.now; {
+		switch {
+		case c.done != nil || !c.mayRun():
+			l.abandon(c, nil)
+		case nowMillis-c.firstSent > callLife.Milliseconds():
+			f.closed = true
+			l.remove(c)
+		}
+		if c.flow != nil {
+			if kept = c; !c.overdue {
+				c.overdue = true
+				f.overdue++
+			}
+		}
+		if c = f.first; kept != nil {
+			c = kept.next
+		}
+	}
+	l.advance(f)
+	if f.first == nil && l.now-f.idleSince >= flowLife {
+		f.session.raiseFloor(f.generation + 1)
+		delete(l.flows, f.flowKey)
+	}
+}

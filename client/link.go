@@ -1,0 +1,328 @@
+package client
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+	"meridian/internal/wire"
+)
+
+const (
+	retryEvery = 20 * time.Millisecond  // the tick, while any call waits to be sent again
+	sweepEvery = 250 * time.Millisecond // timeouts are this coarse, so that no call needs a timer
+
+	// silenceLimit is how long a gateway may miss its heartbeats.
+	silenceLimit = 6 * pipeline.Heartbeat
+	// barrenLimit is how long a gateway may give no outcome before its giving up sends a link to the next.
+	barrenLimit = attemptTimeout / 2
+
+	shortestRedial = 10 * time.Millisecond
+	longestRedial  = 500 * time.Millisecond
+)
+
+var (
+	errClosed = errors.New("the client is closed")
+	errBarren = errors.New("the gateway seems cut off from the grid")
+)
+
+// A link is one connection, to whichever gateway works, and the flows that use it. A flow never changes its
+// link, so its attempts leave in order.
+type link struct {
+	client  *Client
+	gateway int           // the one in use, or next to be tried
+	wake    chan struct{} // tells the writer of a batch
+
+	mu        sync.Mutex
+	started   bool
+	closed    bool
+	conn      *connection // nil while there is none
+	lastError error       // why there is none
+	now       time.Duration
+	fruitful  time.Duration // when the connection was made, or last brought an outcome
+	flows     map[flowKey]*flow
+	attempts  map[uint64]*call // by tag
+	tag       uint64
+	batch     pipeline.Batch
+	retrying  []*flow
+	endings   []ending // for callers, who are told once the lock is released
+}
+
+type ending struct {
+	done  func(Reply, error)
+	reply Reply
+	err   error
+}
+
+func newLink(c *Client, index int) *link {
+	return &link{client: c, gateway: index, wake: make(chan struct{}, 1), flows: map[flowKey]*flow{}, attempts: map[uint64]*call{}}
+}
+
+var spareEndings = sync.Pool{New: func() any { return new([]ending) }}
+
+func (l *link) lock() {
+	l.mu.Lock()
+	l.now = time.Since(l.client.epoch)
+}
+
+// unlock then runs the callbacks that have become due.
+func (l *link) unlock() {
+	if len(l.endings) == 0 {
+		l.mu.Unlock()
+		return
+	}
+	due := spareEndings.Get().(*[]ending)
+	*due, l.endings = l.endings, *due
+	l.mu.Unlock()
+	for _, e := range *due {
+		e.done(e.reply, e.err)
+	}
+	clear(*due)
+	*due = (*due)[:0]
+	spareEndings.Put(due)
+}
+
+func (l *link) tell(c *call, reply Reply, err error) {
+	if c.done != nil {
+		l.endings = append(l.endings, ending{c.done, reply, err})
+		c.done = nil
+	}
+}
+
+func (l *link) fail(c *call, err *Error) { l.tell(c, Reply{}, err) }
+
+func (l *link) report(c *call, o *pipeline.Outcome) {
+	if o.Code == outcome.Replied {
+		l.tell(c, Reply{Body: o.Body, Group: int(o.Route.Owner), Epoch: uint32(o.Route.Epoch)}, nil)
+		return
+	}
+	err := newError(o.Code, string(o.Body))
+	if err.Group, err.Epoch = int(o.Route.Owner), uint32(o.Route.Epoch); o.Code == outcome.UnknownAddress {
+		err.Detail = "no service has the address " + c.flow.target
+	}
+	l.fail(c, err)
+}
+
+func (l *link) add(key flowKey, c *call) {
+	l.mu.Lock()
+	defer l.unlock()
+	l.now = max(l.now, c.deadline-l.client.cfg.Timeout) // saves reading the clock again
+	if l.closed {
+		l.client.release(len(c.payload))
+		l.fail(c, &Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: errClosed.Error()})
+		return
+	}
+	if !l.started {
+		l.started = true
+		l.client.running.Go(l.run)
+		l.client.running.Go(l.tend)
+	}
+	f := l.flows[key]
+	if f == nil {
+		f = newFlow(key)
+		l.flows[key] = f
+	}
+	f.push(c)
+	l.advance(f)
+}
+
+func (l *link) cancel(c *call, cause error) {
+	l.lock()
+	defer l.unlock()
+	if f := c.flow; f != nil && c.done != nil {
+		l.abandon(c, cause)
+		l.advance(f)
+	}
+}
+
+func (l *link) write(c *pipeline.Call) {
+	if l.batch.Len() == 0 {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+	l.batch.AddCall(c)
+}
+
+// failAll ends every caller's wait for a reason that is no fault of any one call.
+func (l *link) failAll(reason *Error) {
+	for _, f := range l.flows {
+		for c := f.first; c != nil; c = c.next {
+			if err := *reason; c.mayRun() {
+				l.fail(c, newError(outcome.Timeout, "the call was sent, and then "+reason.Detail))
+			} else {
+				l.fail(c, &err)
+			}
+		}
+		for c := f.first; c != f.held; c = c.next {
+			if !c.mayRun() {
+				l.unnumber(c)
+				break
+			}
+		}
+		for f.held != nil {
+			l.remove(f.held)
+		}
+	}
+}
+
+func (l *link) close() {
+	l.lock()
+	defer l.unlock()
+	l.closed = true
+	l.failAll(&Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: errClosed.Error()})
+	if l.conn != nil {
+		l.conn.Close()
+	}
+}
+
+// tend keeps the link's time: it resends what was refused, and ends what has waited too long.
+func (l *link) tend() {
+	timer := time.NewTimer(sweepEvery)
+	defer timer.Stop()
+	for swept := time.Duration(0); ; {
+		select {
+		case <-l.client.ctx.Done():
+			return
+		case <-timer.C:
+		}
+		l.lock()
+		if l.now-swept >= sweepEvery {
+			swept = l.now
+			nowMillis := time.Now().UnixMilli()
+			for _, f := range l.flows {
+				l.sweep(f, nowMillis)
+			}
+		}
+		l.retry()
+		if len(l.retrying)+len(l.attempts) > 0 {
+			timer.Reset(retryEvery)
+		} else {
+			timer.Reset(sweepEvery)
+		}
+		l.unlock()
+	}
+}
+
+func (l *link) retry() {
+	l.retrying = slices.DeleteFunc(l.retrying, func(f *flow) bool {
+		if f.retryAt > l.now {
+			return false
+		}
+		if f.retryAt = 0; l.conn != nil {
+			l.resend(f)
+		}
+		return true
+	})
+}
+
+// run keeps the link connected, going round the gateways.
+func (l *link) run() {
+	c := l.client
+	for pause := shortestRedial; ; l.gateway++ {
+		conn, err := c.connect(c.ctx, c.gateways[l.gateway%len(c.gateways)])
+		if err == nil {
+			began := time.Now()
+			if err = l.serve(conn); time.Since(began) > longestRedial {
+				pause = shortestRedial
+			}
+		}
+		l.disconnected(err)
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-time.After(pause/2 + rand.N(pause/2)):
+			pause = min(2*pause, longestRedial)
+		}
+	}
+}
+
+func (l *link) disconnected(err error) {
+	l.lock()
+	defer l.unlock()
+	l.conn, l.lastError, l.batch = nil, err, pipeline.Batch{}
+	for _, c := range l.attempts {
+		c.tag, c.doubted = 0, true
+	}
+	clear(l.attempts)
+	if refusal, ok := errors.AsType[*Error](err); ok && !refusal.Retryable {
+		l.failAll(refusal)
+	}
+}
+
+// serve uses a connection until it fails.
+func (l *link) serve(conn *connection) error {
+	stop := make(chan struct{})
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer close(stop)
+	defer conn.Close()
+
+	l.lock()
+	if l.closed {
+		l.unlock()
+		return errClosed
+	}
+	l.conn, l.fruitful = conn, l.now
+	for _, f := range l.flows {
+		l.resend(f)
+	}
+	l.unlock()
+	writer.Go(func() { l.writeBatches(conn, stop) })
+	for {
+		frame, err := pipeline.ReadFrame(conn.in)
+		if err == nil {
+			err = l.takeFrame(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// writeBatches sends all that gathered during its last write, so batches grow with the load.
+func (l *link) writeBatches(conn *connection, stop <-chan struct{}) {
+	var batch pipeline.Batch
+	for {
+		select {
+		case <-stop:
+			return
+		case <-l.wake:
+		}
+		l.mu.Lock()
+		batch, l.batch = l.batch, batch
+		l.mu.Unlock()
+		if batch.Len() > 0 && batch.Flush(conn) != nil {
+			conn.Close()
+			return
+		}
+	}
+}
+
+func (l *link) takeFrame(frame []byte) error {
+	l.lock()
+	defer l.unlock()
+	var o pipeline.Outcome
+	gaveUp := false
+	for r := wire.Read(frame); r.More(); {
+		if o.Read(&r); r.Err() != nil {
+			return r.Err()
+		}
+		if o.Code.Ran() {
+			l.fruitful = l.now
+		}
+		gaveUp = gaveUp || o.Code == outcome.Timeout || o.Code == outcome.Unavailable
+		if c := l.attempts[o.Tag]; c != nil {
+			l.settle(c, &o)
+		}
+	}
+	if gaveUp && len(l.client.gateways) > 1 && l.now-l.fruitful >= barrenLimit {
+		return errBarren
+	}
+	return nil
+}
