@@ -25,6 +25,7 @@ const (
 type cache struct {
 	ring
 	index   index
+	gaps    gaps
 	budget  int
 	dirty   *generation
 	frozen  *generation // nil unless a checkpoint is running
@@ -48,7 +49,7 @@ type change struct {
 const changeBytes = int(unsafe.Sizeof(change{}))
 
 func newCache(budget int) *cache {
-	return &cache{ring: newRing(budget), index: newIndex(), budget: budget, dirty: newGeneration(1, 0)}
+	return &cache{ring: newRing(budget), index: newIndex(), gaps: gaps{}, budget: budget, dirty: newGeneration(1, 0)}
 }
 
 func newGeneration(epoch uint32, expected int) *generation {
@@ -102,6 +103,10 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	// A key that comes back to life is listed afresh, because scans learn of keys from the list.
 	if position != 0 && (p.absent || absent && unborn) {
 		g.changes[position].address, position = 0, 0
+	}
+
+	if !absent && (!cached || p.absent) {
+		c.gaps.fill(sp, key)
 	}
 
 	size := recordSize(len(key), len(value))

@@ -119,6 +119,7 @@ func (s *Store) seekDisk(sp SpaceID, from, to []byte) *pebble.Iterator {
 		it.SetBounds(nil, s.rangesEnd)
 	}
 	s.key = appendDataKey(s.key[:0], sp, from)
+	it.ResetStats()
 	it.SeekGE(s.key)
 	return it
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
 )
 
@@ -69,35 +70,88 @@ func (k *keyCursor) pass(key []byte) bool {
 // Scan visits a space's pairs in order, from one key up to but excluding another, until visit
 // returns false. An empty to means no end. Visit must not call the store, or keep its arguments.
 func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) bool) {
-	if len(to) > 0 && bytes.Compare(from, to) >= 0 {
+	if len(to) == 0 {
+		to = nil
+	}
+	start, known := from, s.cache.gaps.around(sp, from)
+	if known != nil {
+		if start = known.to; start == nil {
+			return
+		}
+	}
+	if to != nil && bytes.Compare(start, to) >= 0 {
 		return
 	}
-	disk := s.seekDisk(sp, from, to)
-	if disk == nil {
+	m := merge{store: s, space: sp, to: to}
+	m.seek(start)
+	key, value, ok := m.next()
+	if s.Err() != nil {
 		return
 	}
-	var dirty, frozen keyCursor
-	dirty.seek(s.cache.sortedKeys(s.cache.dirty, sp), from)
-	frozen.seek(s.cache.sortedKeys(s.cache.frozen, sp), from)
-	for s.fail(disk.Error()) == nil {
+
+	firstLive := to
+	if ok {
+		firstLive = key
+	}
+	if known != nil {
+		known.to = bytes.Clone(firstLive)
+	} else if m.steps() >= worthwhileGap {
+		s.cache.gaps.add(sp, from, firstLive)
+	}
+	for ok && visit(key, value) {
+		key, value, ok = m.next()
+	}
+}
+
+// A merge walks the disk and the keys that have changed since, side by side.
+type merge struct {
+	store         *Store
+	space         SpaceID
+	to            []byte
+	dirty, frozen keyCursor
+	disk          *pebble.Iterator // nil if the store has failed
+	diskUsed      bool             // its key has been dealt with
+	changesPassed int
+}
+
+func (m *merge) seek(from []byte) {
+	c := m.store.cache
+	m.dirty.seek(c.sortedKeys(c.dirty, m.space), from)
+	m.frozen.seek(c.sortedKeys(c.frozen, m.space), from)
+	m.disk = m.store.seekDisk(m.space, from, m.to)
+}
+
+// steps returns the work done since the seek, counting the deleted keys that Pebble hid.
+func (m *merge) steps() int {
+	return m.changesPassed + m.disk.Stats().ForwardStepCount[pebble.InternalIterCall]
+}
+
+// next returns the next live pair, which is valid until it is called again.
+func (m *merge) next() (key, value []byte, ok bool) {
+	for m.disk != nil {
+		if m.diskUsed {
+			m.disk.Next()
+		}
 		var onDisk []byte
-		if disk.Valid() {
-			onDisk = disk.Key()[dataPrefixBytes:]
+		if m.disk.Valid() {
+			onDisk = m.disk.Key()[dataPrefixBytes:]
+		} else if m.store.fail(m.disk.Error()) != nil {
+			break
 		}
-		key, ok := dirty.least(frozen.least(onDisk, disk.Valid()))
-		if !ok || len(to) > 0 && bytes.Compare(key, to) >= 0 {
-			return
+		key, ok = m.dirty.least(m.frozen.least(onDisk, m.disk.Valid()))
+		if !ok || m.to != nil && bytes.Compare(key, m.to) >= 0 {
+			break
 		}
-		if inDirty, inFrozen := dirty.pass(key), frozen.pass(key); inDirty || inFrozen {
-			// A change that was undone may have been evicted since; the disk lacks that key too.
-			if p := s.cache.find(sp, key); p.record != nil && !p.absent && !visit(key, p.value()) {
-				return
-			}
-		} else if value, err := disk.ValueAndErr(); s.fail(err) != nil || !visit(key, value) {
-			return
+		m.diskUsed = m.disk.Valid() && bytes.Equal(key, onDisk)
+		if inDirty, inFrozen := m.dirty.pass(key), m.frozen.pass(key); !inDirty && !inFrozen {
+			value, err := m.disk.ValueAndErr()
+			return key, value, m.store.fail(err) == nil
 		}
-		if disk.Valid() && bytes.Equal(key, onDisk) {
-			disk.Next()
+		m.changesPassed++
+		// A change that was undone may have been evicted since; the disk lacks that key too.
+		if p := m.store.cache.find(m.space, key); p.record != nil && !p.absent {
+			return key, p.value(), true
 		}
 	}
+	return nil, nil, false
 }

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The ring goes round many times under checkpoints that run beside it, in mapped memory.
+func TestCacheUnderConcurrentCheckpoints(t *testing.T) {
+	const budget, keys, hot = 4 << 20, 40_000, 500
+	s, err := Open(vfs.NewMem(), "store", Options{CacheBytes: budget})
+	must(t, err)
+	defer s.Close()
+	c := checkpointer{store: s, every: budget / 6}
+	defer c.wait(t)
+	rng := rand.New(rand.NewPCG(1, 1))
+	values := make([][]byte, keys)
+	misses := 0
+	for step := range 150_000 {
+		n := rng.IntN(keys)
+		if step%3 == 0 {
+			n = step / 3 % hot
+		}
+		key := benchKey(nil, n)
+		if step > 10*hot && n < hot && s.cache.find(1, key).record == nil {
+			misses++
+		}
+		if got, _ := s.Get(1, key); !bytes.Equal(got, values[n]) {
+			t.Fatalf("key %d has the wrong value", n)
+		}
+		if n >= hot && step%2 == 0 {
+			values[n] = bytes.Repeat([]byte{byte(step)}, rng.IntN(1000))
+			s.Put(1, key, values[n])
+		}
+		if c.step(t); s.cache.bytes > budget+budget/8 {
+			t.Fatalf("the cache holds %d bytes", s.cache.bytes)
+		}
+	}
+	if misses > 0 {
+		t.Fatalf("hot keys were evicted %d times", misses)
+	}
+}
+
+func TestShortLivedKeysNeverReachTheDisk(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	for n := range 1000 {
+		s.Put(1, benchKey(nil, n), make([]byte, 100))
+		s.Delete(1, benchKey(nil, n))
+	}
+	checkpoint(t, s, 1)
+	if tables := s.db.Metrics().Total().TablesIngested; tables != 1 {
+		t.Fatalf("%d tables were written, want only the state's", tables)
+	}
+}
+
+func TestCachedOperationsDoNotAllocate(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	key, value := []byte("key"), []byte("value")
+	if n := testing.AllocsPerRun(100, func() { s.Put(1, key, value); s.Get(1, key) }); n > 0 {
+		t.Fatalf("%v allocations", n)
+	}
+}
+
+func TestQueueSkipsItsDeletedKeys(t *testing.T) {
+	const length = 2000
+	s := openSmall(t, vfs.NewMem())
+	fillSpace(t, s, 1, length)
+	front := func() (key []byte) {
+		s.Scan(1, nil, nil, func(k, _ []byte) bool { key = bytes.Clone(k); return false })
+		return key
+	}
+	for n := range length {
+		key := front()
+		if !bytes.Equal(key, benchKey(nil, 2*n)) {
+			t.Fatalf("item %d is %q", n, key)
+		}
+		if steps := (&merge{disk: s.ranges}).steps(); steps > 2*worthwhileGap {
+			t.Fatalf("item %d took %d steps", n, steps)
+		}
+		if s.Delete(1, key); n%500 == 0 {
+			checkpoint(t, s, 1)
+		}
+	}
+	if key := front(); key != nil {
+		t.Fatalf("the empty queue has %q", key)
+	}
+	if s.Set(1, benchKey(nil, 7), nil); !bytes.Equal(front(), benchKey(nil, 7)) {
+		t.Fatal("a key put into the gap is hidden")
+	}
+}
