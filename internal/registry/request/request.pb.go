@@ -833,6 +833,7 @@ func (x *Revocations) GetIds() []string {
 type SurveyQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Services      bool                   `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"` // list the pinned, resting and moving services too
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`           // the asker's time, since an idle registry's stands still
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +873,13 @@ func (x *SurveyQuery) GetServices() bool {
 		return x.Services
 	}
 	return false
+}
+
+func (x *SurveyQuery) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
 }
 
 // A Survey is what the registry knows that status and plans need.
@@ -1198,9 +1206,10 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	" \x01(\v2\x1d.meridian.request.SurveyQueryH\x00R\x06surveyB\x06\n" +
 	"\x04kind\"\x1f\n" +
 	"\vRevocations\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\")\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
-	"\bservices\x18\x01 \x01(\bR\bservices\"\x8e\x03\n" +
+	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\x8e\x03\n" +
 	"\x06Survey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06groups\x18\x02 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12!\n" +

@@ -1,0 +1,110 @@
+package registry
+
+import (
+	apiv1 "meridian/api/v1"
+	"meridian/internal/registry/record"
+)
+
+// Admission keeps moves from swamping a group. Each group has a lane for small moves and one for large, so
+// that small ones pass large ones. A move takes its room at both ends in one step, and gives it up when it is
+// decided, without waiting for any other move: so swaps and cycles can't deadlock.
+//
+// Later moves may pass one that has to wait, but not use the room that it is waiting for. Only one waiter
+// reserves room in each lane; if all did, a long queue at one group would close every other. The oldest waiter
+// always can, so none starves.
+
+// A laneID names one lane of one group.
+type laneID struct {
+	group uint32
+	large bool
+}
+
+type lane struct {
+	slots, bytes int64 // that are left
+	reserved     bool
+}
+
+// lanes is worked out afresh from the moves, so it can't drift from them.
+type lanes map[laneID]*lane
+
+func isLarge(bytes int64) bool { return bytes > smallMoveBytes }
+
+// of returns the lanes that a move needs.
+func (ls lanes) of(v *apiv1.Move) (source, destination *lane) {
+	return ls.get(laneID{v.Source, isLarge(v.Bytes)}), ls.get(laneID{v.Destination, isLarge(v.Bytes)})
+}
+
+func (ls lanes) get(id laneID) *lane {
+	l := ls[id]
+	if l == nil {
+		l = &lane{slots: smallSlots, bytes: smallLaneBytes}
+		if id.large {
+			l.slots, l.bytes = largeSlots, largeLaneBytes
+		}
+		ls[id] = l
+	}
+	return l
+}
+
+func (l *lane) fits(bytes int64) bool { return l.slots > 0 && l.bytes >= min(bytes, largeLaneBytes) }
+
+func (l *lane) take(bytes int64) {
+	l.slots--
+	l.bytes -= min(bytes, largeLaneBytes)
+}
+
+// admit starts the waiting moves for which there is room, oldest first.
+func (r *Registry) admit() {
+	var waiting []*record.Move
+	room := make(lanes)
+	for _, m := range r.moves.Values() {
+		switch {
+		case !undecided(m):
+		case m.Admitted:
+			source, destination := room.of(m.View)
+			source.take(m.View.Bytes)
+			destination.take(m.View.Bytes)
+		case r.obstacle(m) == noObstacle:
+			waiting = append(waiting, m)
+		}
+	}
+	for _, m := range waiting {
+		bytes := m.View.Bytes
+		switch source, destination := room.of(m.View); {
+		case source.fits(bytes) && destination.fits(bytes):
+			source.take(bytes)
+			destination.take(bytes)
+			r.start(m)
+		case !source.reserved && !destination.reserved:
+			source.take(bytes)
+			destination.take(bytes)
+			source.reserved, destination.reserved = true, true
+		}
+	}
+}
+
+// An obstacle keeps a move from starting, whatever room there is.
+type obstacle int
+
+const (
+	noObstacle obstacle = iota
+	pausedByOperator
+	silentSource
+	silentDestination
+	moduleNotCompiled
+)
+
+// obstacle keeps moves that can't get on from holding room that others could use.
+func (r *Registry) obstacle(m *record.Move) obstacle {
+	switch v := m.View; {
+	case v.Paused:
+		return pausedByOperator
+	case r.silent(v.Source):
+		return silentSource
+	case r.silent(v.Destination):
+		return silentDestination
+	case !r.compiled(v.Destination, r.services[m.Service-1].Module):
+		return moduleNotCompiled
+	}
+	return noObstacle
+}

@@ -1,0 +1,243 @@
+package registry
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/record"
+	"meridian/internal/registry/request"
+)
+
+// deploy creates all of its services in one version, or none.
+func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.DeployResponse, []uint32, error) {
+	module := d.Module.Hash
+	if err := r.vetNewServices(d); err != nil {
+		return nil, nil, err
+	}
+	places, err := r.place(d.Services)
+	if err != nil {
+		return nil, nil, err
+	}
+	owners := slices.Compact(slices.Sorted(slices.Values(places)))
+	if err := r.requireModule(module, owners); err != nil {
+		return nil, nil, err
+	}
+	if len(d.Services) > 0 {
+		r.state.Version++
+	}
+	response := &apiv1.DeployResponse{Module: module, Version: r.state.Version}
+	for i, wanted := range d.Services {
+		s := &record.Service{Id: uint32(len(r.services) + 1), Address: wanted.Address, Owner: places[i], Epoch: 1, Module: module}
+		r.services = append(r.services, s)
+		r.addresses.Set(s.Address, s)
+		r.group(s.Owner).Services++
+		r.publish(s, s.Owner).Importing = wanted.Importing
+		response.Services = append(response.Services, r.describe(s))
+	}
+	r.audit(c, 0, "deploy", "module %.6x: %s", module, some(len(d.Services), func(i int) string { return d.Services[i].Address }))
+	return response, owners, nil
+}
+
+func (r *Registry) vetNewServices(d *apiv1.DeployRequest) error {
+	switch {
+	case len(d.Key) > maxNameBytes:
+		return invalid("a key has at most %d bytes", maxNameBytes)
+	case len(d.Services) > maxBatch:
+		return invalid("deploy at most %d services at a time", maxBatch)
+	case len(r.services)+len(d.Services) > maxServices:
+		return request.Refuse(request.Response_FULL, "a grid has room for %d addresses", maxServices)
+	}
+	seen := make(map[string]bool, len(d.Services))
+	for _, s := range d.Services {
+		old, taken := r.addresses.Get(s.Address)
+		switch {
+		case !validAddress(s.Address):
+			return invalid("%.*q is not an address: use up to %d letters, digits and . _ - :", grid.MaxAddressBytes, s.Address, grid.MaxAddressBytes)
+		case seen[s.Address]:
+			return invalid("%q is named twice", s.Address)
+		case taken && old.Deleted:
+			return request.Refuse(request.Response_EXISTS, "%q was deleted, and an address is never used again: choose another", s.Address)
+		case taken:
+			return request.Refuse(request.Response_EXISTS, "%q exists, on group %d: upgrade it, or choose another address", s.Address, old.Owner)
+		}
+		seen[s.Address] = true
+	}
+	return nil
+}
+
+// validAddress allows what needs no escaping as part of a URL's path.
+func validAddress(address string) bool {
+	return len(address) <= grid.MaxAddressBytes && strings.Trim(address, ".") != "" && !strings.ContainsFunc(address, func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune("._-:", c))
+	})
+}
+
+// place returns a group for each service: the one that it names, or else the emptiest.
+func (r *Registry) place(services []*apiv1.NewService) ([]uint32, error) {
+	places := make([]uint32, len(services))
+	var added [grid.MaxGroups]uint32
+	open := r.openGroups()
+	for i, s := range services {
+		switch {
+		case s.Group != nil:
+			if err := r.takesServices(s.GetGroup()); err != nil {
+				return nil, err
+			}
+			places[i] = s.GetGroup()
+		case len(open) == 0:
+			return nil, conflict("no group takes services: add one")
+		default:
+			places[i] = slices.MinFunc(open, func(a, b *record.Group) int {
+				return int(a.Services+added[a.Id]) - int(b.Services+added[b.Id])
+			}).Id
+		}
+		added[places[i]]++
+	}
+	return places, nil
+}
+
+func (r *Registry) upgrade(c *request.Command, u *apiv1.UpgradeRequest) (*apiv1.UpgradeResponse, []uint32, error) {
+	s, err := r.still(u.Address)
+	if err != nil {
+		return nil, nil, err
+	}
+	owners := []uint32{s.Owner}
+	if err := r.requireModule(u.Module.Hash, owners); err != nil {
+		return nil, nil, err
+	}
+	r.audit(c, 0, "upgrade", "%s from module %.6x to %.6x", s.Address, s.Module, u.Module.Hash)
+	r.state.Version++
+	s.Module = u.Module.Hash
+	r.publish(s, s.Owner)
+	return &apiv1.UpgradeResponse{Service: r.describe(s), Version: r.state.Version}, owners, nil
+}
+
+// delete leaves the service its owner, which goes on rejecting the calls that reach it.
+func (r *Registry) delete(c *request.Command, address string) (*apiv1.DeleteResponse, []uint32, error) {
+	s, err := r.still(address)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.audit(c, 0, "delete", "%s", address)
+	r.state.Version++
+	s.Deleted, s.Pinned = true, false
+	r.group(s.Owner).Services--
+	r.publish(s, s.Owner)
+	return &apiv1.DeleteResponse{Version: r.state.Version}, []uint32{s.Owner}, nil
+}
+
+// storeModule keeps the code that a command brings, and leaves only its hash in the command.
+func (r *Registry) storeModule(c *request.Command) error {
+	var m *apiv1.Module
+	switch kind := c.Kind.(type) {
+	case *request.Command_Deploy:
+		m = kind.Deploy.Module
+	case *request.Command_Upgrade:
+		m = kind.Upgrade.Module
+	default:
+		return nil
+	}
+	code := m.GetCode()
+	if len(code) == 0 {
+		if !r.hasModule(m.GetHash()) {
+			return notFound("the grid has no module %.32x: send its code", m.GetHash())
+		}
+		return nil
+	}
+	sum := sha256.Sum256(code)
+	if len(m.Hash) > 0 && !bytes.Equal(m.Hash, sum[:]) {
+		return invalid("the module's hash is %x, not %.32x", sum, m.Hash)
+	}
+	m.Code, m.Hash = nil, sum[:]
+	if r.hasModule(m.Hash) {
+		return nil
+	}
+	if r.state.ModuleBytes+int64(len(code)) > maxModuleBytes {
+		return request.Refuse(request.Response_FULL, "the registry holds %d MiB of modules, and has no room for more", r.state.ModuleBytes>>20)
+	}
+	r.state.ModuleBytes += int64(len(code))
+	r.shelf.putLong(named(moduleKeys, m.Hash), code)
+	return nil
+}
+
+func (r *Registry) hasModule(hash []byte) bool {
+	return len(hash) == sha256.Size && r.shelf.hasLong(named(moduleKeys, hash))
+}
+
+func (r *Registry) module(hash []byte) (*apiv1.Module, error) {
+	if !r.hasModule(hash) {
+		return nil, notFound("the grid has no module %.32x", hash)
+	}
+	return &apiv1.Module{Hash: hash, Code: r.shelf.getLong(named(moduleKeys, hash))}, nil
+}
+
+// requireModule sends a module to those of the groups that lack it, and if any does returns *uncompiled.
+func (r *Registry) requireModule(hash []byte, groups []uint32) error {
+	for _, group := range groups {
+		if r.backedUp(group) {
+			return errBackedUp(group)
+		}
+	}
+	lacking := r.lacking(hash, groups)
+	if len(lacking) == 0 {
+		return nil
+	}
+	for _, group := range lacking {
+		r.sendModule(group, hash)
+	}
+	return &uncompiled{module: hash, groups: lacking}
+}
+
+func findDelivery(g *record.Group, hash []byte) (int, bool) {
+	return slices.BinarySearchFunc(g.GetModules(), hash, func(d *record.Delivery, hash []byte) int { return bytes.Compare(d.Hash, hash) })
+}
+
+// sendModule sends a module to a group, once.
+func (r *Registry) sendModule(group uint32, hash []byte) {
+	g := r.group(group)
+	if i, sent := findDelivery(g, hash); !sent {
+		g.Modules = slices.Insert(g.Modules, i, &record.Delivery{Hash: hash})
+		code := r.shelf.getLong(named(moduleKeys, hash))
+		r.tell(group, &control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash, Code: code}}})
+	}
+}
+
+func (r *Registry) moduleReady(from uint32, hash []byte) {
+	g := r.group(from)
+	if i, sent := findDelivery(g, hash); sent {
+		g.Modules[i].Ready = true
+	}
+}
+
+func (r *Registry) compiled(group uint32, hash []byte) bool {
+	g := r.group(group)
+	i, sent := findDelivery(g, hash)
+	return sent && g.Modules[i].Ready
+}
+
+// lacking returns those of the groups that have not compiled a module.
+func (r *Registry) lacking(hash []byte, groups []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return r.compiled(group, hash) })
+}
+
+// some names the first few of n things.
+func some(n int, name func(i int) string) string {
+	const few = 5
+	if n == 0 {
+		return "nothing"
+	}
+	names := make([]string, min(n, few))
+	for i := range names {
+		names[i] = name(i)
+	}
+	if n > few {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), n-few)
+	}
+	return strings.Join(names, ", ")
+}

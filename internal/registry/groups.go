@@ -1,0 +1,261 @@
+package registry
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/registry/record"
+	"meridian/internal/registry/request"
+)
+
+func (r *Registry) findGroup(id uint32) (int, bool) {
+	return slices.BinarySearchFunc(r.state.Groups, id, func(g *record.Group, id uint32) int { return cmp.Compare(g.Id, id) })
+}
+
+// group returns nil for a group that was never added.
+func (r *Registry) group(id uint32) *record.Group {
+	if i, ok := r.findGroup(id); ok {
+		return r.state.Groups[i]
+	}
+	return nil
+}
+
+// member returns a group that is part of the grid.
+func (r *Registry) member(id uint32) (*record.Group, error) {
+	g := r.group(id)
+	switch {
+	case g == nil:
+		return nil, notFound("there is no group %d", id)
+	case g.Retired:
+		return nil, conflict("group %d has been retired", id)
+	}
+	return g, nil
+}
+
+// takesServices says why a group can't be given a service, if it can't.
+func (r *Registry) takesServices(id uint32) error {
+	g, err := r.member(id)
+	switch {
+	case err != nil:
+		return err
+	case g.Draining:
+		return conflict("group %d is being drained", id)
+	case r.backedUp(id):
+		return errBackedUp(id)
+	}
+	return nil
+}
+
+// openGroups returns the groups that take services, and of those the ones that answer, if any do.
+func (r *Registry) openGroups() []*record.Group {
+	var open, answering []*record.Group
+	for _, g := range r.state.Groups {
+		if r.takesServices(g.Id) == nil {
+			open = append(open, g)
+			if !r.silent(g.Id) {
+				answering = append(answering, g)
+			}
+		}
+	}
+	if len(answering) > 0 {
+		return answering
+	}
+	return open
+}
+
+// The registry has no failure detector. It knows how a group is from what the group acknowledges.
+
+// noteAcks sees which groups have acknowledged something in this entry.
+func (r *Registry) noteAcks() {
+	for _, g := range r.state.Groups {
+		if acked := r.env.Streams.Acked(grid.GroupID(g.Id)); acked != g.Acked {
+			g.Acked, g.Owing = acked, false
+		}
+		if g.MissedFrom != 0 && !g.Retired && r.env.Streams.Backlog(grid.GroupID(g.Id)) == 0 {
+			r.sendRows()
+			r.sendTable(g.Id, g.MissedFrom)
+			g.MissedFrom = 0
+		}
+	}
+}
+
+// noteOwing sees which groups have something to acknowledge, and reports whether time has yet to tell if
+// one of them is silent.
+func (r *Registry) noteOwing() (timed bool) {
+	for _, g := range r.state.Groups {
+		if !g.Owing && r.env.Streams.Backlog(grid.GroupID(g.Id)) > 0 {
+			g.Owing, g.OwingSince = true, r.state.Clock
+		}
+		timed = timed || g.Owing && !r.silent(g.Id)
+	}
+	return timed
+}
+
+// silence returns for how long, at least, a group has owed an acknowledgement and given none.
+func (r *Registry) silence(id uint32) time.Duration {
+	if g := r.group(id); g.GetOwing() {
+		return r.since(g.OwingSince)
+	}
+	return 0
+}
+
+func (r *Registry) silent(id uint32) bool { return r.silence(id) >= silentAfter }
+
+// backedUp reports whether the stream to a group is full, or has been and the group still lacks rows.
+func (r *Registry) backedUp(id uint32) bool {
+	return r.group(id).GetMissedFrom() != 0 || r.env.Streams.Backlog(grid.GroupID(id)) > maxBacklogBytes
+}
+
+func errBackedUp(id uint32) error {
+	return request.Refuse(request.Response_FULL, "group %d is far behind the registry: see meridian status", id)
+}
+
+func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*apiv1.AddGroupResponse, error) {
+	if add.Group >= grid.MaxGroups || len(add.Addresses) > grid.MaxReplicas {
+		return nil, invalid("a group has a number below %d, and at most %d replicas", grid.MaxGroups, grid.MaxReplicas)
+	}
+	i, known := r.findGroup(add.Group)
+	if known {
+		if r.state.Groups[i].Retired && len(add.Addresses) > 0 {
+			return nil, conflict("group %d has been retired, and its number is not used again", add.Group)
+		}
+		return &apiv1.AddGroupResponse{}, nil
+	}
+	replicas := make([]*apiv1.Replica, len(add.Addresses))
+	for index, address := range add.Addresses {
+		replicas[index] = &apiv1.Replica{Group: grid.GroupID(add.Group).String(), Index: uint32(index), Address: address}
+		if err := vetAddress(address); err != nil {
+			return nil, err
+		}
+	}
+	r.sendRows() // or the new group would get this entry's rows twice
+	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
+	r.state.Replicas = append(r.state.Replicas, replicas...)
+	r.state.DirectoryVersion++
+	r.sendTable(add.Group, 0)
+	r.audit(c, 0, "add-group", "%d", add.Group)
+	return &apiv1.AddGroupResponse{Added: true}, nil
+}
+
+func vetAddress(address string) error {
+	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxNameBytes {
+		return invalid("%.64q is not a host:port", address)
+	}
+	return nil
+}
+
+func (r *Registry) setReplica(c *request.Command, replica *apiv1.Replica) error {
+	group, err := grid.ParseGroup(replica.GetGroup())
+	if err != nil {
+		return invalid("%.200s", err)
+	}
+	if group < grid.MaxGroups {
+		if _, err := r.member(uint32(group)); err != nil {
+			return err
+		}
+	}
+	if group != grid.Gateways && replica.Index >= grid.MaxReplicas || replica.Index >= grid.MaxGroups {
+		return invalid("group %v has no replica %d", group, replica.Index)
+	}
+	if err := vetAddress(replica.Address); err != nil {
+		return err
+	}
+	replica.Group = group.String()
+	i := slices.IndexFunc(r.state.Replicas, func(old *apiv1.Replica) bool { return old.Group == replica.Group && old.Index == replica.Index })
+	switch {
+	case i < 0:
+		r.state.Replicas = append(r.state.Replicas, replica)
+	case replica.Generation < r.state.Replicas[i].Generation:
+		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, r.state.Replicas[i].Generation)
+	default:
+		r.state.Replicas[i] = replica
+	}
+	r.state.DirectoryVersion++
+	r.audit(c, 0, "set-replica", "%v/%d at %s, generation %d", group, replica.Index, replica.Address, replica.Generation)
+	return nil
+}
+
+// drain closes a group to new services, or opens it again. The moves that empty it are ordinary orders.
+func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
+	g, err := r.member(d.Group)
+	if err != nil {
+		return err
+	}
+	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
+	switch {
+	case d.Undo && g.Draining:
+		r.audit(c, 0, "undrain", "%d", g.Id)
+	case d.Undo:
+	case len(heirs) == 0:
+		return conflict("no other group could take the services of group %d", g.Id)
+	default:
+		r.rehomeDeleted(g.Id, heirs[0].Id)
+		if !g.Draining {
+			r.audit(c, 0, "drain", "%d", g.Id)
+		}
+	}
+	if g.Draining == d.Undo {
+		g.Draining = !d.Undo
+		r.state.DirectoryVersion++
+	}
+	return nil
+}
+
+// rehomeDeleted finds another owner for a group's deleted services, since someone has to reject their
+// calls after the group has gone. They have no state, so this takes no move.
+func (r *Registry) rehomeDeleted(from, to uint32) {
+	deleted := r.deletedOn(from)
+	if len(deleted) > 0 {
+		r.state.Version++
+	}
+	for _, s := range deleted {
+		s.Owner = to
+		s.Epoch++
+		r.publish(s, from)
+	}
+}
+
+func (r *Registry) deletedOn(group uint32) (deleted []*record.Service) {
+	for _, s := range r.services {
+		if s.Deleted && s.Owner == group {
+			deleted = append(deleted, s)
+		}
+	}
+	return deleted
+}
+
+// retire checks what the registry can know. That no call is left in the group's custody is for the
+// gateway to check, which can ask the groups.
+func (r *Registry) retire(c *request.Command, id uint32) error {
+	if r.group(id).GetRetired() {
+		return nil
+	}
+	g, err := r.member(id)
+	if err != nil {
+		return err
+	}
+	if !g.Draining || g.Services > 0 || len(r.deletedOn(id)) > 0 {
+		return conflict("group %d has not been drained: run meridian drain %d", id, id)
+	}
+	for _, m := range r.moves.Values() {
+		if m.View.Source == id || m.View.Destination == id {
+			return conflict("group %d is part of move %d", id, m.View.Id)
+		}
+	}
+	g.Retired, g.Modules = true, nil
+	r.state.DirectoryVersion++
+	r.audit(c, 0, "retire-group", "%d", id)
+	return nil
+}
+
+func (r *Registry) directory() *apiv1.DirectoryResponse {
+	d := &apiv1.DirectoryResponse{Replicas: r.state.Replicas, Version: r.state.DirectoryVersion}
+	for _, g := range r.state.Groups {
+		d.Groups = append(d.Groups, &apiv1.Group{Group: g.Id, Services: g.Services, Draining: g.Draining, Retired: g.Retired})
+	}
+	return d
+}

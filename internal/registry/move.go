@@ -1,0 +1,255 @@
+package registry
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/record"
+)
+
+// The steps of a move, in order; control.proto shows the whole exchange. The two ends write on different
+// streams, so their messages overtake one another, and any may come after an abort. Each step therefore
+// checks that it is due, and that it comes from the end whose step it is.
+
+// queue takes in a move that has been ordered.
+func (r *Registry) queue(m *record.Move) {
+	r.moves.Set(m.View.Id, m)
+	r.moving[m.Service] = m
+	r.sendModule(m.View.Destination, r.services[m.Service-1].Module)
+	r.enter(m, apiv1.Phase_PHASE_QUEUED)
+	r.gotOn(m)
+}
+
+// start goes on with a move that has been given room.
+func (r *Registry) start(m *record.Move) {
+	v := m.View
+	m.Admitted = true
+	if m.Begun {
+		r.expect(m)
+	} else {
+		r.enter(m, apiv1.Phase_PHASE_COPYING)
+		r.tell(v.Source, &control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: v.Id, Service: m.Service, Destination: v.Destination}}})
+	}
+	r.gotOn(m)
+}
+
+// begun learns the service's real size. A move that was taken for much smaller waits for room again, before
+// anything is copied.
+func (r *Registry) begun(from uint32, b *control.Begun) {
+	m, ok := r.moves.Get(b.Move)
+	if !ok || from != m.View.Source || m.View.Phase != apiv1.Phase_PHASE_COPYING || m.Begun {
+		return
+	}
+	underrated := isLarge(b.Bytes) && (!isLarge(m.View.Bytes) || b.Bytes/2 > m.View.Bytes)
+	m.Begun, m.Small, m.View.Bytes = true, b.Small, max(b.Bytes, 0)
+	if m.Admitted = !underrated; m.Admitted {
+		r.expect(m)
+	}
+	r.gotOn(m)
+}
+
+func (r *Registry) expect(m *record.Move) {
+	v := m.View
+	m.Expected, m.CopiedAt = true, r.state.Clock
+	r.tell(v.Destination, &control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{
+		Move: v.Id, Service: m.Service, Source: v.Source, Bytes: v.Bytes, Small: m.Small, BytesPerSecond: v.RateLimit,
+	}}})
+	if v.Paused || v.RateLimit != 0 {
+		r.pace(m)
+	}
+}
+
+// pace tells the ends how the operator has steered the move.
+func (r *Registry) pace(m *record.Move) {
+	v := m.View
+	r.tellEnds(m, &control.Message{Kind: &control.Message_Pace{Pace: &control.Pace{Move: v.Id, BytesPerSecond: v.RateLimit, Paused: v.Paused}}})
+	if v.Paused {
+		v.BytesPerSecond = 0
+	}
+	m.CopiedAt = r.state.Clock
+	r.gotOn(m)
+}
+
+// tellEnds writes to each end that has heard of the move.
+func (r *Registry) tellEnds(m *record.Move, message *control.Message) {
+	if m.View.Phase > apiv1.Phase_PHASE_QUEUED {
+		r.tell(m.View.Source, message)
+	}
+	if m.Expected {
+		r.tell(m.View.Destination, message)
+	}
+}
+
+func (r *Registry) progress(from uint32, p *control.Progress) {
+	m, ok := r.moves.Get(p.Move)
+	// Nothing puts off the end of a freeze.
+	if !ok || !m.Expected || m.View.Phase >= apiv1.Phase_PHASE_FROZEN {
+		return
+	}
+	switch v := m.View; {
+	case p.Stage == control.Progress_COPYING && from == v.Destination && v.Phase == apiv1.Phase_PHASE_COPYING:
+		r.copied(m, p.Bytes)
+	case p.Stage == control.Progress_FOLLOWING && from == v.Source:
+		r.enter(m, apiv1.Phase_PHASE_FOLLOWING)
+		v.Copied, v.Slowdown, m.JournalKeys = v.Bytes, p.Slowdown, p.JournalKeys
+	case p.Stage == control.Progress_FROZEN && from == v.Source:
+		r.enter(m, apiv1.Phase_PHASE_FROZEN)
+		v.Copied = v.Bytes
+	default:
+		return
+	}
+	r.gotOn(m)
+}
+
+// copied works out the rate, smoothed over the last few reports.
+func (r *Registry) copied(m *record.Move, bytes int64) {
+	v := m.View
+	if ms := r.since(m.CopiedAt).Milliseconds(); ms > 0 && bytes > v.Copied {
+		rate := (bytes - v.Copied) * 1000 / ms
+		if v.BytesPerSecond != 0 {
+			rate = (rate + v.BytesPerSecond) / 2
+		}
+		v.BytesPerSecond = rate
+	}
+	v.Copied, v.Bytes, m.CopiedAt = bytes, max(v.Bytes, bytes), r.state.Clock
+}
+
+// commit gives the service to the destination. The service is frozen meanwhile, so it happens in the very
+// entry that brings Prepared.
+func (r *Registry) commit(from uint32, p *control.Prepared) {
+	m, ok := r.moves.Get(p.Move)
+	if !ok || from != m.View.Destination || !m.Expected || !undecided(m) {
+		return
+	}
+	v, s := m.View, r.services[m.Service-1]
+	r.state.Version++
+	s.Owner, s.MovedAt = v.Destination, int64(r.env.Now)
+	s.Epoch++
+	r.group(v.Source).Services--
+	r.group(v.Destination).Services++
+	r.publish(s, v.Source).Move = v.Id
+
+	seal := p.GetSeal()
+	v.Receipt = &apiv1.Receipt{
+		SourceIndex: seal.GetSourceIndex(), DestinationIndex: p.DestinationIndex, Version: s.Version, Epoch: s.Epoch,
+		Digest: seal.GetDigest(), Bytes: seal.GetBytes(), Keys: seal.GetKeys(),
+	}
+	v.Bytes, v.Copied, v.Paused = seal.GetBytes(), seal.GetBytes(), false
+	r.enter(m, apiv1.Phase_PHASE_FROZEN) // the source's word of it may still be on its way
+	r.enter(m, apiv1.Phase_PHASE_COMMITTED)
+	r.gotOn(m)
+}
+
+// left completes the receipt, also of a move that is done already.
+func (r *Registry) left(from uint32, l *control.Left) {
+	m := r.move(l.Move)
+	if m == nil || from != m.View.Source || m.View.Receipt == nil || m.View.Receipt.Freeze != nil {
+		return
+	}
+	m.View.Receipt.Freeze = durationpb.New(time.Duration(l.FreezeNanos))
+	switch {
+	case m.View.Phase.Ended():
+		r.amend(m)
+	case m.Settled:
+		r.end(m, apiv1.Phase_PHASE_DONE)
+	default:
+		r.keep(m)
+	}
+}
+
+func (r *Registry) settled(from uint32, s *control.Settled) {
+	m, ok := r.moves.Get(s.Move)
+	if !ok || from != m.View.Destination || undecided(m) || m.Settled {
+		return
+	}
+	m.Settled = true
+	r.sendRows() // the source has to hear of the commit first
+	r.tell(m.View.Source, &control.Message{Kind: &control.Message_Release{Release: &control.Release{Move: s.Move, AtOnce: s.Everyone}}})
+	if m.View.Receipt.Freeze != nil {
+		r.end(m, apiv1.Phase_PHASE_DONE)
+	} else {
+		r.gotOn(m)
+	}
+}
+
+func (r *Registry) failed(from uint32, f *control.Failed) {
+	if m, ok := r.moves.Get(f.Move); ok && undecided(m) && (from == m.View.Source || from == m.View.Destination) {
+		r.abort(m, "group %d: %.500s", from, f.Reason)
+	}
+}
+
+// abort ends a move that has not been committed. It needs nobody's consent.
+func (r *Registry) abort(m *record.Move, format string, args ...any) {
+	r.tellEnds(m, &control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: m.View.Id}}})
+	m.View.AbortReason = fmt.Sprintf(format, args...)
+	r.end(m, apiv1.Phase_PHASE_ABORTED)
+}
+
+// superviseMoves ends the moves whose time is up.
+func (r *Registry) superviseMoves() {
+	for _, m := range r.moves.Values() {
+		switch waited, patience := r.patience(m); {
+		case patience == 0 || waited < patience:
+		case m.Settled:
+			r.end(m, apiv1.Phase_PHASE_DONE)
+		default:
+			r.abort(m, "waited %v for %s", patience, r.waitingFor(m))
+		}
+	}
+}
+
+// timed reports whether time has yet to tell what becomes of a move, or if it is stuck.
+func (r *Registry) timed(m *record.Move) bool {
+	waited, patience := r.patience(m)
+	return patience != 0 || waited < stuckAfter
+}
+
+// patience returns how long a move has waited, and how long it may; or zero if it may wait for ever.
+func (r *Registry) patience(m *record.Move) (waited, patience time.Duration) {
+	v, waited := m.View, r.since(m.Heard)
+	switch {
+	case m.Settled:
+		return waited, leftWait
+	case v.Phase == apiv1.Phase_PHASE_COMMITTED:
+		return waited, 0
+	case v.Phase == apiv1.Phase_PHASE_FROZEN:
+		return waited, maxFrozen
+	case v.Paused:
+		return waited, 0
+	case m.Admitted:
+		return waited, maxIdle
+	}
+	switch r.obstacle(m) {
+	case silentSource:
+		return min(waited, r.silence(v.Source)), maxIdle
+	case silentDestination:
+		return min(waited, r.silence(v.Destination)), maxIdle
+	case moduleNotCompiled:
+		return waited, maxCompile
+	}
+	return waited, 0
+}
+
+func undecided(m *record.Move) bool { return m.View.Phase < apiv1.Phase_PHASE_COMMITTED }
+
+func (r *Registry) enter(m *record.Move, phase apiv1.Phase) {
+	if v := m.View; phase > v.Phase {
+		v.Phase = phase
+		v.Timeline = append(v.Timeline, &apiv1.Step{Phase: phase, At: r.now()})
+	}
+}
+
+func (r *Registry) now() *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, int64(r.env.Now)))
+}
+
+// gotOn starts a move's timeout afresh.
+func (r *Registry) gotOn(m *record.Move) {
+	m.Heard = r.state.Clock
+	r.keep(m)
+}

@@ -1,0 +1,164 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/record"
+	"meridian/internal/registry/request"
+)
+
+const (
+	defaultServiceLimit = 1000
+	maxStuckLines       = 20
+)
+
+// Answer implements machine.Logic.
+func (r *Registry) Answer(q *control.Question) *control.Report {
+	switch kind := q.Kind.(type) {
+	case *control.Question_Resolve:
+		return &control.Report{Rows: r.resolve(kind.Resolve.Addresses)}
+	case *control.Question_Load:
+		return &control.Report{Load: &control.Load{Version: r.state.Version}}
+	case *control.Question_Registry:
+		query := new(request.Query)
+		if err := proto.Unmarshal(kind.Registry, query); err != nil {
+			return &control.Report{Registry: r.encode(request.NewResponse(nil, err))}
+		}
+		if query.MinIndex > r.env.Index {
+			return &control.Report{Error: "this replica of the registry is behind"}
+		}
+		return &control.Report{Registry: r.encode(request.NewResponse(r.query(query)))}
+	}
+	return &control.Report{Error: "the registry has no answer to this question"}
+}
+
+func (r *Registry) query(q *request.Query) (proto.Message, error) {
+	switch kind := q.Kind.(type) {
+	case *request.Query_Services:
+		return r.listServices(kind.Services), nil
+	case *request.Query_Moves:
+		return r.listMoves(kind.Moves)
+	case *request.Query_DryRun:
+		return r.dryRun(kind.DryRun)
+	case *request.Query_Directory:
+		return r.directory(), nil
+	case *request.Query_Tokens:
+		return r.listTokens(), nil
+	case *request.Query_Revocations:
+		return r.revocations(), nil
+	case *request.Query_Audit:
+		return r.listAudit(kind.Audit), nil
+	case *request.Query_Module:
+		return r.module(kind.Module)
+	case *request.Query_Survey:
+		return r.survey(kind.Survey), nil
+	}
+	return nil, invalid("the registry doesn't know this query")
+}
+
+func (r *Registry) resolve(addresses []string) *control.Rows {
+	rows := &control.Rows{Version: r.state.Version}
+	for _, address := range addresses {
+		if s, ok := r.addresses.Get(address); ok {
+			rows.Rows = append(rows.Rows, rowOf(s))
+		}
+	}
+	return rows
+}
+
+func (r *Registry) listServices(q *apiv1.ListServicesRequest) *apiv1.ListServicesResponse {
+	limit := max(defaultServiceLimit, len(q.Addresses))
+	if q.Limit > 0 {
+		limit = int(q.Limit)
+	}
+	limit = min(limit, maxBatch)
+	response := &apiv1.ListServicesResponse{Version: r.state.Version}
+	consider := func(address string, s *record.Service) bool {
+		if s.Deleted || q.Pinned && !s.Pinned || q.Group != nil && q.GetGroup() != s.Owner || !strings.Contains(address, q.Search) {
+			return true
+		}
+		response.Total++
+		switch {
+		case address <= q.After:
+		case len(response.Services) < limit:
+			response.Services = append(response.Services, r.describe(s))
+		default:
+			response.Next = response.Services[limit-1].Address
+		}
+		return true
+	}
+	if len(q.Addresses) == 0 {
+		r.addresses.Scan(consider)
+	}
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(q.Addresses))) {
+		if s, ok := r.addresses.Get(address); ok {
+			consider(address, s)
+		}
+	}
+	return response
+}
+
+func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
+	now := max(r.env.Now, grid.Time(q.Now))
+	s := &request.Survey{
+		Version: r.state.Version, Groups: r.directory().Groups,
+		Autopilot: r.describeAutopilot(now), AutopilotMayOrder: r.autopilotMayOrder(now) == nil,
+	}
+	for _, g := range r.state.Groups {
+		if !g.Retired && (g.MissedFrom != 0 || r.env.Streams.Backlog(grid.GroupID(g.Id)) > 0) {
+			s.Behind = append(s.Behind, g.Id)
+		}
+	}
+	r.surveyMoves(s, q.Services)
+	if !q.Services {
+		return s
+	}
+	for _, service := range r.services {
+		if service.Pinned {
+			s.Pinned = append(s.Pinned, service.Id)
+		}
+		if r.resting(service, now) {
+			s.Resting = append(s.Resting, service.Id)
+		}
+	}
+	return s
+}
+
+func (r *Registry) surveyMoves(s *request.Survey, list bool) {
+	stuck := 0
+	for _, m := range r.moves.Values() {
+		v := m.View
+		if v.Phase == apiv1.Phase_PHASE_QUEUED {
+			s.MovesQueued++
+		} else {
+			s.MovesRunning++
+		}
+		if list {
+			s.Moving = append(s.Moving, &request.Moving{Service: m.Service, Source: v.Source, Destination: v.Destination, Committed: !undecided(m)})
+		}
+		if !r.stuck(m) {
+			continue
+		}
+		if stuck++; stuck <= maxStuckLines {
+			s.Stuck = append(s.Stuck, fmt.Sprintf("move %d of %s is %s, and waits for %s", v.Id, v.Address, v.Phase.Word(), r.waitingFor(m)))
+		}
+	}
+	if stuck > maxStuckLines {
+		s.Stuck = append(s.Stuck, fmt.Sprintf("%d more moves are stuck", stuck-maxStuckLines))
+	}
+}
+
+// stuck reports whether an operator should hear of a move. Waiting for its turn is not being stuck.
+func (r *Registry) stuck(m *record.Move) bool {
+	if m.View.Phase == apiv1.Phase_PHASE_FROZEN {
+		return r.since(m.Heard) >= maxFrozen/3
+	}
+	return r.since(m.Heard) >= stuckAfter && (m.Admitted || r.obstacle(m) != noObstacle)
+}
