@@ -1,0 +1,225 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meridian/internal/outcome"
+	"meridian/internal/token"
+)
+
+const (
+	// A call takes room for its bytes and for the records that are kept of it, in whole units.
+	roomUnit    = 256
+	tokenRoom   = 512 << 20 / roomUnit
+	gatewayRoom = 1 << 30 / roomUnit
+
+	maxOpen    = 16 << 10 // requests and pipelines of one token
+	bearerLife = 10 * time.Minute
+)
+
+func roomFor(bytes int) int64 { return int64(bytes/roomUnit + 1) }
+
+// A bearer is a token that has been checked, and what is being done with it.
+type bearer struct {
+	token.Claims
+	valid context.Context // ends, with the reason as its cause, when the token expires or is revoked
+	end   context.CancelCauseFunc
+	rate  *rate.Limiter // nil if there is no limit
+
+	calls, room, open atomic.Int64
+	unsent            atomic.Int64 // bytes of outcomes, in its pipelines
+	lastSeen          atomic.Int64 // in seconds since 1970
+}
+
+// bearers caches checked tokens. Only the key's holders can add to it, and idle entries are dropped.
+type bearers struct {
+	key token.Key
+
+	mu      sync.RWMutex
+	known   map[string]*bearer
+	revoked revocations
+}
+
+func newBearers(key token.Key, dir string) (*bearers, error) {
+	b := &bearers{key: key, known: map[string]*bearer{}}
+	return b, b.revoked.load(dir)
+}
+
+var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
+
+func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, errNoToken
+	}
+	bs.mu.RLock()
+	b := bs.known[secret]
+	if b != nil {
+		b.lastSeen.Store(now.Unix())
+	}
+	bs.mu.RUnlock()
+	switch {
+	case b == nil:
+		return bs.admit(secret, now)
+	case !now.Before(b.Expires):
+		return nil, token.ErrExpired
+	}
+	return b, nil
+}
+
+func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
+	claims, err := bs.key.Verify(secret, now)
+	if err != nil {
+		return nil, err
+	}
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if bs.revoked.ids[claims.ID] {
+		return nil, token.ErrRevoked
+	}
+	b := bs.known[secret]
+	if b == nil {
+		b = &bearer{Claims: claims}
+		b.valid, b.end = context.WithCancelCause(context.Background())
+		if b.InFlight == 0 {
+			b.InFlight = token.DefaultInFlight
+		}
+		if b.Rate > 0 {
+			b.rate = rate.NewLimiter(rate.Limit(b.Rate), b.Rate)
+		}
+		bs.known[secret] = b
+	}
+	b.lastSeen.Store(now.Unix())
+	return b, nil
+}
+
+// sweep ends the tokens that have expired or been revoked, and with them all that they have open.
+func (bs *bearers) sweep(now time.Time) {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	for secret, b := range bs.known {
+		switch {
+		case bs.revoked.ids[b.ID]:
+			b.end(token.ErrRevoked)
+		case !now.Before(b.Expires):
+			b.end(token.ErrExpired)
+		case b.open.Load() > 0 || now.Sub(time.Unix(b.lastSeen.Load(), 0)) < bearerLife:
+			continue
+		}
+		delete(bs.known, secret)
+	}
+}
+
+// A denial is why a request is not let in.
+type denial struct {
+	code   outcome.Code
+	detail string
+}
+
+// enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
+func (g *Gateway) enter(r *http.Request, needed token.Role) (*bearer, *denial) {
+	now := time.Now()
+	b, err := g.bearers.check(r.Header.Get("Authorization"), now)
+	var d *denial
+	switch {
+	case err != nil:
+		d = &denial{outcome.Unauthenticated, err.Error()}
+	case !b.Role.Allows(needed):
+		d = forbidden(b, needed)
+	case b.rate != nil && !b.rate.AllowN(now, 1):
+		d = &denial{outcome.RateLimited, fmt.Sprintf("this token may make %d requests a second", b.Rate)}
+	case b.open.Add(1) > maxOpen:
+		b.leave()
+		d = &denial{outcome.RateLimited, fmt.Sprintf("a token may have %d requests open", maxOpen)}
+	default:
+		return b, nil
+	}
+	g.metrics.denied.WithLabelValues(d.code.String()).Inc()
+	return nil, d
+}
+
+func (b *bearer) leave() { b.open.Add(-1) }
+
+func forbidden(b *bearer, needed token.Role) *denial {
+	return &denial{outcome.Forbidden, fmt.Sprintf("this needs the role %s, and the token has %s", needed, b.Role)}
+}
+
+func (g *Gateway) guard(needed token.Role, serve func(http.ResponseWriter, *http.Request, *bearer)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		b, d := g.enter(r, needed)
+		if d != nil {
+			skipBody(w)
+			writeProblem(w, d.code.Problem(d.detail))
+			return
+		}
+		defer b.leave()
+		serve(w, r, b)
+	})
+}
+
+// skipBody keeps a stranger from holding a connection with a body that never comes: before it responds, the
+// server reads some of what the handler has left.
+func skipBody(w http.ResponseWriter) {
+	http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout))
+}
+
+func (g *Gateway) guardPlain(needed token.Role, serve http.HandlerFunc) http.Handler {
+	return g.guard(needed, func(w http.ResponseWriter, r *http.Request, b *bearer) {
+		ctx, stop := b.bind(r.Context())
+		defer stop()
+		serve(w, r.WithContext(ctx))
+	})
+}
+
+// bind returns a context that also ends with the token.
+func (b *bearer) bind(parent context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(b.valid, func() { cancel(context.Cause(b.valid)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// mayCall keeps the platform's own methods, which write a service's state directly, for those who deploy.
+func (b *bearer) mayCall(method []byte) *denial {
+	if method[0] == '$' && !b.Role.Allows(token.Deploy) {
+		return forbidden(b, token.Deploy)
+	}
+	return nil
+}
+
+var (
+	tokenIsFull   = &denial{outcome.RateLimited, "this token has too many calls in flight"}
+	gatewayIsFull = &denial{outcome.Busy, "this gateway has too many calls in flight"}
+)
+
+// reserve takes room for one call, which release gives back.
+func (g *Gateway) reserve(b *bearer, room int64) (d *denial) {
+	calls, taken, total := b.calls.Add(1), b.room.Add(room), g.room.Add(room)
+	switch {
+	case calls > int64(b.InFlight) || taken > tokenRoom:
+		d = tokenIsFull
+	case total > gatewayRoom:
+		d = gatewayIsFull
+	default:
+		return nil
+	}
+	g.release(b, room)
+	return d
+}
+
+func (g *Gateway) release(b *bearer, room int64) {
+	b.calls.Add(-1)
+	b.room.Add(-room)
+	g.room.Add(-room)
+}

@@ -1,0 +1,223 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+	"meridian/internal/router"
+)
+
+const (
+	callPath       = "/v1/call/"
+	defaultTimeout = 30 * time.Second
+)
+
+// An ending is how a single call ended, in the terms that its client is told.
+type ending struct {
+	router.Outcome
+	retryable bool
+}
+
+func (d *denial) ending() ending {
+	return ending{router.Outcome{Code: d.code, Body: []byte(d.detail)}, d.code.Retryable()}
+}
+
+func (e *ending) problem() outcome.Problem {
+	p := e.Code.Problem(strings.ToValidUTF8(string(e.Body), "\uFFFD"))
+	p.Retryable = e.retryable
+	return p
+}
+
+// check finds what would keep a call from being sent. A call that has no session yet will be lent one.
+func check(b *bearer, c *pipeline.Call, identified bool) *denial {
+	code, detail := pipeline.CheckTarget(c.Address, c.Method, len(c.Body))
+	if detail == "" && identified {
+		code, detail = c.CheckIdentity()
+	}
+	if detail != "" {
+		return &denial{code, detail}
+	}
+	return b.mayCall(c.Method)
+}
+
+func routed(c *pipeline.Call, session grid.SessionID) router.Call {
+	timeout := defaultTimeout
+	if c.Timeout != 0 {
+		timeout = time.Duration(min(c.Timeout, uint64(pipeline.MaxTimeout.Milliseconds()))) * time.Millisecond
+	}
+	return router.Call{
+		Address: c.Address, Method: c.Method, Body: c.Body, Timeout: timeout,
+		Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
+	}
+}
+
+// call makes one checked call, and waits for it. It takes over the room that was reserved for the call.
+func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room int64) ending {
+	began, address, lent := time.Now(), string(c.Address), len(c.Session) == 0
+	var session pooledSession
+	if lent {
+		session = g.sessions.take(address, began)
+		c.Number, c.Received, c.FirstSent = session.number, session.number-1, uint64(began.UnixMilli())
+	} else {
+		session.id = b.Session(c.Session)
+	}
+	ended := make(chan router.Outcome, 1)
+	g.cfg.Router.Call([]router.Call{routed(c, session.id)}, func(o router.Outcome) {
+		if lent && o.Code.Ran() {
+			g.sessions.put(address, session)
+		}
+		g.release(b, room)
+		ended <- o
+	})
+	e := ending{Outcome: router.Outcome{Code: outcome.Timeout}}
+	select {
+	case e.Outcome = <-ended:
+	case <-ctx.Done():
+	}
+	g.metrics.seconds.Observe(time.Since(began).Seconds())
+
+	switch e.retryable = e.Code.Retryable(); {
+	case e.Code == outcome.UnknownAddress:
+		e.Body = fmt.Appendf(nil, "no service has the address %q", address)
+	case lent && e.Code == outcome.Timeout:
+		e.retryable, e.Body = false, []byte("the call had no identity of the client's, so sending it again could run it twice")
+	case lent && (e.Code == outcome.Gap || e.Code == outcome.UnknownSession):
+		e.Code, e.retryable = outcome.Unavailable, true // the lent session had expired, which is not the client's affair
+	}
+	return e
+}
+
+func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
+	e := g.callFromRequest(w, r, b)
+	g.metrics.count(e.Code)
+	control := http.NewResponseController(w)
+	control.SetWriteDeadline(time.Now().Add(bodyTimeout))
+	setRoute(w.Header(), e.Route)
+	if e.Code != outcome.Replied {
+		writeProblem(w, e.problem())
+		return
+	}
+	// A reply is a service's bytes on the console's origin, so no browser may take it for a page.
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Length", strconv.Itoa(len(e.Body)))
+	w.Write(e.Body)
+}
+
+func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bearer) ending {
+	control := http.NewResponseController(w)
+	control.SetReadDeadline(time.Now().Add(bodyTimeout))
+	if r.Method != http.MethodPost {
+		w.Header().Set("Allow", http.MethodPost)
+		return (&denial{outcome.WrongMethod, "a call is a POST"}).ending()
+	}
+	c, identified, d := parseCall(r.URL.EscapedPath(), r.Header)
+	if d == nil {
+		d = check(b, &c, identified)
+	}
+	if d == nil && r.ContentLength > grid.MaxBodyBytes {
+		d = tooLarge
+	}
+	room := roomFor(grid.MaxBodyBytes)
+	if r.ContentLength >= 0 {
+		room = roomFor(int(r.ContentLength))
+	}
+	if d == nil {
+		d = g.reserve(b, room)
+	}
+	if d != nil {
+		return d.ending()
+	}
+	if c.Body, d = readBody(w, r); d != nil {
+		g.release(b, room)
+		return d.ending()
+	}
+	control.SetReadDeadline(time.Time{})
+	return g.call(r.Context(), b, &c, room)
+}
+
+var tooLarge = &denial{outcome.TooLarge, fmt.Sprintf("a call's body is at most %d bytes", grid.MaxBodyBytes)}
+
+func readBody(w http.ResponseWriter, r *http.Request) ([]byte, *denial) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, grid.MaxBodyBytes))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge
+	} else if err != nil {
+		return nil, &denial{outcome.Malformed, "the body could not be read: " + err.Error()}
+	}
+	return body, nil
+}
+
+// parseCall reads all of a call but its body.
+func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identified bool, d *denial) {
+	address, method, _ := strings.Cut(strings.TrimPrefix(escapedPath, callPath), "/")
+	address, addressErr := url.PathUnescape(address)
+	method, methodErr := url.PathUnescape(method)
+	if addressErr != nil || methodErr != nil || address == "" || method == "" {
+		return c, false, &denial{outcome.Malformed, "a call's path is " + callPath + "ADDRESS/METHOD"}
+	}
+	c.Address, c.Method = []byte(address), []byte(method)
+
+	// A header that is present but empty is an error: its sender believes that it may resend.
+	identities := header["Meridian-Call"]
+	if identified = len(identities) > 0; identified && (len(identities) > 1 || !parseIdentity(identities[0], &c)) {
+		return c, true, &denial{outcome.Malformed, "send one Meridian-Call header, as SESSION/NUMBER/FIRST_SENT_UNIX_MS"}
+	}
+	if !parseNumber(header.Get("Meridian-Received"), &c.Received) {
+		return c, identified, &denial{outcome.Malformed, "Meridian-Received is a call's number"}
+	}
+	if !parseNumber(header.Get("Meridian-Timeout"), &c.Timeout) {
+		return c, identified, &denial{outcome.Malformed, "Meridian-Timeout is a number of milliseconds"}
+	}
+	return c, identified, nil
+}
+
+func parseIdentity(text string, c *pipeline.Call) bool {
+	parts := strings.Split(text, "/")
+	if len(parts) != 3 || parts[1] == "" || parts[2] == "" {
+		return false
+	}
+	c.Session = []byte(parts[0])
+	return parseNumber(parts[1], &c.Number) && parseNumber(parts[2], &c.FirstSent)
+}
+
+// parseNumber takes no text for 0.
+func parseNumber(text string, n *uint64) bool {
+	if text == "" {
+		return true
+	}
+	var err error
+	*n, err = strconv.ParseUint(text, 10, 64)
+	return err == nil
+}
+
+func setRoute(header http.Header, route grid.Route) {
+	if route.Epoch != 0 {
+		header.Set("Meridian-Group", route.Owner.String())
+		header.Set("Meridian-Epoch", strconv.FormatUint(uint64(route.Epoch), 10))
+	}
+}
+
+func writeProblem(w http.ResponseWriter, p outcome.Problem) {
+	w.Header().Set("Content-Type", outcome.ProblemType)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	switch p.Status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", `Bearer realm="meridian"`)
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(p.Status)
+	json.NewEncoder(w).Encode(p)
+}

@@ -1,0 +1,197 @@
+// Package gateway is the grid's only public door: one HTTP port for calls, the API, metrics and the console.
+//
+// A gateway decides who may come in, and how much they may bring. It leaves finding the owner to its router,
+// and everything that has to be remembered to the services, so any gateway serves any request and one can be
+// killed at any moment. Three rules hold throughout:
+//
+//   - Nothing of a request's body is read before its token has been checked.
+//   - A session's id comes from the token's subject, never from the client alone.
+//   - Every call that is let in holds room until it has an outcome, whether or not its client still waits.
+//
+// docs/http.md describes the endpoints, and docs/security.md what they defend against.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+	"meridian/internal/router"
+	"meridian/internal/token"
+)
+
+// Config is what a gateway is told at its start. Only Router and Key are needed.
+type Config struct {
+	// Router must be the node of the process's world, for as long as the gateway runs.
+	Router *router.Router
+	Key    token.Key
+	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down.
+	Dir string
+	// TLS holds the certificate. Without it the gateway serves only on loopback.
+	TLS *tls.Config
+	// Console is served, to anyone, at every path that is not the gateway's own.
+	Console http.Handler
+	// Metrics are served with the gateway's own.
+	Metrics []prometheus.Collector
+	Log     *slog.Logger
+}
+
+const (
+	headerTimeout  = 10 * time.Second
+	bodyTimeout    = 30 * time.Second // to read a call, or write its reply
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 16 << 10
+)
+
+// A Gateway serves until Shutdown.
+type Gateway struct {
+	cfg      Config
+	server   *http.Server
+	bearers  *bearers
+	sessions sessionPool
+	metrics  *metrics
+	room     atomic.Int64 // taken by all calls in flight
+
+	stopping atomic.Bool
+	ctx      context.Context // ends at Shutdown
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// New starts a gateway's work in the background. End it with Shutdown, even if it has never served.
+func New(cfg Config) (*Gateway, error) {
+	if err := cfg.Key.Check(); err != nil {
+		return nil, err
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	g := &Gateway{cfg: cfg}
+	var err error
+	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
+		return nil, err
+	}
+	if g.metrics, err = newMetrics(g); err != nil {
+		return nil, err
+	}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(cfg.TLS == nil)
+	g.server = &http.Server{
+		Handler: g.routes(), Protocols: protocols,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	if cfg.TLS != nil {
+		g.server.TLSConfig = cfg.TLS.Clone()
+		g.server.TLSConfig.MinVersion = max(cfg.TLS.MinVersion, tls.VersionTLS12)
+	}
+	g.running.Go(g.keepHouse)
+	return g, nil
+}
+
+// Serve takes connections, and returns nil after Shutdown. It closes the listener.
+func (g *Gateway) Serve(listener net.Listener) error {
+	defer listener.Close()
+	var err error
+	if address, ok := listener.Addr().(*net.TCPAddr); g.cfg.TLS != nil {
+		err = g.server.ServeTLS(listener, "", "")
+	} else if ok && address.IP.IsLoopback() {
+		err = g.server.Serve(listener)
+	} else {
+		err = fmt.Errorf("%v is not on loopback, so tokens would travel in the clear: give the gateway a certificate", listener.Addr())
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown lets HTTP requests finish until ctx ends, and then closes everything. Pipelines are closed at once,
+// since their clients resend through another gateway.
+func (g *Gateway) Shutdown(ctx context.Context) error {
+	g.stopping.Store(true)
+	g.cancel()
+	err := g.server.Shutdown(ctx)
+	if err != nil {
+		err = g.server.Close()
+	}
+	g.running.Wait()
+	return err
+}
+
+func (g *Gateway) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", g.serveReady)
+	mux.Handle(pipeline.Path, g.guard(token.Call, g.servePipeline))
+	mux.Handle("/metrics", g.guardPlain(token.View, g.metrics.handler().ServeHTTP))
+	mux.Handle("/debug/pprof/", g.guardPlain(token.Operate, pprof.Index))
+	mux.Handle("/debug/pprof/profile", g.guardPlain(token.Operate, pprof.Profile))
+	mux.Handle("/debug/pprof/symbol", g.guardPlain(token.Operate, pprof.Symbol))
+	mux.Handle("/debug/pprof/trace", g.guardPlain(token.Operate, pprof.Trace))
+	mux.Handle(g.api())
+	mux.HandleFunc("/v1/", serveNotFound)
+	if g.cfg.Console != nil {
+		mux.Handle("/", g.cfg.Console)
+	} else {
+		mux.HandleFunc("/", serveNotFound)
+	}
+	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
+	call := g.guard(token.Call, g.serveCall)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, callPath) {
+			call.ServeHTTP(w, r)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
+
+func serveNotFound(w http.ResponseWriter, _ *http.Request) {
+	writeProblem(w, outcome.NotFound.Problem("calls go to "+callPath+"ADDRESS/METHOD"))
+}
+
+// serveReady asks for no more than one leader. A group that is down is down for every gateway, and taking
+// them all out of service would spread its failure to the other groups.
+func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
+	switch {
+	case g.stopping.Load():
+		http.Error(w, "stopping", http.StatusServiceUnavailable)
+	case g.cfg.Router.Stats().Leaders == 0:
+		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+// keepHouse does all that a gateway does unasked.
+func (g *Gateway) keepHouse() {
+	ticker := time.NewTicker(revocationPoll)
+	defer ticker.Stop()
+	for {
+		g.pollRevocations()
+		g.bearers.sweep(time.Now())
+		g.sessions.sweep(time.Now())
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"meridian/internal/outcome"
+)
+
+// metrics describes one gateway. No label takes its value from a client: there is none for an address, a
+// method or a subject.
+type metrics struct {
+	registry      *prometheus.Registry
+	calls         [outcome.Codes]prometheus.Counter
+	denied        *prometheus.CounterVec
+	requests      *prometheus.CounterVec
+	seconds       prometheus.Histogram
+	pipelines     prometheus.Gauge
+	revocationsAt prometheus.Gauge
+}
+
+const prefix = "meridian_gateway_"
+
+func newMetrics(g *Gateway) (*metrics, error) {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	add := promauto.With(m.registry)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: prefix + name, Help: help}
+	}
+	gauge := func(name, help string) prometheus.GaugeOpts {
+		return prometheus.GaugeOpts{Name: prefix + name, Help: help}
+	}
+
+	calls := add.NewCounterVec(counter("calls_total", "Calls that have ended, by how."), []string{"kind", "code"})
+	for i := range m.calls {
+		code := outcome.Code(i)
+		m.calls[i] = calls.WithLabelValues(string(code.Kind()), code.String())
+	}
+	m.denied = add.NewCounterVec(counter("denied_total", "Requests turned away for their token."), []string{"code"})
+	for _, code := range []outcome.Code{outcome.Unauthenticated, outcome.Forbidden, outcome.RateLimited} {
+		m.denied.WithLabelValues(code.String())
+	}
+	m.requests = add.NewCounterVec(counter("api_requests_total", "Requests let in to the API."), []string{"procedure"})
+	m.seconds = add.NewHistogram(prometheus.HistogramOpts{
+		Name: prefix + "call_seconds", Help: "The time that single calls take; pipelined ones are not timed.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 17),
+	})
+	m.pipelines = add.NewGauge(gauge("pipelines", "Open pipelines."))
+	m.revocationsAt = add.NewGauge(gauge("revocations_timestamp_seconds", "When the registry last gave its list of revoked tokens."))
+	add.NewGaugeFunc(gauge("in_flight_bytes", "Room taken by calls that have no outcome yet."),
+		func() float64 { return float64(g.room.Load() * roomUnit) })
+
+	stats := g.cfg.Router.Stats
+	add.NewCounterFunc(counter("attempts_total", "Calls sent to groups, resends included."), func() float64 { return float64(stats().Attempts) })
+	add.NewCounterFunc(counter("resends_total", "Attempts that were not a call's first."), func() float64 { return float64(stats().Resends) })
+	add.NewCounterFunc(counter("reroutes_total", "Times that a service turned out to have moved."), func() float64 { return float64(stats().Reroutes) })
+	add.NewGaugeFunc(gauge("leaders", "Groups, the registry among them, whose leader is known."), func() float64 { return float64(stats().Leaders) })
+
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	for _, collector := range g.cfg.Metrics {
+		if err := m.registry.Register(collector); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
+
+func (m *metrics) count(code outcome.Code) { m.calls[code].Inc() }
+
+func (m *metrics) handler() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
+}

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+	"meridian/internal/router"
+	"meridian/internal/wire"
+)
+
+const (
+	// maxUnsentBytes bounds the outcomes that wait for one token's clients to read them. A pipeline that
+	// would pass it is closed; its client loses nothing, as it can ask for the outcomes again.
+	maxUnsentBytes    = 256 << 20
+	maxCachedSessions = 4096
+)
+
+var errUnread = errors.New("the client doesn't read its outcomes")
+
+// A pipe is the gateway's end of one pipeline. One goroutine reads calls and hands them to the router a frame
+// at a time; the router's lane adds outcomes to the batch; another goroutine writes it.
+type pipe struct {
+	gateway  *Gateway
+	bearer   *bearer
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	sessions map[string]grid.SessionID // saves hashing a session's name for each call
+	wake     chan struct{}
+
+	mu     sync.Mutex
+	batch  pipeline.Batch
+	closed bool
+}
+
+func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *bearer) {
+	if r.Method != http.MethodGet || r.ProtoMajor != 1 || r.Header.Get("Upgrade") != pipeline.Protocol {
+		writeProblem(w, outcome.Malformed.Problem("this gateway takes a GET over HTTP/1.1, with Upgrade: "+pipeline.Protocol))
+		return
+	}
+	// Counted before the hijack, after which the server's Shutdown no longer waits for this request.
+	g.running.Add(1)
+	defer g.running.Done()
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		writeProblem(w, outcome.Unavailable.Problem(err.Error()))
+		return
+	}
+	g.metrics.pipelines.Inc()
+	defer g.metrics.pipelines.Dec()
+
+	ctx, unbind := b.bind(g.ctx)
+	defer unbind()
+	p := &pipe{gateway: g, bearer: b, sessions: map[string]grid.SessionID{}, wake: make(chan struct{}, 1)}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
+	var halves sync.WaitGroup
+	halves.Go(func() { p.cancel(p.writeOutcomes(conn)) })
+	halves.Go(func() { p.cancel(p.readCalls(bufio.NewReaderSize(buffered, 64<<10))) })
+	<-p.ctx.Done()
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn() // TLS's farewell could wait on a client that has stopped reading
+	}
+	conn.Close()
+	halves.Wait()
+	p.discard()
+	if cause := context.Cause(p.ctx); !errors.Is(cause, io.EOF) && !errors.Is(cause, context.Canceled) {
+		g.cfg.Log.Info("a pipeline was closed", "subject", b.Subject, "from", r.RemoteAddr, "reason", cause)
+	}
+}
+
+func (p *pipe) readCalls(in io.Reader) error {
+	var scratch []router.Call
+	for done := p.takeOutcome; ; {
+		frame, err := pipeline.ReadFrame(in)
+		if err != nil {
+			return err
+		}
+		var c pipeline.Call
+		for r := wire.Read(frame); r.More() && err == nil; {
+			if c.Read(&r); r.Err() != nil {
+				err = r.Err()
+			} else if p.mustWait() {
+				p.dispatch(&scratch, done)
+				err = p.bearer.rate.Wait(p.ctx)
+			}
+			if err == nil {
+				scratch = p.admit(scratch, &c)
+			}
+		}
+		if p.dispatch(&scratch, done); err != nil {
+			return err
+		}
+	}
+}
+
+// mustWait charges a call to the token's rate, if it can. A pipeline over its rate is slowed, not refused:
+// a refusal would open a gap before the calls that follow.
+func (p *pipe) mustWait() bool { return p.bearer.rate != nil && !p.bearer.rate.Allow() }
+
+func (p *pipe) dispatch(scratch *[]router.Call, done func(router.Outcome)) {
+	if calls := *scratch; len(calls) > 0 {
+		p.gateway.cfg.Router.Call(append([]router.Call(nil), calls...), done)
+		clear(calls)
+		*scratch = calls[:0]
+	}
+}
+
+func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
+	room := roomFor(len(c.Body))
+	d := check(p.bearer, c, true)
+	if d == nil {
+		d = p.gateway.reserve(p.bearer, room)
+	}
+	if d != nil {
+		p.answer(&pipeline.Outcome{Tag: c.Tag, Code: d.code, Body: []byte(d.detail)})
+		return calls
+	}
+	call := routed(c, p.session(c.Session))
+	call.Tag = c.Tag | uint64(room)<<pipeline.TagBits // so the pipe needs no record of its own for each call
+	return append(calls, call)
+}
+
+func (p *pipe) session(name []byte) grid.SessionID {
+	id, ok := p.sessions[string(name)]
+	if !ok {
+		if len(p.sessions) == maxCachedSessions {
+			clear(p.sessions)
+		}
+		id = p.bearer.Session(name)
+		p.sessions[string(name)] = id
+	}
+	return id
+}
+
+func (p *pipe) takeOutcome(o router.Outcome) {
+	p.gateway.release(p.bearer, int64(o.Tag>>pipeline.TagBits))
+	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, Body: o.Body})
+}
+
+func (p *pipe) answer(o *pipeline.Outcome) {
+	p.gateway.metrics.count(o.Code)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	before := p.batch.Len()
+	p.batch.AddOutcome(o)
+	if p.bearer.unsent.Add(int64(p.batch.Len()-before)) > maxUnsentBytes && before > 0 {
+		p.closed = true
+		p.cancel(errUnread)
+	}
+	if before == 0 {
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *pipe) discard() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bearer.unsent.Add(-int64(p.batch.Len()))
+	p.closed, p.batch = true, pipeline.Batch{}
+}
+
+// writeOutcomes sends all that gathered during its last write, so batches grow with the load.
+func (p *pipe) writeOutcomes(conn net.Conn) error {
+	conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
+	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n\r\n")
+	heartbeat := time.NewTicker(pipeline.Heartbeat)
+	defer heartbeat.Stop()
+	var batch pipeline.Batch
+	for err == nil {
+		select {
+		case <-p.ctx.Done():
+			return nil
+		case <-p.wake:
+		case <-heartbeat.C:
+			conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
+		}
+		p.mu.Lock()
+		batch, p.batch = p.batch, batch
+		p.mu.Unlock()
+		size := int64(batch.Len())
+		err = batch.Flush(conn)
+		p.bearer.unsent.Add(-size)
+	}
+	return err
+}

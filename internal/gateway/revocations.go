@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/request"
+	"meridian/internal/topology"
+)
+
+const (
+	revocationPoll    = time.Second
+	revocationsFile   = "revoked.json"
+	revocationsFormat = 1
+)
+
+// revocations is the gateway's copy of the registry's list of revoked tokens.
+type revocations struct {
+	ids   map[string]bool
+	index uint64 // of the registry's log, as of which the list is whole
+	path  string // empty if it isn't kept
+	dirty bool
+}
+
+type savedRevocations struct {
+	Format int      `json:"format"`
+	Index  uint64   `json:"index"`
+	IDs    []string `json:"ids"`
+}
+
+func (r *revocations) load(dir string) error {
+	r.ids = map[string]bool{}
+	if dir == "" {
+		return nil
+	}
+	r.path = filepath.Join(dir, revocationsFile)
+	data, err := os.ReadFile(r.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var saved savedRevocations
+	if json.Unmarshal(data, &saved) != nil || saved.Format != revocationsFormat {
+		return fmt.Errorf("%s is damaged, or from a newer Meridian: remove it while the registry is up, and it is fetched again", r.path)
+	}
+	r.update(saved.Index, saved.IDs)
+	r.dirty = false
+	return nil
+}
+
+// update takes the registry's list as of an index. A newer list replaces ours, which is how ids leave it. An
+// older one, from a deposed leader, can only add: no answer brings a token back to life.
+func (r *revocations) update(index uint64, ids []string) {
+	next := map[string]bool{}
+	if index < r.index {
+		next = maps.Clone(r.ids)
+	}
+	for _, id := range ids {
+		next[id] = true
+	}
+	r.dirty = r.dirty || !maps.Equal(next, r.ids)
+	r.ids, r.index = next, max(r.index, index)
+}
+
+func (r *revocations) save() error {
+	if !r.dirty || r.path == "" {
+		return nil
+	}
+	err := topology.WriteJSON(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids))})
+	r.dirty = err != nil
+	return err
+}
+
+// pollRevocations is the only writer of the list, so it saves it without the lock.
+func (g *Gateway) pollRevocations() {
+	query := &request.Query{Kind: &request.Query_Revocations{Revocations: true}}
+	reports := make(chan *control.Report, 1)
+	g.cfg.Router.Ask(grid.Registry, query.Question(), revocationPoll, func(report *control.Report, _ error) { reports <- report })
+	var report *control.Report
+	select {
+	case report = <-reports:
+	case <-g.ctx.Done():
+	}
+	if report == nil || report.Error != "" {
+		return
+	}
+	var list request.Revocations
+	response, err := request.Decode(report.Registry, &list)
+	if err != nil {
+		return
+	}
+	g.bearers.mu.Lock()
+	g.bearers.revoked.update(response.Index, list.Ids)
+	g.bearers.mu.Unlock()
+	g.metrics.revocationsAt.SetToCurrentTime()
+	if err := g.bearers.revoked.save(); err != nil {
+		g.cfg.Log.Error("the list of revoked tokens was not saved", "error", err)
+	}
+}
