@@ -30,6 +30,11 @@ func (c *Context) Random() uint64 {
 	return z ^ z>>31
 }
 
+// Buffer returns an empty slice with room for n bytes, as make would, but far
+// more cheaply. A handler that builds its keys and bodies in these, with append,
+// needs no allocation at all.
+func (c *Context) Buffer(n int) []byte { return buffer(n) }
+
 // Get returns a copy of the value stored under key, and whether there is one.
 func (c *Context) Get(key string) ([]byte, bool) { return c.host.Get(key) }
 

@@ -1,18 +1,17 @@
 package sdk
 
-import (
-	"errors"
-	"unsafe"
-)
+import "unsafe"
 
 // This file is the guest's side of docs/abi.md. It runs for every message on
 // every replica, so it allocates nothing and touches little memory.
 
 var (
-	served  Service
-	current Context
+	calls    index[func(*Context, []byte) ([]byte, error)]
+	outcomes index[func(*Context, Outcome) error]
+	timers   index[func(*Context, []byte) error]
+	current  Context
 
-	// space holds the message and, after it, the values that the handler reads.
+	// space holds the message and, after it, the handler's values and buffers.
 	// Nothing in it is ever freed: the host puts memory back after each message.
 	space [8 << 10]uint64
 	used  uint32
@@ -21,7 +20,11 @@ var (
 const spaceSize = uint32(unsafe.Sizeof(space))
 
 // Serve makes s the module's service. Call it from init: main never runs.
-func Serve(s Service) { served = s }
+func Serve(s Service) {
+	calls.fill(s.Calls)
+	outcomes.fill(s.Outcomes)
+	timers.fill(s.Timers)
+}
 
 // header is the start of a message.
 type header struct {
@@ -62,24 +65,35 @@ func handle(size uint32) uint64 {
 	c.self, c.caller, c.now, c.random = text(take(h.self)), text(take(h.caller)), h.now, h.seed
 	context, body := take(h.context), take(h.body)
 
-	var reply []byte
-	var err error
 	switch h.kind {
 	case kindCall:
-		reply, err = served.call(c, method, body)
+		if handler := calls.find(method); handler != nil {
+			return finish(handler(c, body))
+		}
 	case kindOutcome:
-		err = served.outcome(c, method, Outcome{Status(h.status), body, context})
+		if handler := outcomes.find(method); handler != nil {
+			return finish(nil, handler(c, Outcome{Status(h.status), body, context}))
+		}
 	case kindTimer:
-		err = served.timer(c, method, body)
-	default:
-		err = errors.New("unknown kind of message")
+		if handler := timers.find(method); handler != nil {
+			return finish(nil, handler(c, body))
+		}
 	}
+	hostReject("unknown method " + method)
+	return 0
+}
+
+func finish(reply []byte, err error) uint64 {
 	if err != nil {
-		hostReject(err.Error())
-		return 0
+		reject(err)
 	}
 	return pack(data(reply), uint32(len(reply)))
 }
+
+// reject is apart so that finish is small enough to inline.
+//
+//go:noinline
+func reject(err error) { hostReject(err.Error()) }
 
 // host makes the imports look like a Host.
 type host struct{}
@@ -136,6 +150,15 @@ func (host) SetTimer(name string, at int64, method string, body []byte) {
 
 // refusals are indexed by the codes that imports return.
 var refusals = [...]error{nil, ErrUnknownAddress, ErrNoRoom, ErrTooLarge, ErrNoTicket}
+
+func buffer(n int) []byte {
+	at, room := freeSpace()
+	if uint(n) > uint(room) {
+		return make([]byte, 0, n)
+	}
+	used += uint32(n)
+	return bytesAt(at, uint32(n))[:0]
+}
 
 func freeSpace() (unsafe.Pointer, uint32) {
 	return unsafe.Add(unsafe.Pointer(&space), used), spaceSize - used

@@ -11,7 +11,7 @@ func Serve(s Service) {}
 // Sources holds the files of this package that a module is built from, for tools
 // that build one where there is no copy of the SDK.
 //
-//go:embed sdk.go context.go dispatch.go guest_wasm.go warm_wasm.go
+//go:embed sdk.go context.go *_wasm.go
 var Sources embed.FS
 
 // A Host stands in for the grid when a service runs as ordinary Go.
@@ -30,18 +30,9 @@ type Host interface {
 
 type host = Host
 
+func buffer(n int) []byte { return make([]byte, 0, n) }
+
 // NewContext returns the Context of one message, for a Host to run a handler in.
 func NewContext(h Host, self, caller string, now int64, seed uint64) *Context {
 	return &Context{host: h, self: self, caller: caller, now: now, random: seed}
 }
-
-// RunCall runs one of s.Calls, as a module would.
-func (s *Service) RunCall(c *Context, method string, body []byte) ([]byte, error) {
-	return s.call(c, method, body)
-}
-
-// RunOutcome runs one of s.Outcomes, as a module would.
-func (s *Service) RunOutcome(c *Context, name string, o Outcome) error { return s.outcome(c, name, o) }
-
-// RunTimer runs one of s.Timers, as a module would.
-func (s *Service) RunTimer(c *Context, name string, body []byte) error { return s.timer(c, name, body) }

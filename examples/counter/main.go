@@ -23,7 +23,7 @@ func add(c *sdk.Context, body []byte) ([]byte, error) {
 	if (total+n > total) != (n > 0) {
 		return nil, strconv.ErrRange
 	}
-	reply := strconv.AppendInt(nil, total+n, 10)
+	reply := strconv.AppendInt(c.Buffer(20), total+n, 10)
 	c.Put("total", reply)
 	return reply, nil
 }

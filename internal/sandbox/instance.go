@@ -39,6 +39,7 @@ type run struct {
 	aborted  bool     // an import has unwound the guest
 	deferred bool
 	random   uint64
+	owed     int64  // fuel for the host's work, not yet taken from the guest's counter
 	ticks    uint64 // readings of the monotonic clock
 	stderr   []byte
 }
@@ -78,6 +79,7 @@ func newInstance(c *compiled) (*instance, error) {
 func (p *instance) initialise() error {
 	p.fuel.Set(MaxFuel)
 	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
+		p.stack.Set(rewrite.MaxStack)
 		if f := p.module.ExportedFunction(name); f != nil {
 			if err := p.enter(f); err != nil {
 				return err
@@ -103,10 +105,11 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	p.fuel.Set(uint64(fuel))
 	err = p.deliver()
 	p.host, p.message = nil, nil
-	if !p.pay(p.memory.reset()) && err == nil {
-		err = ErrOutOfFuel
+	left := int64(p.fuel.Get()) - p.owed - p.memory.reset()
+	if left < 0 {
+		return fuel, ErrOutOfFuel
 	}
-	return fuel - max(0, int64(p.fuel.Get())), err
+	return fuel - left, err
 }
 
 // deliver runs the handler, and passes on its reply.
@@ -140,7 +143,6 @@ func (p *instance) deliver() error {
 
 // enter calls f with p.args, and says why the run must be discarded, if it must.
 func (p *instance) enter(f api.Function) error {
-	p.stack.Set(rewrite.MaxStack)
 	err := f.CallWithStack(p, p.args[:])
 	if err == nil {
 		return p.failure
@@ -181,10 +183,17 @@ func (p *instance) trap(cause string) error {
 	return fmt.Errorf("%w: %s", ErrTrap, cause)
 }
 
-// pay takes fuel, and reports whether there was enough.
+// pay takes fuel, and reports false if it finds that there isn't enough. Reaching
+// the guest's counter is slow, so small sums wait, at most until the run ends.
 func (p *instance) pay(price int64) bool {
-	left := int64(p.fuel.Get()) - price
+	p.owed += price
+	return p.owed < maxOwed || p.settle()
+}
+
+func (p *instance) settle() bool {
+	left := int64(p.fuel.Get()) - p.owed
 	p.fuel.Set(uint64(left))
+	p.owed = 0
 	return left >= 0
 }
 

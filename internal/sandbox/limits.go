@@ -36,4 +36,6 @@ const (
 	priceByteOut   = 10                      // kept by the host; so a run's effects are under 50 MB
 	priceDirty     = rewrite.BlockSize / 4   // a block to put back
 	blocksPerPrice = 16                      // marks scanned for one unit
+
+	maxOwed = 20 * FuelPerMicrosecond // see instance.pay
 )

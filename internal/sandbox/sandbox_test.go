@@ -23,7 +23,7 @@ func TestGoGuest(t *testing.T) {
 		{"missing", "", "", "unknown method missing"},
 		{"ring", "", "", "unknown method ring"},
 		{"panic", "oops", "", "trap: panic: oops"},
-		{"sleep", "", "", "trap: a handler can't sleep"},
+		{"sleep", "", "", ""},
 		{"recurse", "", "", ErrTooDeep.Error()},
 		{"hoard", "", "", "trap: runtime: out of memory"},
 		{"remember", "one service's secret", "", ""},

@@ -135,5 +135,10 @@ func (p *instance) exit(args []uint64) {
 	p.abort(p.trap(fmt.Sprintf("exit status %d", uint32(args[0]))))
 }
 
-// sleep also ends a Go panic early: the runtime sleeps before it prints its stacks.
-func (p *instance) sleep([]uint64) { p.abort(p.trap("a handler can't sleep or wait: set a timer")) }
+// sleep returns at once with no events, a second later by the monotonic clock.
+// It can't be a trap, as Go sleeps before it prints a panic.
+func (p *instance) sleep(args []uint64) {
+	p.ticks += 1_000_000
+	clear(p.output(args[3], 4))
+	args[0] = errnoOK
+}

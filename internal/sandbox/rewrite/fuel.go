@@ -109,5 +109,6 @@ func (f *function) followBranches(in wasm.Instruction) {
 
 // leaves reports whether the previous instruction never falls through.
 func (f *function) leaves() bool {
-	return f.previous == wasm.Br || f.previous == wasm.BrTable || f.previous == wasm.Return || f.previous == wasm.Unreachable
+	op := f.recent[0].Op
+	return op == wasm.Br || op == wasm.BrTable || op == wasm.Return || op == wasm.Unreachable
 }

@@ -35,8 +35,10 @@ type function struct {
 
 	stretch  stretch
 	scopes   []scope
-	previous wasm.Op
-	origins  origins
+	recent   [2]wasm.Instruction // the last, and the one before
+	head     int                 // the place of the loop whose head this is, while it could be a dispatch; or 0
+	dispatch dispatch
+	tracker  tracker
 	values   int64 // an upper bound of the values that the engine may keep in the frame
 }
 
@@ -81,9 +83,10 @@ func (f *function) instruction(in wasm.Instruction) {
 	f.countValues(in)
 	f.payFor(in)
 	f.emit(in)
-	f.origins.follow(in)
+	f.tracker.follow(in)
+	f.followDispatch(in)
 	f.followBranches(in)
-	f.previous = in.Op
+	f.recent[0], f.recent[1] = in, f.recent[0]
 }
 
 // countValues assumes the worst of the engine: a slot for each value that is
@@ -96,7 +99,7 @@ func (f *function) countValues(in wasm.Instruction) {
 	case op.IsLoad(), op.IsStore():
 		f.values += 3
 	default:
-		f.values += int64(1 + in.Width)
+		f.values += int64(1 + in.Width + len(in.Targets))
 	}
 }
 
@@ -106,6 +109,8 @@ func (f *function) emit(in wasm.Instruction) {
 		f.out = f.out.Access(op, shiftedOffset(in.Index))
 	case op.IsStore():
 		f.store(in)
+	case op == wasm.Br:
+		f.out = f.out.Op(op, f.shortcut(in.Index))
 	case op == wasm.MemorySize:
 		f.out = f.out.Op(op).I32(basePages).Op(wasm.I32Sub)
 	case op == wasm.MemoryGrow:

@@ -6,22 +6,25 @@ import (
 	"meridian/internal/sandbox/wasm"
 )
 
-// store emits a store and then its mark. The store has checked the address, so
-// the mark lies among the marks.
+// reach is how far above a marked address a store of any size may start.
+const reach = Overhang - 8
+
+// store emits a store and then its mark, unless an earlier mark covers it. The
+// store has checked the address, so the mark lies among the marks.
 func (f *function) store(in wasm.Instruction) {
-	// A store near its base address is covered by that address's mark.
-	near := in.Index <= Overhang-8
-	offset := shiftedOffset(in.Index)
-	if near && !f.origins.markAddress() {
+	address, offset := f.tracker.peek(1), shiftedOffset(in.Index)
+	if f.tracker.covered(address, in.Index) {
 		f.out = f.out.Access(in.Op, offset)
 		return
 	}
-	value, address := f.scratch(storedType(in.Op)), f.local(localAddress)
-	f.out = f.out.Op(wasm.LocalSet, value).Op(wasm.LocalTee, address).Get(value).Access(in.Op, offset).Get(address)
-	if !near {
+	value, base := f.scratch(storedType(in.Op)), f.local(localAddress)
+	f.out = f.out.Op(wasm.LocalSet, value).Op(wasm.LocalTee, base).Get(value).Access(in.Op, offset).Get(base)
+	if in.Index > reach {
 		f.out = f.out.I32(int32(in.Index)).Op(wasm.I32Add)
+		address.plus += in.Index
 	}
 	f.out = setMark(blockOf(f.out))
+	f.tracker.mark(address)
 }
 
 func storedType(op wasm.Op) wasm.Type {
@@ -36,80 +39,106 @@ func storedType(op wasm.Op) wasm.Type {
 	return wasm.I64
 }
 
-// origins follows which operands are copies of locals, along code that no branch
-// enters. Most stores go to a frame or an object whose address is in a local, and
-// only the first needs a mark. Forgetting is always safe: it costs a mark.
-type origins struct {
-	operands []origin // the top of the operand stack
-	marked   []origin // locals whose present value has been marked
+// A sum says that the low 32 bits of a value are those of a local plus a constant.
+type sum struct {
+	local int // or constant, or unknown
+	plus  uint32
 }
-
-// An origin is the index of a local whose low 32 bits an operand equals, or unknown.
-type origin int
 
 const (
-	unknown    origin = -1
-	maxOrigins        = 16
+	constant = -1 // a local that is always 0
+	unknown  = -2
+
+	maxTracked = 16
 )
 
-// markAddress reports whether the address of the store at hand needs a mark,
-// and notes that it will have one.
-func (o *origins) markAddress() bool {
-	if len(o.operands) < 2 || o.operands[len(o.operands)-2] == unknown {
-		return true
-	}
-	address := o.operands[len(o.operands)-2]
-	if slices.Contains(o.marked, address) {
-		return false
-	}
-	if len(o.marked) < maxOrigins {
-		o.marked = append(o.marked, address)
-	}
-	return true
+// A tracker follows addresses along code that no branch enters. Most stores go
+// to a frame or an object whose address is in a local, and only the first of them
+// needs a mark. Forgetting is always safe: it costs a mark.
+type tracker struct {
+	operands []sum // the top of the operand stack
+	marked   []sum // addresses that have been marked, and so are in bounds
 }
 
-func (o *origins) follow(in wasm.Instruction) {
+// covered reports whether a store is within reach of a marked address.
+func (t *tracker) covered(address sum, offset uint32) bool {
+	return slices.ContainsFunc(t.marked, func(m sum) bool {
+		// Should the address have wrapped around, the store traps and needs no mark.
+		return m.local == address.local && address.plus+offset-m.plus <= reach
+	})
+}
+
+func (t *tracker) mark(address sum) {
+	if address.local != unknown {
+		t.marked = appendBounded(t.marked, address)
+	}
+}
+
+func (t *tracker) follow(in wasm.Instruction) {
 	switch op := in.Op; {
 	case op == wasm.LocalGet:
-		o.replace(0, origin(in.Index))
+		t.replace(0, sum{local: int(in.Index)})
 	case op == wasm.LocalSet:
-		o.forget(origin(in.Index))
-		o.pop(1)
+		t.assign(int(in.Index))
+		t.pop(1)
 	case op == wasm.LocalTee:
-		o.forget(origin(in.Index))
-		o.replace(1, origin(in.Index))
-	case op == wasm.I32WrapI64:
-	case op == wasm.GlobalGet, op.In(wasm.I32Const, wasm.F64Const):
-		o.replace(0, unknown)
+		t.assign(int(in.Index))
+		t.replace(1, sum{local: int(in.Index)})
+	case op == wasm.I32Const, op == wasm.I64Const:
+		t.replace(0, sum{constant, uint32(in.Value)})
+	case op == wasm.I32WrapI64, op == wasm.I64ExtendI32U:
+	case (op == wasm.I32Add || op == wasm.I64Add) && t.peek(0).local == constant:
+		t.replace(2, sum{t.peek(1).local, t.peek(1).plus + t.peek(0).plus})
+	case (op == wasm.I32Sub || op == wasm.I64Sub) && t.peek(0).local == constant:
+		t.replace(2, sum{t.peek(1).local, t.peek(1).plus - t.peek(0).plus})
+	case op == wasm.GlobalGet:
+		t.replace(0, sum{local: unknown})
 	case op.IsLoad():
-		o.replace(1, unknown)
+		t.replace(1, sum{local: unknown})
 	case op.IsStore():
-		o.pop(2)
+		t.pop(2)
 	case op.Operands() > 0:
-		o.replace(op.Operands(), unknown)
+		t.replace(op.Operands(), sum{local: unknown})
 	case op == wasm.Loop, op == wasm.Else, op == wasm.End: // where branches land
-		o.operands, o.marked = o.operands[:0], o.marked[:0]
+		t.operands, t.marked = t.operands[:0], t.marked[:0]
 	default:
-		o.operands = o.operands[:0]
+		t.operands = t.operands[:0]
 	}
 }
 
-func (o *origins) pop(n int) { o.operands = o.operands[:max(0, len(o.operands)-n)] }
-
-func (o *origins) replace(n int, with origin) {
-	o.pop(n)
-	if len(o.operands) == maxOrigins {
-		o.operands = slices.Delete(o.operands, 0, 1)
-	}
-	o.operands = append(o.operands, with)
-}
-
-// forget notes that a local has changed.
-func (o *origins) forget(local origin) {
-	o.marked = slices.DeleteFunc(o.marked, func(m origin) bool { return m == local })
-	for i := range o.operands {
-		if o.operands[i] == local {
-			o.operands[i] = unknown
+// assign notes that a local gets the top operand. If that only moves it by a
+// constant, as with a stack pointer, what is known in terms of it moves the other way.
+func (t *tracker) assign(local int) {
+	value := t.peek(0)
+	for _, known := range [][]sum{t.operands, t.marked} {
+		for i, s := range known {
+			if s.local == local && value.local == local {
+				known[i].plus -= value.plus
+			} else if s.local == local {
+				known[i].local = unknown
+			}
 		}
 	}
+	t.marked = slices.DeleteFunc(t.marked, func(s sum) bool { return s.local == unknown })
+}
+
+func (t *tracker) peek(depth int) sum {
+	if depth >= len(t.operands) {
+		return sum{local: unknown}
+	}
+	return t.operands[len(t.operands)-1-depth]
+}
+
+func (t *tracker) pop(n int) { t.operands = t.operands[:max(0, len(t.operands)-n)] }
+
+func (t *tracker) replace(n int, with sum) {
+	t.pop(n)
+	t.operands = appendBounded(t.operands, with)
+}
+
+func appendBounded(sums []sum, s sum) []sum {
+	if len(sums) == maxTracked {
+		sums = slices.Delete(sums, 0, 1)
+	}
+	return append(sums, s)
 }

@@ -9,7 +9,7 @@
 //     the depth reached doesn't depend on the engine's compiler.
 //   - Arithmetic gives one NaN, where processors differ.
 //   - Each write to memory sets a mark, so that the host can undo only those.
-//   - Its entry first puts its globals back to what Save saw.
+//   - Its entry first puts its globals back to what Save saw, and fills Stack.
 //
 // The guest can't reach any of this. The globals, locals and functions that are
 // added have indices that package wasm refuses in the original. The marks lie
@@ -46,7 +46,7 @@ const (
 
 // Limits on code. A frame's bound also grows with the work of compiling it.
 const (
-	// MaxStack is what the host sets Stack to. wazero allows 50 MB.
+	// MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
 	MaxStack          = 16 << 20
 	maxFrame          = 4 << 20
 	maxAllFrames      = 512 << 20
@@ -87,7 +87,7 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	maxPages := min(m.Memory.Max, MaxMemory/wasm.PageSize) + basePages
 	a.addTo(m, maxPages)
-	if err := wrapEntry(m, entry, restore); err != nil {
+	if err := wrapEntry(m, entry, restore.I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
 		return err
 	}
 	m.Exports = append(m.Exports, wasm.Export{Name: Save, Index: m.AddFunc(wasm.Signature{}, nil, save)})

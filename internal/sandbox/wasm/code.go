@@ -198,11 +198,12 @@ func (c Code) Fill(b Blank, v uint32) {
 
 // An Instruction is one decoded instruction.
 type Instruction struct {
-	Op    Op
-	Index uint32 // of the local, global, function or signature; the offset of a load or store
-	Value int64  // of an integer constant
-	Width int    // the values that a block or a call takes and gives; the targets of a BrTable
-	Code  Code   // its encoding
+	Op      Op
+	Index   uint32   // of the local, global, function or signature; a branch's depth; an access's offset
+	Value   int64    // of an integer constant
+	Width   int      // the values that a block or a call takes and gives
+	Targets []uint32 // of a BrTable, without its default
+	Code    Code     // its encoding
 }
 
 // Instructions calls visit for each instruction of f. It stops with an error at
@@ -274,9 +275,9 @@ func (r *reader) control(m *Module, in *Instruction) {
 	case Block, Loop, If:
 		in.Width = r.blockType(m)
 	case Br, BrIf:
-		r.u32()
+		in.Index = r.u32()
 	case BrTable:
-		r.each("branch targets", len(r.rest), func() { r.u32(); in.Width++ })
+		r.each("branch targets", len(r.rest), func() { in.Targets = append(in.Targets, r.u32()) })
 		r.u32()
 	case Call:
 		if in.Index = r.index("function", int(m.NumFuncs())); r.err == nil {
