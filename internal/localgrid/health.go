@@ -30,8 +30,7 @@ func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+n.grid.Token())
-	response, err := adminClient.Do(request)
+	response, err := bearer(n.grid.Token()).Do(request)
 	if err != nil {
 		return nil, err
 	}

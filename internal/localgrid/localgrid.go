@@ -7,7 +7,6 @@ package localgrid
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"meridian/internal/grid"
+	"meridian/internal/provision"
 	"meridian/internal/topology"
 )
 
@@ -48,9 +48,11 @@ type Options struct {
 type Grid struct {
 	options Options
 
-	mu    sync.Mutex // guards the fields below, and the manifest
-	token string
-	nodes []*Node // in the order of topology.Compare
+	planning sync.Mutex // held while a group is added or a node replaced
+	plan     *provision.Plan
+
+	mu    sync.Mutex // guards nodes, and the manifest
+	nodes []*Node    // in the order of topology.Compare
 }
 
 // Start makes a grid, or restarts one from its disks, and returns when every group is ready.
@@ -67,16 +69,17 @@ func Start(ctx context.Context, o Options) (*Grid, error) {
 
 // Open takes charge of the grid in dir as it is, running or not. What it starts is detached.
 func Open(dir string) (*Grid, error) {
-	m, err := ReadManifest(dir)
-	if err != nil {
+	if _, err := ReadManifest(dir); err != nil {
 		return nil, err
 	}
 	g, err := newGrid(Options{Dir: dir, Detach: true})
 	if err != nil {
 		return nil, err
 	}
-	g.token = m.Token
-	return g, g.load()
+	if g.plan, err = provision.Open(g.Dir()); err != nil {
+		return nil, err
+	}
+	return g, g.load(g.plan.Grid.Members)
 }
 
 func newGrid(o Options) (g *Grid, err error) {
@@ -99,11 +102,7 @@ func newGrid(o Options) (g *Grid, err error) {
 func (g *Grid) Dir() string { return g.options.Dir }
 
 // Token returns an operator's token.
-func (g *Grid) Token() string {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.token
-}
+func (g *Grid) Token() string { return g.plan.Token() }
 
 // Gateways returns the gateways' URLs.
 func (g *Grid) Gateways() []string {
@@ -155,7 +154,7 @@ func each(nodes []*Node, do func(*Node) error) error {
 func (g *Grid) writeManifest() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	m := Manifest{Token: g.token}
+	m := Manifest{Token: g.Token()}
 	for _, n := range g.nodes {
 		e := Entry{
 			Group: n.ID.Group.String(), Index: int(n.ID.Index), PID: n.PID(),
@@ -169,6 +168,3 @@ func (g *Grid) writeManifest() error {
 	}
 	return topology.WriteJSON(filepath.Join(g.Dir(), ManifestFile), m)
 }
-
-func (g *Grid) start(context.Context) error { return errors.ErrUnsupported }
-func (g *Grid) load() error                 { return errors.ErrUnsupported }

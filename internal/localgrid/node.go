@@ -238,6 +238,3 @@ func (g *Grid) Usage() Usage {
 	}
 	return all
 }
-
-// binaryFile is the grid's own copy of the program, which outlasts the one that `go run` deletes.
-const binaryFile = "meridian"

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const (
 	ConfigFile    = "node.json"
 	AuthorityFile = "ca.pem"    // the certificate of the grid's authority
 	KeyFile       = "node.pem"  // the node's certificate and its private key
-	TokenKeyFile  = "token.key" // what the node checks tokens with
+	TokenKeyFile  = "token.key" // what a gateway signs and checks tokens with
 	// FounderFile permits one founding of the replica's disk, which removes it.
 	FounderFile = "founder"
 	// PeersFile holds the members that the node has learned of since it was provisioned.
@@ -53,6 +54,9 @@ type Config struct {
 	// PublicCertificate and PublicKey are PEM files. A gateway needs them off loopback.
 	PublicCertificate string `json:"public_certificate,omitempty"`
 	PublicKey         string `json:"public_key,omitempty"`
+	// OperatorDigest is the SHA-256, in hex, of the token that opens a replica's profiles. A replica
+	// doesn't hold the key to tokens, with which it could make its own.
+	OperatorDigest string `json:"operator_digest,omitempty"`
 
 	Data  string `json:"data,omitempty"`  // a replica's log and state
 	Cache string `json:"cache,omitempty"` // compiled modules; the nodes of one machine may share it
@@ -71,7 +75,7 @@ type Tuning struct {
 	CheckpointBytes    int64 `json:"checkpoint_bytes,omitempty"`
 	KeepLogBytes       int64 `json:"keep_log_bytes,omitempty"`
 	CopyBytesPerSecond int64 `json:"copy_bytes_per_second,omitempty"`
-	// HeapSlackBytes is the least garbage that may gather between two collections.
+	// HeapSlackBytes is the most garbage that may gather between two collections of a small heap.
 	HeapSlackBytes int `json:"heap_slack_bytes,omitempty"`
 }
 
@@ -97,6 +101,9 @@ func (f Folder) Config() (*Config, error) {
 	}
 	return c, nil
 }
+
+// Digest returns what Config.OperatorDigest holds for a token.
+func Digest(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 
 // A Cut names the peers whose frames a node drops, both ways.
 type Cut struct {

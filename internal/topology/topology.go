@@ -112,7 +112,7 @@ func (t *Topology) Check() error {
 	sizes := map[grid.GroupID]int{grid.Registry: 0}
 	nodes, addresses := map[Name]bool{}, map[string]bool{}
 	for _, m := range t.Members {
-		_, _, err := net.SplitHostPort(m.Address)
+		err := checkAddress(m.Address)
 		switch {
 		case err != nil:
 			return fmt.Errorf("node %v: %w", m.ID(), err)
@@ -134,4 +134,15 @@ func (t *Topology) Check() error {
 		}
 	}
 	return nil
+}
+
+// Loopback reports whether only its own machine can reach a host.
+func Loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func checkAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.ParseUint(port, 10, 32); err == nil && (host == "" || number < 1 || number > 65534) {
+		return fmt.Errorf("%q needs a host, and a port from 1 to 65534", address)
+	}
+	return err
 }

@@ -1,0 +1,152 @@
+package localgrid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/grid"
+	"meridian/internal/provision"
+	"meridian/internal/topology"
+)
+
+// AddGroup starts one more group, and returns when it can be given services.
+func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
+	g.planning.Lock()
+	defer g.planning.Unlock()
+	group, err := g.plan.AddGroup([]string{provision.Host(g.plan.Grid.Members[0])})
+	if err != nil {
+		return 0, err
+	}
+	return group, g.join(ctx, g.plan.Grid.Group(group))
+}
+
+// Replace does what an operator does about a dead machine: it gives the node new credentials, a new
+// address and an empty disk. It returns the new Node when that has caught up.
+func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
+	g.planning.Lock()
+	defer g.planning.Unlock()
+	old := g.Node(id)
+	if old == nil {
+		return nil, fmt.Errorf("the grid has no node %v", id)
+	}
+	if err := errors.Join(g.plan.CheckReplace(id), g.checkOthers(ctx, id)); err != nil {
+		return nil, err
+	}
+	if err := old.Wipe(); err != nil {
+		return nil, err
+	}
+	m, err := g.plan.Replace(id, "")
+	if err != nil {
+		return nil, err
+	}
+	err = g.join(ctx, []topology.Member{m})
+	return g.Node(id), err
+}
+
+// checkOthers refuses to discard a disk unless the rest of its group can do without it.
+func (g *Grid) checkOthers(ctx context.Context, id grid.NodeID) error {
+	group, ready := g.Group(id.Group), 0
+	for _, n := range group {
+		if n.ID == id {
+			continue
+		}
+		if _, err := n.get(ctx, "/readyz"); err == nil {
+			ready++
+		}
+	}
+	if needed := grid.Majority(len(group)); id.Group != grid.Gateways && ready < needed {
+		return fmt.Errorf("only %d other replicas of group %v are ready, and %d must be: bring them back first", ready, id.Group, needed)
+	}
+	return nil
+}
+
+func (g *Grid) join(ctx context.Context, members []topology.Member) error {
+	if err := g.load(members); err != nil {
+		return err
+	}
+	var nodes []*Node
+	for _, m := range members {
+		nodes = append(nodes, g.Node(m.ID()))
+	}
+	if err := g.bringUp(ctx, nodes); err != nil {
+		return err
+	}
+	return g.retry(ctx, func(api apiv1connect.GridClient) error { return g.plan.Announce(ctx, api) })
+}
+
+// awaitGroups returns when the registry knows the groups that the grid began with. The gateways tell it.
+func (g *Grid) awaitGroups(ctx context.Context) error {
+	config, err := g.Group(grid.Gateways)[0].folder.Config()
+	if err != nil {
+		return err
+	}
+	return g.retry(ctx, func(api apiv1connect.GridClient) error {
+		listed, err := api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
+		if err != nil {
+			return err
+		}
+		if missing := provision.MissingGroups(&config.Grid, listed.Msg); len(missing) > 0 {
+			return fmt.Errorf("the registry doesn't know the groups %v", missing)
+		}
+		return nil
+	})
+}
+
+// retry tries one gateway after another until ctx ends, or until it is refused for good.
+func (g *Grid) retry(ctx context.Context, try func(apiv1connect.GridClient) error) error {
+	final := []connect.Code{connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument}
+	for attempt := 0; ; attempt++ {
+		urls := g.Gateways()
+		err := try(apiv1connect.NewGridClient(bearer(g.Token()), urls[attempt%len(urls)]))
+		if err == nil || slices.Contains(final, connect.CodeOf(err)) {
+			return err
+		}
+		select {
+		case <-time.After(readyPoll):
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}
+
+// A bearer sends requests with a token.
+type bearer string
+
+func (b bearer) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", "Bearer "+string(b))
+	return adminClient.Do(request)
+}
+
+// Roll restarts nodes with the program at binary, or with the same one if that is empty. It stops one at
+// a time, and only in a group whose other nodes are all ready. It tells done of each.
+func (g *Grid) Roll(ctx context.Context, nodes []*Node, binary string, done func(*Node)) error {
+	if binary != "" {
+		if err := g.installBinary(binary); err != nil {
+			return err
+		}
+	}
+	for _, n := range nodes {
+		others := slices.DeleteFunc(g.Group(n.ID.Group), func(other *Node) bool { return other == n })
+		if n.Running() {
+			if err := waitReady(ctx, others); err != nil {
+				return fmt.Errorf("not stopping node %v: %w", n.ID, err)
+			}
+		}
+		if err := errors.Join(n.Stop(), n.Restart()); err != nil {
+			return fmt.Errorf("node %v: %w", n.ID, err)
+		}
+		if err := waitReady(ctx, []*Node{n}); err != nil {
+			return err
+		}
+		done(n)
+	}
+	return nil
+}

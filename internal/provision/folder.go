@@ -1,0 +1,77 @@
+package provision
+
+import (
+	"cmp"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"meridian/internal/grid"
+	"meridian/internal/topology"
+)
+
+// writeFolder makes a member's folder afresh.
+func (p *Plan) writeFolder(m topology.Member) error {
+	key, err := p.authority.Issue(m)
+	if err != nil {
+		return err
+	}
+	config := p.config(m)
+	files := map[string][]byte{topology.AuthorityFile: p.authority.Certificate(), topology.KeyFile: key}
+	if m.Node.Group == grid.Gateways {
+		files[topology.TokenKeyFile] = p.key.Encode()
+	} else if m.Generation == 1 {
+		files[topology.FounderFile] = nil
+	}
+	if config.PublicKey != "" {
+		if files[publicFile], err = p.authority.IssuePublic(Host(m), "localhost", "127.0.0.1"); err != nil {
+			return err
+		}
+	}
+	folder := p.Folder(m.ID())
+	if err := os.RemoveAll(string(folder)); err != nil {
+		return err
+	}
+	if err := writeFiles(string(folder), files); err != nil {
+		return err
+	}
+	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
+}
+
+func (p *Plan) config(m topology.Member) *topology.Config {
+	host, portText, _ := net.SplitHostPort(m.Address)
+	port, _ := strconv.Atoi(portText)
+	listenHost := cmp.Or(p.ListenHost, host)
+	c := &topology.Config{
+		Format: topology.ConfigFormat, Node: m.Node, Listen: address(listenHost, port),
+		Cache: cmp.Or(p.Cache, "cache"), FaultSwitch: p.FaultSwitch, Tuning: p.Tuning, Grid: p.Grid,
+	}
+	if m.Node.Group == grid.Gateways {
+		c.Public = address(listenHost, p.publicPort(m))
+		if !topology.Loopback(listenHost) {
+			c.PublicCertificate, c.PublicKey = publicFile, publicFile
+		}
+		return c
+	}
+	c.Admin, c.OperatorDigest, c.Data = address(p.AdminHost, port+1), topology.Digest(p.token), "data"
+	if p.Data != "" {
+		c.Data = filepath.Join(p.Data, topology.FolderName(m.ID()))
+	}
+	return c
+}
+
+// publicPort depends on a gateway's index alone, so that a replacement on the same host keeps its URL.
+func (p *Plan) publicPort(m topology.Member) int { return p.PublicPort + int(m.Node.Index) }
+
+// Endpoints returns the gateways' URLs.
+func (p *Plan) Endpoints() (urls []string) {
+	for _, m := range p.Grid.Group(grid.Gateways) {
+		scheme := "https://"
+		if p.config(m).PublicKey == "" {
+			scheme = "http://"
+		}
+		urls = append(urls, scheme+address(Host(m), p.publicPort(m)))
+	}
+	return urls
+}

@@ -1,0 +1,268 @@
+// Package provision turns a list of hosts into a folder for each node, and later adds groups and
+// replaces machines. It only writes files:
+//
+//	ca.pem           what clients check the gateways against
+//	operator.token   the first token
+//	hosts.txt        a line for each node: its host and its folder
+//	nodes/3-0/       what to copy to that host
+//	authority/       the grid's keys and its plan, which stay with the operator
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian/internal/grid"
+	"meridian/internal/pki"
+	"meridian/internal/token"
+	"meridian/internal/topology"
+)
+
+const (
+	planFile      = "authority/plan.json"
+	authorityFile = "authority/authority.pem"
+	tokenKeyFile  = "authority/token.key"
+	publicFile    = "public.pem" // in a gateway's folder
+
+	// TokenFile holds the operator's token.
+	TokenFile = "operator.token"
+	// HostsFile says which folder goes to which host.
+	HostsFile = "hosts.txt"
+
+	operatorTokenLife = 5 * 365 * 24 * time.Hour
+)
+
+// Settings hold for every node of a grid, those added later too.
+type Settings struct {
+	// Port is the first that a host's nodes take. Each takes two: for its peers, and for its health.
+	Port int `json:"port"`
+	// PublicPort is where gateway 0 serves clients. Each of the others adds its index.
+	PublicPort int `json:"public_port"`
+	// ListenHost is where nodes listen for peers and clients; by default, at their host's name.
+	ListenHost string `json:"listen_host,omitempty"`
+	// AdminHost is where replicas serve health, metrics and profiles.
+	AdminHost string `json:"admin_host"`
+	// Data is the folder in which each replica has one of its own. By default that is inside the node's.
+	Data        string          `json:"data,omitempty"`
+	Cache       string          `json:"cache,omitempty"`
+	FaultSwitch bool            `json:"fault_switch,omitempty"`
+	Tuning      topology.Tuning `json:"tuning"`
+}
+
+// A Spec describes a new grid.
+type Spec struct {
+	Groups, Replicas, OldDisks int
+	// Hosts are dealt the registry's replicas and then each group's, in turn.
+	Hosts []string
+	// Gateways has the host of each gateway.
+	Gateways []string
+	Settings
+}
+
+// A Plan is a provisioned grid, as its operator keeps it. It is for one goroutine, and one program, at a time.
+type Plan struct {
+	Settings
+	Grid topology.Topology `json:"grid"`
+	// Taken counts the nodes that each host has ever had, so that no port is given out twice.
+	Taken map[string]int `json:"taken"`
+
+	dir       string
+	authority *pki.Authority
+	key       token.Key
+	token     string
+}
+
+// Exists reports whether dir holds a plan.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, planFile))
+	return err == nil
+}
+
+// Create provisions a new grid in dir. Its replicas are founders.
+func Create(dir string, s Spec) (*Plan, error) {
+	switch {
+	case Exists(dir):
+		return nil, fmt.Errorf("%s already holds a grid, whose keys would be lost: choose another folder", dir)
+	case s.Groups < 1 || s.Groups > grid.MaxGroups:
+		return nil, fmt.Errorf("a grid has 1 to %d groups, not %d", grid.MaxGroups, s.Groups)
+	case s.Replicas < 1 || s.Replicas > grid.MaxReplicas:
+		return nil, fmt.Errorf("a group has 1 to %d replicas, not %d", grid.MaxReplicas, s.Replicas)
+	case len(s.Hosts) == 0 || len(s.Gateways) == 0:
+		return nil, errors.New("a grid needs a host for its replicas, and one for a gateway")
+	}
+	p := &Plan{Settings: s.Settings, Taken: map[string]int{}, dir: dir}
+	p.Grid = topology.Topology{Replicas: s.Replicas, OldDisks: s.OldDisks}
+	for n := range (s.Groups + 1) * s.Replicas {
+		group := grid.Registry
+		if n >= s.Replicas {
+			group = grid.GroupID(n/s.Replicas - 1)
+		}
+		p.place(grid.NodeID{Group: group, Index: uint16(n % s.Replicas)}, s.Hosts[n%len(s.Hosts)], 1)
+	}
+	for i, host := range s.Gateways {
+		p.place(grid.NodeID{Group: grid.Gateways, Index: uint16(i)}, host, 1)
+	}
+	if err := p.Grid.Check(); err != nil {
+		return nil, err
+	}
+	if err := p.makeKeys(); err != nil {
+		return nil, err
+	}
+	if err := p.writeFolders(p.Grid.Members); err != nil {
+		return nil, err
+	}
+	return p, p.save()
+}
+
+func (p *Plan) makeKeys() error {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	if p.authority, err = pki.ParseAuthority(authority); err != nil {
+		return err
+	}
+	p.key = token.NewKey()
+	p.token, err = p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(operatorTokenLife)})
+	if err != nil {
+		return err
+	}
+	return writeFiles(p.dir, map[string][]byte{
+		authorityFile: authority, tokenKeyFile: p.key.Encode(),
+		topology.AuthorityFile: p.authority.Certificate(), TokenFile: []byte(p.token + "\n"),
+	})
+}
+
+// Open reads the plan in dir.
+func Open(dir string) (*Plan, error) {
+	if !Exists(dir) {
+		return nil, fmt.Errorf("there is no grid in %s: name the folder of `meridian up` or `meridian provision` with --dir", dir)
+	}
+	p := &Plan{dir: dir}
+	planErr := topology.ReadJSON(filepath.Join(dir, planFile), p)
+	authority, authorityErr := os.ReadFile(filepath.Join(dir, authorityFile))
+	key, keyErr := os.ReadFile(filepath.Join(dir, tokenKeyFile))
+	operator, tokenErr := os.ReadFile(filepath.Join(dir, TokenFile))
+	if err := errors.Join(planErr, authorityErr, keyErr, tokenErr); err != nil {
+		return nil, err
+	}
+	p.token = strings.TrimSpace(string(operator))
+	p.authority, authorityErr = pki.ParseAuthority(authority)
+	p.key, keyErr = token.ParseKey(key)
+	return p, errors.Join(authorityErr, keyErr, p.Grid.Check())
+}
+
+// Token returns the operator's token.
+func (p *Plan) Token() string { return p.token }
+
+// Folder returns a node's folder.
+func (p *Plan) Folder(id grid.NodeID) topology.Folder {
+	return topology.Folder(filepath.Join(p.dir, "nodes", topology.FolderName(id)))
+}
+
+// AddGroup provisions the founders of one more group, on hosts that are dealt its replicas in turn.
+func (p *Plan) AddGroup(hosts []string) (grid.GroupID, error) {
+	group := slices.Max(p.Grid.Groups()) + 1
+	if group >= grid.MaxGroups || len(hosts) == 0 {
+		return 0, fmt.Errorf("a new group needs hosts, and a number below %d", grid.MaxGroups)
+	}
+	for i := range p.Grid.Replicas {
+		p.place(grid.NodeID{Group: group, Index: uint16(i)}, hosts[i%len(hosts)], 1)
+	}
+	if err := p.Grid.Check(); err != nil {
+		return 0, err
+	}
+	if err := p.writeFolders(p.Grid.Group(group)); err != nil {
+		return 0, err
+	}
+	return group, p.save()
+}
+
+// CheckReplace says why a node can't be replaced.
+func (p *Plan) CheckReplace(id grid.NodeID) error {
+	if _, ok := p.Grid.Find(id); !ok {
+		return fmt.Errorf("the grid has no node %v", id)
+	}
+	if id.Group != grid.Gateways && p.Grid.Replicas < 3 {
+		return errors.New("in a group of fewer than 3 replicas the others are no majority, and can't vouch for a replacement")
+	}
+	return nil
+}
+
+// Replace provisions a node's next generation, on its old host unless another is given. The new folder
+// founds nothing: the replica fills its disk from its group.
+func (p *Plan) Replace(id grid.NodeID, host string) (topology.Member, error) {
+	if err := p.CheckReplace(id); err != nil {
+		return topology.Member{}, err
+	}
+	old, _ := p.Grid.Find(id)
+	if host == "" {
+		host = Host(old)
+	}
+	m := p.place(id, host, old.Generation+1)
+	if err := p.Grid.Check(); err != nil {
+		return m, err
+	}
+	// The plan comes first, so that no generation is ever issued twice.
+	if err := p.save(); err != nil {
+		return m, err
+	}
+	return m, p.writeFolder(m)
+}
+
+// Host returns the host that a member is on.
+func Host(m topology.Member) string {
+	host, _, _ := net.SplitHostPort(m.Address)
+	return host
+}
+
+func (p *Plan) place(id grid.NodeID, host string, generation uint32) topology.Member {
+	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*p.Taken[host]), Generation: generation}
+	p.Taken[host]++
+	p.Grid.Put(m)
+	return m
+}
+
+func address(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+func (p *Plan) save() error {
+	var hosts strings.Builder
+	for _, m := range p.Grid.Members {
+		fmt.Fprintln(&hosts, Host(m), topology.FolderName(m.ID()))
+	}
+	if err := topology.WriteFile(filepath.Join(p.dir, HostsFile), []byte(hosts.String())); err != nil {
+		return err
+	}
+	return topology.WriteJSON(filepath.Join(p.dir, planFile), p)
+}
+
+func (p *Plan) writeFolders(members []topology.Member) error {
+	var all errgroup.Group
+	all.SetLimit(16)
+	for _, m := range members {
+		all.Go(func() error { return p.writeFolder(m) })
+	}
+	return all.Wait()
+}
+
+func writeFiles(dir string, files map[string][]byte) error {
+	for name, data := range files {
+		path := filepath.Join(dir, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		if err := topology.WriteFile(path, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
