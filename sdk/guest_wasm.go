@@ -40,12 +40,14 @@ const (
 	kindTimer
 )
 
+//lint:ignore U1000 the host calls it
 //go:wasmexport meridian1_inbox
 func inbox() uint64 {
 	warmUp()
 	return pack(unsafe.Pointer(&space), spaceSize)
 }
 
+//lint:ignore U1000 the host calls it
 //go:wasmexport meridian1_handle
 func handle(size uint32) uint64 {
 	at := unsafe.Pointer(&space)

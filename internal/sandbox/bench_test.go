@@ -58,3 +58,5 @@ func BenchmarkLoad(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkCGuest(b *testing.B) { benchmarkRun(b, load(b, greeterCode(b)), callOf("greet", "Ann")) }

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"weak"
 
 	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/experimental"
 	"golang.org/x/sync/singleflight"
 
 	"meridian/internal/sandbox/rewrite"
@@ -39,10 +37,8 @@ type compiled struct {
 	module  wazero.CompiledModule
 }
 
-const (
-	maxCompilers = 4         // goroutines for one module
-	largeModule  = 256 << 10 // bytes; loading one leaves garbage worth returning to the system
-)
+// largeModule is the size, in bytes, from which loading leaves garbage worth returning to the system.
+const largeModule = 256 << 10
 
 var errClosed = errors.New("the sandbox is closed")
 
@@ -155,11 +151,18 @@ func prepare(code []byte) ([]byte, error) {
 	return m.Encode(), nil
 }
 
-// compile validates and compiles a rewritten module.
-func compile(code []byte, config wazero.RuntimeConfig) (*compiled, error) {
-	ctx := experimental.WithCompilationWorkers(context.Background(), min(runtime.GOMAXPROCS(0), maxCompilers))
+// compile validates and compiles a rewritten module. It does so on one goroutine,
+// though several would be faster, so that a module that makes the compiler panic
+// is refused and doesn't stop the process.
+func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = invalid(fmt.Errorf("the compiler failed on it: %v", r))
+		}
+	}()
+	ctx := context.Background()
 	r := wazero.NewRuntimeWithConfig(ctx, config.WithDebugInfoEnabled(false))
-	if err := provideImports(context.Background(), r); err != nil {
+	if err := provideImports(ctx, r); err != nil {
 		return nil, err
 	}
 	module, err := r.CompileModule(ctx, code)

@@ -172,7 +172,7 @@ func (p *instance) next(args []uint64) {
 	}
 	size := 4 + len(key) + len(value)
 	if b, ok := p.offer(args[4:], size); ok {
-		copy(b[4:], key) // first, as a Host may return from itself, which b may overlap
+		copy(b[4:], key) // first, as it may alias the guest's own bound
 		copy(b[4+len(key):], value)
 		binary.LittleEndian.PutUint32(b, uint32(len(key)))
 	}

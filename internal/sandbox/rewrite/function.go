@@ -29,9 +29,10 @@ const (
 // A function is the state of one body's rewriting.
 type function struct {
 	added
-	module *wasm.Module
-	locals []wasm.Type // the original's, parameters first
-	out    wasm.Code
+	module         *wasm.Module
+	mutableGlobals int
+	locals         []wasm.Type // the original's, parameters first
+	out            wasm.Code
 
 	stretch  stretch
 	scopes   []scope
@@ -43,13 +44,14 @@ type function struct {
 }
 
 // rewriteFunc returns the rewritten function, and the bound of its frame in bytes.
-func rewriteFunc(m *wasm.Module, a added, original wasm.Func) (wasm.Func, int64, error) {
+func rewriteFunc(m *wasm.Module, a added, mutableGlobals int, original wasm.Func) (wasm.Func, int64, error) {
 	f := function{
-		added:  a,
-		module: m,
-		locals: slices.Concat(m.Signatures[original.Signature].Params, original.Locals),
-		out:    make(wasm.Code, 0, 2*len(original.Body)),
-		scopes: []scope{{op: wasm.Block}},
+		added:          a,
+		module:         m,
+		mutableGlobals: mutableGlobals,
+		locals:         slices.Concat(m.Signatures[original.Signature].Params, original.Locals),
+		out:            make(wasm.Code, 0, 2*len(original.Body)),
+		scopes:         []scope{{op: wasm.Block}},
 	}
 	frameSize := f.prologue()
 	if err := m.Instructions(original, f.instruction); err != nil {
@@ -98,6 +100,8 @@ func (f *function) countValues(in wasm.Instruction) {
 		f.values += int64(len(f.locals) + 2*in.Width + 4)
 	case op.IsLoad(), op.IsStore():
 		f.values += 3
+	case op == wasm.Call, op == wasm.CallIndirect:
+		f.values += int64(4 + in.Width + f.mutableGlobals) // which it reads again after a call
 	default:
 		f.values += int64(1 + in.Width + len(in.Targets))
 	}

@@ -21,6 +21,7 @@
 package rewrite
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -104,13 +105,19 @@ func Module(m *wasm.Module, entry string) error {
 
 func rewriteBodies(m *wasm.Module, a added) error {
 	var frames int64
+	var mutableGlobals int
+	for _, g := range m.Globals {
+		if g.Mutable {
+			mutableGlobals++
+		}
+	}
 	for i, f := range m.Funcs {
-		rewritten, frame, err := rewriteFunc(m, a, f)
+		rewritten, frame, err := rewriteFunc(m, a, mutableGlobals, f)
 		if err != nil {
 			return fmt.Errorf("function %d: %w", len(m.Imports)+i, err)
 		}
 		if frames += frame; frames > maxAllFrames {
-			return fmt.Errorf("its code is too complex to compile")
+			return errors.New("its code is too complex to compile")
 		}
 		m.Funcs[i] = rewritten
 	}

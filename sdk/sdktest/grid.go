@@ -1,0 +1,204 @@
+// Package sdktest runs services as ordinary Go, for go test.
+//
+// A Grid keeps the rules that a service can observe: handlers are atomic, calls
+// run in order and have exactly one outcome, deferred replies expire, and timers
+// fire when the test moves the clock. It differs from a real grid in two ways:
+// there is no fuel, and package variables are not put back after each message.
+package sdktest
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"meridian/sdk"
+)
+
+// A Grid is a set of services and a clock. It is not safe for concurrent use.
+type Grid struct {
+	// ReplyDeadline is how long a reply may be deferred.
+	ReplyDeadline time.Duration
+	// MaxUnanswered bounds each service's unanswered calls. Lower it to see sdk.ErrNoRoom.
+	MaxUnanswered int
+	// Failures are the errors of outcome and timer handlers, which have no caller to tell.
+	Failures []error
+
+	services map[string]*service
+	queue    []func()
+	now      int64
+	serial   uint64 // the source of seeds and tickets
+}
+
+type service struct {
+	sdk.Service
+	address string
+	state
+}
+
+// state is what a handler may change, and what a failed one leaves as it was.
+type state struct {
+	store      map[string][]byte
+	timers     map[string]timer
+	deferred   map[uint64]deferredCall
+	unanswered int
+}
+
+type timer struct {
+	at     int64
+	method string
+	body   []byte
+}
+
+type deferredCall struct {
+	deadline int64
+	answer   answer
+}
+
+// An answer takes a call's outcome to its caller.
+type answer func(sdk.Status, []byte)
+
+// maxSteps turns services that call each other for ever into a failed test.
+const maxSteps = 1_000_000
+
+// New returns an empty grid, whose clock stands at the start of the year 2000.
+func New() *Grid {
+	return &Grid{
+		ReplyDeadline: time.Minute,
+		MaxUnanswered: 1024,
+		services:      map[string]*service{},
+		now:           time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(),
+	}
+}
+
+// Deploy puts a service at an address. If there is one, this upgrades it and keeps its state.
+func (g *Grid) Deploy(address string, s sdk.Service) {
+	if g.services[address] == nil {
+		g.services[address] = &service{address: address, state: state{
+			store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{},
+		}}
+	}
+	g.services[address].Service = s
+}
+
+// Stored returns what a service has stored under key.
+func (g *Grid) Stored(address, key string) (value string, ok bool) {
+	if s := g.services[address]; s != nil {
+		b, ok := s.store[key]
+		return string(b), ok
+	}
+	return "", false
+}
+
+// Now returns the grid's time.
+func (g *Grid) Now() time.Time { return time.Unix(0, g.now) }
+
+// Errors of a client's call, besides a Reject and sdk.ErrUnknownAddress.
+var (
+	ErrNoReply    = errors.New("the call ran, and gave no reply")
+	ErrUnanswered = errors.New("the call has no outcome yet")
+)
+
+// A Reject is the error of a call that had no effect: the reason.
+type Reject string
+
+func (r Reject) Error() string { return string(r) }
+
+// A Pending is a client's call.
+type Pending struct {
+	reply string
+	err   error
+}
+
+// Result returns the call's outcome, or ErrUnanswered.
+func (p *Pending) Result() (reply string, err error) { return p.reply, p.err }
+
+func (p *Pending) answer(status sdk.Status, body []byte) {
+	switch status {
+	case sdk.Replied:
+		p.reply, p.err = string(body), nil
+	case sdk.Rejected:
+		p.err = Reject(body)
+	case sdk.NoReply:
+		p.err = ErrNoReply
+	}
+}
+
+// Call makes a client's call, runs all that follows from it, and returns its outcome.
+func (g *Grid) Call(address, method, body string) (reply string, err error) {
+	p := g.Start(address, method, body)
+	g.Run()
+	return p.Result()
+}
+
+// Start queues a client's call and runs nothing. Several that are started before
+// one Run overlap.
+func (g *Grid) Start(address, method, body string) *Pending {
+	callee := g.services[address]
+	if callee == nil {
+		return &Pending{err: sdk.ErrUnknownAddress}
+	}
+	p := &Pending{err: ErrUnanswered}
+	g.queue = append(g.queue, func() { g.runCall(callee, "", method, []byte(body), p.answer) })
+	return p
+}
+
+// Run delivers calls and outcomes until there are none. The clock stands still.
+func (g *Grid) Run() {
+	for steps := 0; len(g.queue) > 0; steps++ {
+		if steps == maxSteps {
+			panic("sdktest: the services never stop calling")
+		}
+		step := g.queue[0]
+		g.queue = g.queue[1:]
+		step()
+	}
+}
+
+// Advance moves the clock, firing timers and ending deferred calls as they fall due.
+func (g *Grid) Advance(d time.Duration) {
+	end := g.now + int64(d)
+	for range maxSteps {
+		g.Run()
+		e, ok := g.nextEvent()
+		if !ok || e.at > end {
+			g.now = max(g.now, end)
+			return
+		}
+		g.now = max(g.now, e.at)
+		e.happen()
+	}
+	panic("sdktest: the timers never stop firing")
+}
+
+type event struct {
+	at     int64
+	happen func()
+}
+
+// nextEvent returns the earliest timer or deadline. Ties go by address and name.
+func (g *Grid) nextEvent() (event, bool) {
+	var events []event
+	for _, address := range slices.Sorted(maps.Keys(g.services)) {
+		s := g.services[address]
+		for _, name := range slices.Sorted(maps.Keys(s.timers)) {
+			t := s.timers[name]
+			events = append(events, event{t.at, func() {
+				delete(s.timers, name)
+				g.runTimer(s, t)
+			}})
+		}
+		for _, ticket := range slices.Sorted(maps.Keys(s.deferred)) {
+			call := s.deferred[ticket]
+			events = append(events, event{call.deadline, func() {
+				delete(s.deferred, ticket)
+				call.answer(sdk.NoReply, nil)
+			}})
+		}
+	}
+	if len(events) == 0 {
+		return event{}, false
+	}
+	return slices.MinFunc(events, func(a, b event) int { return cmp.Compare(a.at, b.at) }), true
+}

@@ -1,0 +1,187 @@
+package sdktest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+
+	"meridian/sdk"
+)
+
+// A real grid's limits, in bytes.
+const (
+	maxBody    = 1 << 20
+	maxContext = 64 << 10
+	maxKey     = 512
+	maxValue   = 1 << 20
+	maxName    = 255
+)
+
+// A handling is the sdk.Host of one message. It works on a copy of the service's state.
+type handling struct {
+	state
+	grid     *Grid
+	service  *service
+	answer   answer   // of the current call, until it is deferred
+	outgoing []func() // to be queued if the handler succeeds
+}
+
+// atomically runs a handler, and keeps its effects only if it succeeds.
+func (g *Grid) atomically(s *service, caller string, a answer, handler func(*handling, *sdk.Context) error) (err error) {
+	h := &handling{grid: g, service: s, answer: a, state: state{
+		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered,
+	}}
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("trap: panic: %v", r)
+		}
+	}()
+	g.serial++
+	if err := handler(h, sdk.NewContext(h, s.address, caller, g.now, g.serial)); err != nil {
+		return err
+	}
+	s.state = h.state
+	g.queue = append(g.queue, h.outgoing...)
+	return nil
+}
+
+func unknown(method string) error { return errors.New("unknown method " + method) }
+
+func (g *Grid) runCall(s *service, caller, method string, body []byte, a answer) {
+	err := g.atomically(s, caller, a, func(h *handling, c *sdk.Context) error {
+		if s.Calls[method] == nil {
+			return unknown(method)
+		}
+		reply, err := s.Calls[method](c, body)
+		if err == nil && h.answer != nil {
+			limit("a reply", len(reply), maxBody)
+			h.reply(h.answer, reply)
+		}
+		return err
+	})
+	if err != nil {
+		g.queue = append(g.queue, func() { a(sdk.Rejected, []byte(err.Error())) })
+	}
+}
+
+func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
+	g.noteFailure(s, method, g.atomically(s, callee, nil, func(_ *handling, c *sdk.Context) error {
+		if s.Outcomes[method] == nil {
+			return unknown(method)
+		}
+		return s.Outcomes[method](c, o)
+	}))
+}
+
+func (g *Grid) runTimer(s *service, t timer) {
+	g.noteFailure(s, t.method, g.atomically(s, "", nil, func(_ *handling, c *sdk.Context) error {
+		if s.Timers[t.method] == nil {
+			return unknown(t.method)
+		}
+		return s.Timers[t.method](c, t.body)
+	}))
+}
+
+func (g *Grid) noteFailure(s *service, method string, err error) {
+	if err != nil {
+		g.Failures = append(g.Failures, fmt.Errorf("%s.%s: %w", s.address, method, err))
+	}
+}
+
+func limit(what string, size, most int) {
+	if size > most {
+		panic(fmt.Sprintf("%s of %d bytes is too large: the limit is %d", what, size, most))
+	}
+}
+
+func (h *handling) reply(a answer, body []byte) {
+	body = bytes.Clone(body)
+	h.outgoing = append(h.outgoing, func() { a(sdk.Replied, body) })
+}
+
+func (h *handling) Get(key string) ([]byte, bool) {
+	limit("a key", len(key), maxKey)
+	value, ok := h.store[key]
+	return bytes.Clone(value), ok
+}
+
+func (h *handling) Put(key string, value []byte) {
+	limit("a key", len(key), maxKey)
+	limit("a value", len(value), maxValue)
+	h.store[key] = bytes.Clone(value)
+}
+
+func (h *handling) Delete(key string) {
+	limit("a key", len(key), maxKey)
+	delete(h.store, key)
+}
+
+func (h *handling) Next(from, to string) (key string, value []byte, ok bool) {
+	limit("a bound", max(len(from), len(to)), maxKey+1)
+	for k := range h.store {
+		if k >= from && (to == "" || k < to) && (!ok || k < key) {
+			key, ok = k, true
+		}
+	}
+	if !ok {
+		return "", nil, false
+	}
+	return key, bytes.Clone(h.store[key]), true
+}
+
+func (h *handling) Call(address, method string, body []byte, onOutcome string, context []byte) error {
+	g, caller, callee := h.grid, h.service, h.grid.services[address]
+	switch {
+	case max(len(address), len(method), len(onOutcome)) > maxName || len(body) > maxBody || len(context) > maxContext:
+		return sdk.ErrTooLarge
+	case callee == nil:
+		return sdk.ErrUnknownAddress
+	case h.unanswered >= g.MaxUnanswered:
+		return sdk.ErrNoRoom
+	}
+	h.unanswered++
+	body, context = bytes.Clone(body), bytes.Clone(context)
+	answer := func(status sdk.Status, reply []byte) {
+		caller.unanswered--
+		if onOutcome != "" {
+			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context})
+		}
+	}
+	h.outgoing = append(h.outgoing, func() { g.runCall(callee, caller.address, method, body, answer) })
+	return nil
+}
+
+func (h *handling) Defer() uint64 {
+	if h.answer == nil {
+		panic("only a call's handler may defer its reply, and only once")
+	}
+	ticket := h.grid.serial
+	h.deferred[ticket] = deferredCall{h.grid.now + int64(h.grid.ReplyDeadline), h.answer}
+	h.answer = nil
+	return ticket
+}
+
+func (h *handling) ReplyTo(ticket uint64, body []byte) error {
+	call, ok := h.deferred[ticket]
+	switch {
+	case len(body) > maxBody:
+		return sdk.ErrTooLarge
+	case !ok:
+		return sdk.ErrNoTicket
+	}
+	delete(h.deferred, ticket)
+	h.reply(call.answer, body)
+	return nil
+}
+
+func (h *handling) SetTimer(name string, at int64, method string, body []byte) {
+	limit("a name", max(len(name), len(method)), maxName)
+	limit("a timer's body", len(body), maxBody)
+	h.timers[name] = timer{at, method, bytes.Clone(body)}
+}
+
+func (h *handling) CancelTimer(name string) {
+	limit("a name", len(name), maxName)
+	delete(h.timers, name)
+}
