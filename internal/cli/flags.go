@@ -4,20 +4,21 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
-)
 
-// defaultDir is where a local grid lives if nothing says otherwise.
-const defaultDir = ".meridian"
+	"meridian/internal/localgrid"
+)
 
 // addSharedFlags gives every command the flags that find a grid, and --json.
 func addSharedFlags(root *cobra.Command) {
 	f := root.PersistentFlags()
-	f.String("dir", "", "folder of a local grid (default $MERIDIAN_DIR, or "+defaultDir+")")
+	f.String("dir", "", "folder of a local grid (default $MERIDIAN_DIR, or "+localgrid.DefaultDir+")")
 	f.String("endpoint", "", "gateway URLs, separated by commas (default $MERIDIAN_ENDPOINT)")
 	f.String("token", "", "token for the gateways (default $MERIDIAN_TOKEN, or the local grid's)")
 	f.String("ca", "", "PEM file of the authority that signed the gateways' certificates (default $MERIDIAN_CA)")
+	f.Duration("timeout", time.Minute, "how long to wait for the grid to answer a request")
 	f.Bool("json", false, "print JSON")
 	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
 }
@@ -35,7 +36,7 @@ func gridDir(cmd *cobra.Command) string {
 	if dir := setting(cmd, "dir", "MERIDIAN_DIR"); dir != "" {
 		return dir
 	}
-	return defaultDir
+	return localgrid.DefaultDir
 }
 
 // wantsJSON reports whether --json was given.

@@ -30,16 +30,19 @@ func sections() []section {
 			// demo, up, down, node
 		}},
 		{"Services:", []*cobra.Command{
-			// services
+			deployCommand(), upgradeCommand(), deleteCommand(), callCommand(),
+			whereCommand(), servicesCommand(), exportCommand(), importCommand(),
 		}},
 		{"Watch:", []*cobra.Command{
-			// watch
+			statusCommand(), topCommand(), consoleCommand(),
 		}},
 		{"Move:", []*cobra.Command{
-			// moves
+			moveCommand(), swapCommand(), movesCommand(),
+			cancelCommand(), pauseCommand(), resumeCommand(), paceCommand(),
+			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
-			// upkeep
+			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{
 			// bench, sim
@@ -62,7 +65,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if _, err := root.ExecuteContextC(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(stderr, "meridian:", err)
 		return 1
 	}
@@ -86,6 +89,7 @@ Commands find a local grid through --dir, and any other through --endpoint and -
 		SilenceUsage:  true,
 	}
 	addSharedFlags(root)
+	root.SetFlagErrorFunc(misuse)
 	for _, s := range sections() {
 		root.AddGroup(&cobra.Group{ID: s.title, Title: s.title})
 		for _, c := range s.commands {

@@ -13,10 +13,15 @@ import (
 )
 
 // A table lines up columns of text. Nothing is written until flush.
-type table struct{ w *tabwriter.Writer }
+type table struct {
+	out  io.Writer
+	text *strings.Builder
+	w    *tabwriter.Writer
+}
 
 func newTable(w io.Writer, headings ...any) table {
-	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	t := table{out: w, text: new(strings.Builder)}
+	t.w = tabwriter.NewWriter(t.text, 0, 0, 2, ' ', 0)
 	if len(headings) > 0 {
 		t.row(headings...)
 	}
@@ -31,7 +36,23 @@ func (t table) row(cells ...any) {
 	fmt.Fprintln(t.w, strings.Join(texts, "\t"))
 }
 
-func (t table) flush() error { return t.w.Flush() }
+func (t table) flush() {
+	t.w.Flush()
+	for line := range strings.Lines(t.text.String()) {
+		fmt.Fprintln(t.out, strings.TrimRight(line, " \n"))
+	}
+}
+
+// phrases are printed with commas between them.
+type phrases []string
+
+func (p *phrases) addIf(condition bool, format string, args ...any) {
+	if condition {
+		*p = append(*p, fmt.Sprintf(format, args...))
+	}
+}
+
+func (p phrases) String() string { return strings.Join(p, ", ") }
 
 // printable replaces control characters. Services choose some of the text that
 // we show, such as the reason for a reject, and must not steer the terminal.
@@ -82,4 +103,13 @@ func counted(n int, noun string) string {
 func barText(share float64, width int) string {
 	full := int(math.Round(min(max(share, 0), 1) * float64(width)))
 	return strings.Repeat("█", full) + strings.Repeat("░", width-full)
+}
+
+func timeText(t time.Time) string { return t.Local().Format(time.DateTime) }
+
+func onOff(on bool) string {
+	if on {
+		return "on"
+	}
+	return "off"
 }

@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+)
+
+var completeRoles = cobra.FixedCompletions([]string{"call", "view", "deploy", "operate"}, cobra.ShellCompDirectiveNoFileComp)
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Create, list and revoke tokens",
+		Long: `A token has one role, which includes those before it:
+
+  call      call services, and ask where they are
+  view      see status, services, moves and plans
+  deploy    deploy, upgrade, delete, export and import
+  operate   move services, look after groups, and manage tokens`,
+		Example: `  meridian token create shop --role call --life 720h
+  meridian token list`,
+		Args: arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand())
+	return cmd
+}
+
+func tokenCreateCommand() *cobra.Command {
+	var role string
+	var life time.Duration
+	cmd := &cobra.Command{
+		Use:     "create SUBJECT",
+		Short:   "Print a new token for a person or a program",
+		Long:    "Sessions, limits and the audit trail go by SUBJECT. The grid doesn't keep the token, so it is shown only once.",
+		Example: "  SHOP_TOKEN=$(meridian token create shop --role call)",
+		Args:    arguments("SUBJECT"),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{Subject: args[0], Role: role, Life: durationpb.New(life)})
+			if err != nil {
+				return err
+			}
+			t := issued.Token
+			r.note("Token %s lets %s %s until %s.", t.GetId(), t.GetSubject(), t.GetRole(), timeText(t.GetExpires().AsTime()))
+			return r.say(issued, "%s", issued.Secret)
+		}),
+	}
+	cmd.Flags().StringVar(&role, "role", "call", "call, view, deploy or operate")
+	cmd.Flags().DurationVar(&life, "life", 30*24*time.Hour, "how long it lasts")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", completeRoles))
+	return cmd
+}
+
+func tokenListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the tokens that have not expired",
+		Example: "  meridian token list",
+		Args:    arguments(),
+		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
+			list, err := ask(ctx, r, r.api.ListTokens, &apiv1.ListTokensRequest{})
+			if err != nil {
+				return err
+			}
+			return r.print(list, func(w io.Writer) {
+				t := newTable(w, "TOKEN", "SUBJECT", "ROLE", "ISSUED BY", "EXPIRES")
+				for _, token := range list.Tokens {
+					expires := timeText(token.Expires.AsTime())
+					if token.Revoked {
+						expires = "revoked"
+					}
+					t.row(token.Id, token.Subject, token.Role, token.IssuedBy, expires)
+				}
+				t.flush()
+			})
+		}),
+	}
+}
+
+func tokenRevokeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "revoke ID",
+		Short:   "End a token, at every gateway within a few seconds",
+		Long:    `ID is not the token itself, but its name in "meridian token list" and "meridian audit --json".`,
+		Example: "  meridian token revoke 7f3a9c01d2e4b856",
+		Args:    arguments("ID"),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			answer, err := ask(ctx, r, r.api.RevokeToken, &apiv1.RevokeTokenRequest{Id: args[0]})
+			if err != nil {
+				return err
+			}
+			return r.say(answer, "Token %s is revoked.", args[0])
+		}),
+	}
+}
+
+func auditCommand() *cobra.Command {
+	var request apiv1.AuditRequest
+	cmd := &cobra.Command{
+		Use:     "audit",
+		Short:   "List the changes made to the grid, newest first, with who asked",
+		Example: "  meridian audit --limit 10",
+		Args:    arguments(),
+		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
+			trail, err := ask(ctx, r, r.api.Audit, &request)
+			if err != nil {
+				return err
+			}
+			return r.print(trail, func(w io.Writer) {
+				t := newTable(w, "RECORD", "TIME", "WHO", "ACTION", "")
+				for _, a := range trail.Records {
+					var notes phrases
+					notes.addIf(a.Order != 0, "order %d", a.Order)
+					notes.addIf(a.Detail != "", "%s", a.Detail)
+					t.row(a.Number, timeText(a.At.AsTime()), a.Subject, a.Action, notes)
+				}
+				t.flush()
+			})
+		}),
+	}
+	cmd.Flags().Uint32VarP(&request.Limit, "limit", "n", 100, "list this many")
+	cmd.Flags().Uint64Var(&request.Before, "before", 0, "only records with a lower number")
+	return cmd
+}
+
+// consoleURL is the address of a gateway's console. The token goes in the
+// fragment, which a browser sends to nobody.
+func consoleURL(gateway, token string) string {
+	return strings.TrimSuffix(gateway, "/") + "/#token=" + url.QueryEscape(token)
+}
+
+func consoleCommand() *cobra.Command {
+	var role string
+	var life time.Duration
+	cmd := &cobra.Command{
+		Use:   "console",
+		Short: "Print the web console's address, with a way in",
+		Long: `Console prints an address that signs a browser in with your token, so treat it as one.
+With --role it makes a new, short-lived token instead, for someone else or a wall screen.`,
+		Example: "  meridian console\n  meridian console --role view --life 8h",
+		Args:    arguments(),
+		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
+			token := r.token
+			if role != "" {
+				issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{Subject: "console", Role: role, Life: durationpb.New(life)})
+				if err != nil {
+					return err
+				}
+				token = issued.Secret
+			}
+			address := consoleURL(r.endpoints[0], token)
+			if r.json {
+				return printJSON(r.out, map[string]string{"url": address})
+			}
+			_, err := fmt.Fprintln(r.out, address)
+			return err
+		}),
+	}
+	cmd.Flags().StringVar(&role, "role", "", "sign in with a new token of this role: view or operate")
+	cmd.Flags().DurationVar(&life, "life", 12*time.Hour, "how long that token lasts")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", completeRoles))
+	return cmd
+}

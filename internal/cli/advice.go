@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+)
+
+// advise puts what to do next on the line after an error.
+func advise(err error, format string, args ...any) error {
+	return fmt.Errorf("%w\n%s", err, fmt.Sprintf(format, args...))
+}
+
+// What to do about failures that calls and other requests have in common.
+const (
+	checkToken   = `Check --token and MERIDIAN_TOKEN: the token may have expired or been revoked. "meridian token create" makes a new one.`
+	checkRole    = `Use a token with a stronger role: "meridian token --help" lists the roles.`
+	checkAddress = `"meridian services" lists the services, and "meridian deploy" makes one.`
+	checkStatus  = `"meridian status" says what the grid is waiting for. --timeout sets how long a command waits.`
+)
+
+// apiError is an error of the API without its code in the text.
+type apiError struct{ error }
+
+func (e apiError) Error() string { return printable(reason(e.error)) }
+func (e apiError) Unwrap() error { return e.error }
+
+func reason(err error) string {
+	if e, ok := errors.AsType[*connect.Error](err); ok && e.Message() != "" {
+		return e.Message()
+	}
+	return err.Error()
+}
+
+// explain adds what to do next to an error of the API.
+func (r *remote) explain(err error) error {
+	text := apiError{err}
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+		return advise(text, "Give the grid's authority with --ca, or MERIDIAN_CA.")
+	}
+	if unreachable(err) {
+		return r.noGateway(text)
+	}
+	switch connect.CodeOf(err) {
+	case connect.CodeUnauthenticated:
+		return advise(text, checkToken)
+	case connect.CodePermissionDenied:
+		return advise(text, checkRole)
+	case connect.CodeNotFound:
+		return advise(text, `"meridian services", "meridian status" and "meridian moves" list what there is.`)
+	case connect.CodeAlreadyExists:
+		return advise(text, `Choose another address, or give that service new code with "meridian upgrade".`)
+	case connect.CodeCanceled:
+		return advise(text, "The grid may have had the request already.")
+	case connect.CodeUnavailable, connect.CodeDeadlineExceeded:
+		return advise(fmt.Errorf("no answer within %v, so the request may or may not take effect: %w", r.patience, text), checkStatus)
+	case connect.CodeResourceExhausted:
+		return advise(text, "Nothing was changed. Ask for less, or try again later.")
+	}
+	return advise(text, "See %q.", r.cmd.CommandPath()+" --help")
+}
+
+func (r *remote) noGateway(err error) error {
+	if r.dir != "" {
+		return advise(fmt.Errorf("the grid in %s is not running: %w", r.dir, err), `Start it again from its disks with "meridian up --detach".`)
+	}
+	return advise(fmt.Errorf("no gateway answers at %s: %w", strings.Join(r.endpoints, ", "), err), "Check --endpoint, and that the gateways are running.")
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "meridian/api/v1"
+	"meridian/client"
+	"meridian/internal/grid"
+)
+
+// slowCall is how long a call may take before we say that we are still waiting.
+const slowCall = 3 * time.Second
+
+func callCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "call ADDRESS METHOD [BODY]",
+		Short: "Call a service, and print its reply",
+		Long: `Call runs a method once, however many elections, moves and resends that takes. A BODY
+of "-" is read from standard input. Put "--" before a BODY that begins with "-".
+
+The reply is printed as it is. Text gets a final newline if it has none; --raw never adds one.`,
+		Example: `  meridian call visits add 5
+  meridian call visits add -- -2
+  meridian call photos put - < cat.jpg`,
+		Args:              arguments("ADDRESS", "METHOD", "[BODY]"),
+		ValidArgsFunction: completeFirst(completeAddresses),
+	}
+	raw := cmd.Flags().Bool("raw", false, "print exactly the bytes of the reply")
+	cmd.RunE = online(func(ctx context.Context, r *remote, args []string) error {
+		body, err := callBody(cmd.InOrStdin(), args[2:])
+		if err != nil {
+			return err
+		}
+		reply, err := r.call(ctx, args[0], args[1], body)
+		if err != nil {
+			return err
+		}
+		text := utf8.Valid(reply.Body)
+		if r.json {
+			fields := map[string]any{"group": reply.Group, "epoch": reply.Epoch}
+			if text {
+				fields["reply"] = string(reply.Body)
+			} else {
+				fields["reply_base64"] = reply.Body
+			}
+			return printJSON(r.out, fields)
+		}
+		if n := len(reply.Body); text && !*raw && n > 0 && reply.Body[n-1] != '\n' {
+			reply.Body = append(reply.Body[:n:n], '\n')
+		}
+		_, err = r.out.Write(reply.Body)
+		return err
+	})
+	return cmd
+}
+
+func callBody(stdin io.Reader, args []string) ([]byte, error) {
+	switch {
+	case len(args) == 0:
+		return nil, nil
+	case args[0] != "-":
+		return []byte(args[0]), nil
+	}
+	body, err := io.ReadAll(io.LimitReader(stdin, grid.MaxBodyBytes+1))
+	if len(body) > grid.MaxBodyBytes {
+		return nil, advise(fmt.Errorf("the body is too large: a call carries at most %s", sizeText(grid.MaxBodyBytes)),
+			"Nothing was sent. Split it into several calls.")
+	}
+	return body, err
+}
+
+func (r *remote) call(ctx context.Context, address, method string, body []byte) (client.Reply, error) {
+	// The client would wait for a grid that isn't running to come back, which a person doesn't want.
+	// A gateway refuses this request by itself, so it tests no more than that one is there.
+	if _, err := askOnce(ctx, r, r.api.Call, &apiv1.CallRequest{}); !r.reached {
+		return client.Reply{}, r.explain(err)
+	}
+	said := make(chan struct{})
+	slow := time.AfterFunc(slowCall, func() {
+		defer close(said)
+		r.note(`Still waiting for %s. If its group is stuck, "meridian status" says on what.`, address)
+	})
+	reply, err := r.client.Call(ctx, address, method, body)
+	if !slow.Stop() {
+		<-said
+	}
+	if failed, ok := errors.AsType[*client.Error](err); ok {
+		return reply, advise(errors.New(printable(err.Error())), "%s", callAdvice(failed))
+	}
+	return reply, err
+}
+
+func callAdvice(e *client.Error) string {
+	switch {
+	case e.Kind == client.ErrOutcomeUnknown:
+		return "The call may have run: check before you call again. " + checkStatus
+	case e.Code == "unknown_address":
+		return checkAddress
+	case e.Code == "unauthenticated":
+		return checkToken
+	case e.Retryable:
+		return "The call had no effect, and may be made again. " + checkStatus
+	}
+	return "The call had no effect. Correct it, and call again."
+}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/archive"
+)
+
+func exportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export ADDRESS FILE",
+		Short: "Save a running service's code and state to a file",
+		Long: `Export reads a service's keys and values as of one moment, while it goes on running, and
+checks them against its digest. FILE is replaced only by a complete export. Timers and
+calls under way are not part of it.`,
+		Example:           "  meridian export visits visits.export",
+		Args:              arguments("ADDRESS", "FILE"),
+		ValidArgsFunction: completeFirst(completeAddresses),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			var end *apiv1.ExportEnd
+			err := writeWhole(args[1], func(w io.Writer) (err error) {
+				end, err = r.export(ctx, args[0], archive.NewWriter(w))
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return r.say(end, "%s is saved in %s: %s", args[0], args[1], contentsText(end))
+		}),
+	}
+}
+
+func contentsText(end *apiv1.ExportEnd) string {
+	return fmt.Sprintf("%s, %s, digest %s", counted(int(end.Keys), "key"), sizeText(end.Bytes), digestText(end.Digest))
+}
+
+func (r *remote) export(ctx context.Context, address string, file *archive.Writer) (end *apiv1.ExportEnd, err error) {
+	stream, err := r.api.Export(ctx, connect.NewRequest(&apiv1.ExportRequest{Address: address}))
+	if err != nil {
+		return nil, r.explain(err)
+	}
+	defer stream.Close()
+	progress := r.newGauge("exported", 0)
+	defer progress.close()
+	for stream.Receive() {
+		if err := file.Write(stream.Msg()); err != nil {
+			return nil, err
+		}
+		progress.add(len(stream.Msg().GetPage()))
+		end = stream.Msg().GetEnd()
+	}
+	if err := stream.Err(); err != nil {
+		return nil, r.explain(err)
+	}
+	if end == nil {
+		return nil, advise(errors.New("the export was cut short"), "Run it again.")
+	}
+	return end, nil
+}
+
+// writeWhole leaves at path either what was there, or all that write wrote, synced.
+func writeWhole(path string, write func(io.Writer) error) error {
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	defer f.Close()
+	if err := write(f); err != nil {
+		return err
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+func importCommand() *cobra.Command {
+	var address string
+	var group groupFlag
+	cmd := &cobra.Command{
+		Use:   "import FILE [--address A]",
+		Short: "Make a new service from an export",
+		Long: `Import creates a service with an export's code and state. It takes no calls until the grid
+has checked the state's digest. An import that was interrupted can be run again.`,
+		Example: "  meridian import visits.export --address visits-copy",
+		Args:    arguments("FILE"),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			// A damaged file must be found out first, as even a failed import uses up its address.
+			summary, err := readArchive(args[0], func([]byte) error { return nil })
+			if err != nil {
+				return advise(err, `Nothing was imported. "meridian export" makes such files.`)
+			}
+			if address == "" {
+				address = summary.Head.Address
+			}
+			service, err := r.load(ctx, args[0], summary, &apiv1.NewService{Address: address, Group: group.number, Importing: true})
+			if err != nil {
+				return err
+			}
+			return r.say(service, "%s runs on group %d: %s", address, service.Group, contentsText(summary.End))
+		}),
+	}
+	cmd.Flags().StringVar(&address, "address", "", "the new service's address (default: the exported one's)")
+	group.add(cmd, "group", "the group to run it on (default: the one with the fewest services)")
+	return cmd
+}
+
+func readArchive(path string, page func([]byte) error) (archive.Summary, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return archive.Summary{}, err
+	}
+	defer f.Close()
+	summary, err := archive.Read(bufio.NewReader(f), page)
+	if errors.Is(err, archive.ErrDamaged) {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return summary, err
+}
+
+// load creates a service and fills it from an archive that has been checked.
+func (r *remote) load(ctx context.Context, path string, summary archive.Summary, service *apiv1.NewService) (*apiv1.Service, error) {
+	deployed, err := ask(ctx, r, r.api.Deploy, &apiv1.DeployRequest{
+		Module:   &apiv1.Module{Code: summary.Head.Module.GetCode()},
+		Services: []*apiv1.NewService{service},
+		Key:      summary.Key(service.Address), // so that a second try finds the service of the first
+	})
+	if err != nil {
+		return nil, err
+	}
+	progress := r.newGauge("imported", summary.PageBytes)
+	defer progress.close()
+	_, err = readArchive(path, func(page []byte) error {
+		_, err := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Page: page})
+		progress.add(len(page))
+		return err
+	})
+	if err == nil {
+		_, err = ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Digest: &summary.End.Digest})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return deployed.Services[0], nil
+}
+
+// A gauge shows how many bytes have been sent or received.
+type gauge struct {
+	r           *remote
+	verb        string
+	done, total int64 // the total is 0 if it is not known
+	shown       time.Time
+}
+
+func (r *remote) newGauge(verb string, total int64) *gauge {
+	r.screen = openScreen(r.errOut)
+	return &gauge{r: r, verb: verb, total: total, shown: time.Now()}
+}
+
+func (g *gauge) add(bytes int) {
+	g.done += int64(bytes)
+	text := g.verb + " " + sizeText(g.done)
+	if g.total > 0 {
+		text += " of " + sizeText(g.total)
+	}
+	switch since := time.Since(g.shown); {
+	case g.r.screen == nil && since > linePause:
+		g.r.note("%s", text)
+	case g.r.screen != nil && since > framePause:
+		if g.total > 0 {
+			text = barText(share(g.done, g.total), 24) + " " + text
+		}
+		g.r.screen.draw(text)
+	default:
+		return
+	}
+	g.shown = time.Now()
+}
+
+func (g *gauge) close() {
+	if g.r.screen != nil {
+		g.r.screen.clear()
+	}
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	apiv1 "meridian/api/v1"
+)
+
+// A plan is a file of moves, one to a line, that a person can review and edit.
+// What a dry run prints with --json has the same fields, and is a plan too.
+type plan struct {
+	Moves []plannedMove `toml:"moves" json:"moves"`
+}
+
+type plannedMove struct {
+	Address string `toml:"address" json:"address"`
+	// Source, if given, guards against a plan that was reviewed for another placement.
+	Source      *uint32 `toml:"source" json:"source"`
+	Destination *uint32 `toml:"destination" json:"destination"`
+}
+
+func parsePlan(text []byte) (p plan, err error) {
+	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		err = json.Unmarshal(text, &p)
+	} else {
+		err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&p)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return p, fmt.Errorf("it has a key that plans don't:\n%s", unknown.String())
+	}
+	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := wrong.Position()
+		return p, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return p, err
+	}
+	for i, m := range p.Moves {
+		if m.Address == "" || m.Destination == nil {
+			return p, fmt.Errorf("move %d needs an address and a destination", i+1)
+		}
+	}
+	return p, nil
+}
+
+// loadPlan returns the moves of a plan that remain to be made, so a plan that
+// was interrupted can be applied again.
+func loadPlan(ctx context.Context, r *remote, path string) ([]*apiv1.Placement, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	p, err := parsePlan(text)
+	if err != nil {
+		return nil, advise(fmt.Errorf("%s is not a plan: %w", path, err),
+			`A plan reads: moves = [{address = "visits", source = 0, destination = 2}]. --save writes one.`)
+	}
+	owners, err := ownersOf(ctx, r, p)
+	if err != nil {
+		return nil, err
+	}
+	var moves []*apiv1.Placement
+	var stale []string
+	for _, m := range p.Moves {
+		switch owner, known := owners[m.Address]; {
+		case known && owner == *m.Destination:
+		case known && m.Source != nil && owner != *m.Source:
+			stale = append(stale, fmt.Sprintf("the plan has %s on group %d, but it is on group %d", m.Address, *m.Source, owner))
+		default:
+			moves = append(moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
+		}
+	}
+	if len(stale) > 0 {
+		return nil, advise(errorOf(stale), "Nothing was moved. Make a new plan, or correct %s.", path)
+	}
+	if there := len(p.Moves) - len(moves); there > 0 {
+		r.note("Already in place: %s.", counted(there, "service"))
+	}
+	return moves, nil
+}
+
+func ownersOf(ctx context.Context, r *remote, p plan) (map[string]uint32, error) {
+	if len(p.Moves) == 0 {
+		return nil, nil
+	}
+	request := &apiv1.ListServicesRequest{Limit: uint32(len(p.Moves))}
+	for _, m := range p.Moves {
+		request.Addresses = append(request.Addresses, m.Address)
+	}
+	list, err := ask(ctx, r, r.api.ListServices, request)
+	owners := map[string]uint32{}
+	for _, s := range list.GetServices() {
+		owners[s.Address] = s.Group
+	}
+	return owners, err
+}
+
+// planText is a dry run as a plan, with its forecast in comments.
+func planText(dry *apiv1.OrderResponse) []byte {
+	var forecast strings.Builder
+	writeForecast(&forecast, dry)
+	for _, refusal := range refusalTexts(dry.Refusals) {
+		fmt.Fprintln(&forecast, printable(refusal))
+	}
+	b := []byte("# A plan for \"meridian move --plan\". Lines may be changed or taken out.\n#\n")
+	for line := range strings.Lines(forecast.String()) {
+		b = fmt.Appendln(b, strings.TrimSpace("# "+line))
+	}
+	b = append(b, "\nmoves = [\n"...)
+	for _, m := range dry.Moves {
+		b = fmt.Appendf(b, "  {address = %q, source = %d, destination = %d}, # %s\n", m.Address, m.Source, m.Destination, sizeText(m.Bytes))
+	}
+	return append(b, "]\n"...)
+}
+
+func (o *ordering) showForecast(r *remote, dry *apiv1.OrderResponse) error {
+	if o.save != "" {
+		if err := os.WriteFile(o.save, planText(dry), 0o666); err != nil {
+			return err
+		}
+		defer r.note("Nothing was moved. Review %s, and then run \"meridian move --plan %[1]s\".", o.save)
+	}
+	err := r.print(dry, func(w io.Writer) {
+		if len(dry.Moves) > 0 {
+			t := newTable(w, "SERVICE", "GROUPS", "STATE")
+			for _, m := range dry.Moves[:min(len(dry.Moves), listedMoves)] {
+				t.row(m.Address, routeText(m), sizeText(m.Bytes))
+			}
+			t.flush()
+			if rest := len(dry.Moves) - listedMoves; rest > 0 {
+				fmt.Fprintf(w, "and %d more: --save FILE lists them all.\n", rest)
+			}
+			fmt.Fprintln(w)
+		}
+		writeForecast(w, dry)
+	})
+	return errors.Join(err, errorOf(refusalTexts(dry.Refusals)))
+}
+
+func writeForecast(w io.Writer, dry *apiv1.OrderResponse) {
+	if len(dry.Moves) == 0 {
+		fmt.Fprintln(w, "Nothing to move.")
+		return
+	}
+	f := dry.Forecast
+	t := newTable(w, "GROUP", "CPU", "SERVICES", "STATE")
+	for _, g := range f.GetGroups() {
+		t.row(g.Group, change(percentText(g.BusyBefore), percentText(g.BusyAfter)),
+			change(countText(float64(g.ServicesBefore)), countText(float64(g.ServicesAfter))),
+			change(sizeText(g.BytesBefore), sizeText(g.BytesAfter)))
+	}
+	t.flush()
+	fmt.Fprintf(w, "\n%s would copy %s, in about %s.\n",
+		counted(len(dry.Moves), "move"), sizeText(f.GetBytes()), durationText(f.GetTime().AsDuration()))
+}
+
+func change(before, after string) string {
+	if before == after {
+		return before
+	}
+	return before + " → " + after
+}

@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+)
+
+func rebalanceCommand() *cobra.Command {
+	var (
+		o        ordering
+		goal     apiv1.PlanRequest_Rebalance
+		maxBytes sizeFlag
+		apply    bool
+	)
+	cmd := &cobra.Command{
+		Use:   "rebalance",
+		Short: "Propose the cheapest moves that cool the hot groups",
+		Long: `Rebalance looks for the services that shed the most load for the fewest bytes, and for
+groups with room for them. It leaves pinned services alone. Without --apply it moves nothing.`,
+		Example: `  meridian rebalance
+  meridian rebalance --hot 0.5 --max-bytes 1GiB --apply`,
+		Args: arguments(),
+		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
+			o.dryRun = !apply
+			goal.MaxBytes = int64(maxBytes)
+			err := o.pursue(ctx, r, &apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Rebalance_{Rebalance: &goal}})
+			if err == nil && !apply && o.save == "" && !r.json {
+				r.note("This is a proposal: --apply carries it out, and --save FILE keeps it for review.")
+			}
+			return err
+		}),
+	}
+	cmd.Flags().BoolVar(&apply, "apply", false, "carry the moves out")
+	cmd.Flags().Float64Var(&goal.Hot, "hot", 0.75, "a group is hot if it is busy for more than this share of its time")
+	cmd.Flags().Uint32Var(&goal.MaxMoves, "max-moves", 0, "propose at most this many moves")
+	cmd.Flags().Var(&maxBytes, "max-bytes", "propose at most this much copying")
+	o.addFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("apply", "dry-run")
+	cmd.MarkFlagsMutuallyExclusive("apply", "save")
+	return cmd
+}
+
+func drainCommand() *cobra.Command {
+	var o ordering
+	var undo bool
+	cmd := &cobra.Command{
+		Use:   "drain GROUP",
+		Short: "Empty a group, and say when it is safe to retire",
+		Long: `Drain stops a group from taking services, and moves those that it has, pinned or not, to
+the others. It then waits until the group holds no call and no other group needs it.
+It may be interrupted and run again.`,
+		Example: `  meridian drain 2 --dry-run
+  meridian drain 2 && meridian retire 2
+  meridian drain 2 --undo`,
+		Args:              arguments("GROUP"),
+		ValidArgsFunction: completeFirst(completeGroups),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			group, err := parseGroup(args[0])
+			switch {
+			case err != nil:
+				return err
+			case o.forecasts():
+				return o.pursue(ctx, r, &apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Drain{Drain: group}})
+			case !undo:
+				return o.drain(ctx, r, group)
+			}
+			state, err := ask(ctx, r, r.api.Drain, &apiv1.DrainRequest{Group: group, Undo: true})
+			if err != nil {
+				return err
+			}
+			return r.say(state, "Group %d takes services again.", group)
+		}),
+	}
+	cmd.Flags().BoolVar(&undo, "undo", false, "let the group take services again")
+	o.addFlags(cmd)
+	cmd.MarkFlagsMutuallyExclusive("undo", "dry-run")
+	cmd.MarkFlagsMutuallyExclusive("undo", "save")
+	return cmd
+}
+
+// drain may need several orders, as services that were on their way to the group still arrive.
+func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
+	var said time.Time
+	for {
+		state, err := ask(ctx, r, r.api.Drain, &apiv1.DrainRequest{Group: group})
+		if err != nil {
+			return err
+		}
+		if state.Safe {
+			return r.say(state, "Group %d is empty, and safe to retire: \"meridian retire %[1]d\".", group)
+		}
+		moves := state.Plan.GetMoves()
+		if len(moves) > 0 {
+			if err := o.drainSome(ctx, r, moves); err != nil {
+				return advise(err, "Group %d is still draining. Run \"meridian drain %[1]d\" again, or give up with --undo.", group)
+			}
+		}
+		if o.noWait {
+			return r.say(state, "Group %d is draining. \"meridian drain %[1]d\" says when it is safe to retire.", group)
+		}
+		if len(moves) == 0 && time.Since(said) > linePause {
+			said = time.Now()
+			r.note("Waiting for %s", phrases(append(state.WaitingFor, state.Plan.GetNotes()...)))
+		}
+		if err := pause(ctx, 200*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *ordering) drainSome(ctx context.Context, r *remote, moves []*apiv1.Placement) error {
+	answer, err := o.send(ctx, r, &apiv1.OrderRequest{Moves: moves})
+	if err != nil {
+		return err
+	}
+	if err := o.await(ctx, r, answer); err != nil {
+		return err
+	}
+	o.key = "" // it has named this order, and can't name the next
+	if !r.json {
+		writeOutcome(r.out, answer)
+	}
+	return failures(answer)
+}
+
+func retireCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "retire GROUP",
+		Short:             "Take a drained group out of the grid, for good",
+		Long:              "Retire is refused until \"meridian drain\" says that it is safe. Afterwards the group's machines may be switched off.",
+		Example:           "  meridian drain 2 && meridian retire 2",
+		Args:              arguments("GROUP"),
+		ValidArgsFunction: completeFirst(completeGroups),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			group, err := parseGroup(args[0])
+			if err != nil {
+				return err
+			}
+			answer, err := ask(ctx, r, r.api.RetireGroup, &apiv1.RetireGroupRequest{Group: group})
+			if err != nil {
+				return err
+			}
+			return r.say(answer, "Group %d is retired. Its replicas may be stopped.", group)
+		}),
+	}
+}
+
+func pinCommand() *cobra.Command {
+	return pinning(true, "pinned", &cobra.Command{
+		Use:     "pin ADDRESS...",
+		Short:   "Keep services out of rebalancing and the autopilot",
+		Long:    "A pinned service moves only if an order names it, or its group is drained.",
+		Example: "  meridian pin ledger",
+	})
+}
+
+func unpinCommand() *cobra.Command {
+	return pinning(false, "unpinned", &cobra.Command{
+		Use:     "unpin ADDRESS...",
+		Short:   "Let pinned services be rebalanced again",
+		Example: "  meridian unpin ledger",
+	})
+}
+
+func pinning(pinned bool, done string, cmd *cobra.Command) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = arguments("ADDRESS..."), completeAddresses
+	cmd.RunE = online(func(ctx context.Context, r *remote, args []string) error {
+		answer, err := ask(ctx, r, r.api.Pin, &apiv1.PinRequest{Addresses: args, Pinned: pinned})
+		if err != nil {
+			return err
+		}
+		return r.say(answer, "%s %s.", counted(len(args), "service"), done)
+	})
+	return cmd
+}
+
+func autopilotCommand() *cobra.Command {
+	var (
+		hot            float64
+		moves          uint32
+		bytes          sizeFlag
+		coolDown, rest time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "autopilot [on|off]",
+		Short: "Rebalance unattended, within a budget",
+		Long: `The autopilot gives the orders that "meridian rebalance" would propose, when a group stays
+hot. It is off until it is turned on. With no argument or flag, this shows its settings
+and what it has spent; "meridian audit" lists its orders.`,
+		Example: `  meridian autopilot on --moves-per-hour 200 --bytes-per-hour 10GiB
+  meridian autopilot off`,
+		ValidArgs: []string{"on", "off"},
+		Args:      cobra.MatchAll(arguments("[on|off]"), cobra.OnlyValidArgs),
+		RunE: online(func(ctx context.Context, r *remote, args []string) (err error) {
+			change := &apiv1.SetAutopilotRequest{
+				Hot:          ifGiven(r, "hot", &hot),
+				MovesPerHour: ifGiven(r, "moves-per-hour", &moves),
+				BytesPerHour: ifGiven(r, "bytes-per-hour", new(int64(bytes))),
+				CoolDown:     ifGiven(r, "cool-down", durationpb.New(coolDown)),
+				Rest:         ifGiven(r, "rest", durationpb.New(rest)),
+			}
+			if len(args) > 0 {
+				change.On = new(args[0] == "on")
+			}
+			var pilot *apiv1.Autopilot
+			if proto.Size(change) == 0 {
+				pilot, err = ask(ctx, r, r.api.GetAutopilot, &apiv1.GetAutopilotRequest{})
+			} else {
+				pilot, err = ask(ctx, r, r.api.SetAutopilot, change)
+			}
+			if err != nil {
+				return err
+			}
+			return r.print(pilot, func(w io.Writer) { writeAutopilot(w, pilot) })
+		}),
+	}
+	f := cmd.Flags()
+	f.Float64Var(&hot, "hot", 0, "relieve a group that stays busy for more than this share of its time")
+	f.Uint32Var(&moves, "moves-per-hour", 0, "order at most this many moves in any hour")
+	f.Var(&bytes, "bytes-per-hour", "and at most this much copying")
+	f.DurationVar(&coolDown, "cool-down", 0, "wait this long from the end of one order to the next")
+	f.DurationVar(&rest, "rest", 0, "leave a service alone for this long after it has moved")
+	return cmd
+}
+
+// ifGiven returns value if the flag is on the command line, and otherwise nil.
+func ifGiven[T any](r *remote, flag string, value *T) *T {
+	if r.cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}
+
+func writeAutopilot(w io.Writer, a *apiv1.Autopilot) {
+	t := newTable(w)
+	t.row("autopilot", onOff(a.On))
+	t.row("hot", "above "+percentText(a.Hot))
+	t.row("last hour", fmt.Sprintf("%d of %d moves, %s of %s", a.MovesSpent, a.MovesPerHour, sizeText(a.BytesSpent), sizeText(a.BytesPerHour)))
+	t.row("cool-down", durationText(a.CoolDown.AsDuration())+" between orders")
+	t.row("rest", durationText(a.Rest.AsDuration())+" between moves of one service")
+	if a.LastOrder != 0 {
+		t.row("last order", fmt.Sprintf("%d, at %s", a.LastOrder, timeText(a.LastOrderAt.AsTime())))
+	}
+	t.flush()
+}

@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"meridian/api/v1/apiv1connect"
+	"meridian/client"
+	"meridian/internal/localgrid"
+)
+
+const resendPause = 250 * time.Millisecond
+
+// A remote is a grid, as one command sees it.
+type remote struct {
+	cmd       *cobra.Command
+	client    *client.Client
+	api       apiv1connect.GridClient
+	endpoints []string
+	token     string
+	dir       string        // of a local grid, or empty
+	patience  time.Duration // for one request, resends included
+	reached   bool          // a gateway has answered, so one that now doesn't is worth waiting for
+
+	json        bool
+	out, errOut io.Writer
+	screen      *screen // the progress on errOut, if any
+}
+
+// online makes a cobra command's body from a function that needs a grid.
+func online(body func(ctx context.Context, r *remote, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		r, err := dial(cmd)
+		if err != nil {
+			return err
+		}
+		defer r.close()
+		return body(cmd.Context(), r, args)
+	}
+}
+
+// dial finds the grid that the shared flags name. A flag beats the environment,
+// and a local grid's token is never sent to an endpoint that isn't its own.
+func dial(cmd *cobra.Command) (r *remote, err error) {
+	r = &remote{cmd: cmd, json: wantsJSON(cmd), out: cmd.OutOrStdout(), errOut: cmd.ErrOrStderr()}
+	r.patience, _ = cmd.Flags().GetDuration("timeout")
+	r.token = setting(cmd, "token", "MERIDIAN_TOKEN")
+	endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT")
+	if endpoints == "" || cmd.Flags().Changed("dir") && !cmd.Flags().Changed("endpoint") {
+		if err := r.findLocal(gridDir(cmd)); err != nil {
+			return nil, err
+		}
+	} else if r.endpoints = strings.Split(endpoints, ","); r.token == "" {
+		return nil, advise(errors.New("--endpoint needs a token"), "Give --token, or set MERIDIAN_TOKEN.")
+	}
+	config := client.Config{Gateways: r.endpoints, Token: r.token, Timeout: r.patience, Connections: 1}
+	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
+		if config.CA, err = os.ReadFile(path); err != nil {
+			return nil, fmt.Errorf("--ca: %w", err)
+		}
+	}
+	if r.client, err = client.New(config); err != nil {
+		return nil, err
+	}
+	r.api = r.client.Grid()
+	return r, nil
+}
+
+func (r *remote) findLocal(dir string) error {
+	manifest, err := localgrid.ReadManifest(dir)
+	if err != nil {
+		return err
+	}
+	r.dir, r.endpoints = dir, manifest.Gateways
+	if r.token == "" {
+		r.token = manifest.Token
+	}
+	return nil
+}
+
+func (r *remote) close() { r.client.Close() }
+
+// A procedure is a method of the API's client.
+type procedure[Q, A any] func(context.Context, *connect.Request[Q]) (*connect.Response[A], error)
+
+// askOnce makes one attempt at a request.
+func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
+	response, err := call(ctx, connect.NewRequest(request))
+	r.reached = r.reached || !unreachable(err)
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// ask sends a request until it is answered, and says meanwhile what it waits
+// for. The request must be safe to repeat, or carry a key that makes it so.
+func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	var waiting error
+	for {
+		answer, err := askOnce(ctx, r, call, request)
+		switch {
+		case err == nil:
+			return answer, nil
+		case ctx.Err() != nil && waiting != nil:
+			return nil, r.explain(waiting)
+		case ctx.Err() != nil || !r.reached || !mayHaveHappened(err):
+			return nil, r.explain(err)
+		case waiting == nil || waiting.Error() != err.Error():
+			r.note("Waiting: %s", reason(err))
+		}
+		waiting = err
+		if pause(ctx, resendPause) != nil {
+			return nil, r.explain(err)
+		}
+	}
+}
+
+// mayHaveHappened reports whether a request's fate is unknown.
+func mayHaveHappened(err error) bool {
+	code := connect.CodeOf(err)
+	return err != nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeCanceled)
+}
+
+// unreachable reports whether a request failed before it was sent.
+func unreachable(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	return ok && failed.Op == "dial"
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return errors.New("interrupted")
+	}
+}
+
+type message = proto.Message
+
+// print writes a result: m if JSON is wanted, or else whatever text writes.
+func (r *remote) print(m message, text func(io.Writer)) error {
+	if r.json {
+		return printJSON(r.out, plain(m))
+	}
+	var b strings.Builder
+	text(&b)
+	_, err := io.WriteString(r.out, b.String())
+	return err
+}
+
+// say is print for one line of text.
+func (r *remote) say(m message, format string, args ...any) error {
+	return r.print(m, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}
+
+// note tells the operator something that is not part of the result.
+func (r *remote) note(format string, args ...any) {
+	if r.screen != nil {
+		r.screen.clear()
+	}
+	fmt.Fprintln(r.errOut, printable(fmt.Sprintf(format, args...)))
+}

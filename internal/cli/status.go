@@ -1,0 +1,227 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "meridian/api/v1"
+)
+
+func statusCommand() *cobra.Command {
+	var watch bool
+	cmd := &cobra.Command{
+		Use:   "status [GROUP]",
+		Short: "Show each group's health, load and backlog, and whatever is stuck",
+		Long: `Status shows every group, or the replicas and streams of one.
+
+CPU is the share of its time that a group spends running calls: near 100%, calls queue.
+WAITING counts the calls that have not run yet. BACKLOG is what other groups have not
+yet taken from it, with the age of the oldest.`,
+		Example: `  meridian status
+  meridian status registry
+  meridian status --watch`,
+		Args:              arguments("[GROUP]"),
+		ValidArgsFunction: completeFirst(completeGroups),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			return r.watch(ctx, watch, func() error { return showStatus(ctx, r, args) })
+		}),
+	}
+	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second")
+	return cmd
+}
+
+func showStatus(ctx context.Context, r *remote, args []string) error {
+	status, err := ask(ctx, r, r.api.Status, &apiv1.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	if len(args) == 0 {
+		return r.print(status, func(w io.Writer) { writeGrid(w, status) })
+	}
+	for _, g := range status.Groups {
+		if g.Name == args[0] {
+			return r.print(g, func(w io.Writer) { writeGroup(w, g) })
+		}
+	}
+	return advise(fmt.Errorf("the grid has no group %q", args[0]), `"meridian status" lists its groups.`)
+}
+
+// watch runs show once or, if asked to, every second until the operator interrupts.
+func (r *remote) watch(ctx context.Context, again bool, show func() error) error {
+	if !again {
+		return show()
+	}
+	var frame bytes.Buffer
+	screen := openScreen(r.out)
+	if screen != nil {
+		r.out = &frame
+	}
+	for {
+		if err := show(); err != nil && ctx.Err() == nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if screen != nil {
+			screen.draw(frame.String())
+			frame.Reset()
+		} else {
+			fmt.Fprintln(r.out)
+		}
+		if pause(ctx, time.Second) != nil {
+			return nil
+		}
+	}
+}
+
+func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
+	writeGroups(w, s.Groups...)
+	if s.Version > 0 || len(s.Stuck) == 0 { // or else these may be unknown, and zeros would mislead
+		fmt.Fprintf(w, "\n%s at table version %d; %s running, %d queued; autopilot %s\n",
+			counted(int(s.Services), "service"), s.Version, counted(int(s.MovesRunning), "move"), s.MovesQueued, onOff(s.Autopilot))
+	}
+	writeStuck(w, s.Stuck)
+}
+
+func writeGroups(w io.Writer, groups ...*apiv1.GroupStatus) {
+	t := newTable(w, "GROUP", "HEALTH", "READY", "LEADER", "CPU", "CALLS/S", "SERVICES", "STATE", "WAITING", "BACKLOG", "")
+	for _, g := range groups {
+		ready := 0
+		for _, r := range g.Replicas {
+			if r.Ready {
+				ready++
+			}
+		}
+		leader := "-"
+		if g.Leader != nil {
+			leader = fmt.Sprint(*g.Leader)
+		}
+		row := []any{g.Name, word(g.Condition), fmt.Sprintf("%d/%d", ready, len(g.Replicas)), leader}
+		if l := g.Load; l != nil && g.Name != "registry" {
+			row = append(row, barText(l.Busy, 10)+" "+percentText(l.Busy), countText(l.CallsPerSecond),
+				countText(float64(l.Services)), sizeText(l.Bytes), countText(float64(l.Waiting)))
+		} else {
+			row = append(row, "-", "-", "-", "-", "-")
+		}
+		t.row(append(row, backlogText(g.Backlog), groupNotes(g))...)
+	}
+	t.flush()
+}
+
+func groupNotes(g *apiv1.GroupStatus) (notes phrases) {
+	l := g.Load
+	notes.addIf(g.Draining, "draining")
+	notes.addIf(l.GetLeaving() > 0, "%d leaving", l.GetLeaving())
+	notes.addIf(l.GetArriving() > 0, "%d arriving", l.GetArriving())
+	notes.addIf(l.GetOldCopies() > 0, "%d to free", l.GetOldCopies())
+	return notes
+}
+
+func byAge(a, b *apiv1.Backlog) int { return cmp.Compare(b.Age.AsDuration(), a.Age.AsDuration()) }
+
+func backlogText(streams []*apiv1.Backlog) string {
+	if len(streams) == 0 {
+		return "-"
+	}
+	var total int64
+	for _, b := range streams {
+		total += b.Bytes
+	}
+	return sizeText(total) + ", " + durationText(slices.MinFunc(streams, byAge).Age.AsDuration())
+}
+
+func writeGroup(w io.Writer, g *apiv1.GroupStatus) {
+	writeGroups(w, g)
+	fmt.Fprintln(w)
+	t := newTable(w, "REPLICA", "ROLE", "TERM", "COMMIT", "APPLIED", "CHECKPOINT", "LOG", "FREE DISK", "")
+	for _, r := range g.Replicas {
+		var notes phrases
+		notes.addIf(r.WaitingFor != "", "waiting for %s", r.WaitingFor)
+		notes.addIf(r.LastRepair != "", "last repair: %s", r.LastRepair)
+		if r.Role == "unreachable" {
+			t.row(r.Index, r.Role, "-", "-", "-", "-", "-", "-", notes)
+			continue
+		}
+		t.row(r.Index, r.Role, r.Term, r.Commit, r.Applied, r.Checkpoint, sizeText(r.LogBytes), sizeText(r.FreeBytes), notes)
+	}
+	t.flush()
+	if len(g.Backlog) > 0 {
+		fmt.Fprintln(w)
+		t = newTable(w, "STREAM TO", "BACKLOG", "OLDEST")
+		for _, b := range slices.SortedFunc(slices.Values(g.Backlog), byAge) {
+			t.row(b.To, sizeText(b.Bytes), durationText(b.Age.AsDuration()))
+		}
+		t.flush()
+	}
+	writeStuck(w, g.Stuck)
+}
+
+func writeStuck(w io.Writer, stuck []string) {
+	if len(stuck) > 0 {
+		fmt.Fprintln(w, "\nWaiting:")
+	}
+	for _, s := range stuck {
+		fmt.Fprintln(w, " ", printable(s))
+	}
+}
+
+func topCommand() *cobra.Command {
+	var request apiv1.TopRequest
+	var group groupFlag
+	var by string
+	var watch bool
+	orders := map[string]apiv1.TopRequest_By{
+		"cpu": apiv1.TopRequest_BY_CPU, "calls": apiv1.TopRequest_BY_CALLS, "bytes": apiv1.TopRequest_BY_BYTES,
+	}
+	cmd := &cobra.Command{
+		Use:   "top [ADDRESS...]",
+		Short: "Show the busiest services, by CPU, calls or bytes",
+		Long: `Top ranks services by what they have done over the last few seconds. CPU is the share
+of its group's time that a service would use if it could, so on an overloaded group
+the shares add up to more than 100%.`,
+		Example: `  meridian top --group 0
+  meridian top --by bytes --limit 5 --watch`,
+		ValidArgsFunction: completeAddresses,
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			order, ok := orders[by]
+			if !ok {
+				return fmt.Errorf("--by %s: give cpu, calls or bytes", by)
+			}
+			request.By, request.Group, request.Addresses = order, group.number, args
+			return r.watch(ctx, watch, func() error {
+				top, err := ask(ctx, r, r.api.Top, &request)
+				if err != nil {
+					return err
+				}
+				return r.print(top, func(w io.Writer) { writeTop(w, top) })
+			})
+		}),
+	}
+	group.add(cmd, "group", "only the services of this group")
+	cmd.Flags().StringVar(&by, "by", "cpu", "rank by cpu, calls or bytes")
+	cmd.Flags().Uint32VarP(&request.Limit, "limit", "n", 20, "show this many")
+	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("by",
+		cobra.FixedCompletions([]string{"cpu", "calls", "bytes"}, cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+func writeTop(w io.Writer, top *apiv1.TopResponse) {
+	t := newTable(w, "SERVICE", "GROUP", "CPU", "CALLS/S", "STATE", "WAITING")
+	for _, s := range top.Services {
+		t.row(s.Address, s.Group, barText(s.Busy, 10)+" "+percentText(s.Busy),
+			countText(s.CallsPerSecond), sizeText(s.Bytes), countText(float64(s.Waiting)))
+	}
+	t.flush()
+	for _, g := range top.Unreachable {
+		fmt.Fprintf(w, "Group %d doesn't answer, and is left out: see \"meridian status %d\".\n", g, g)
+	}
+}

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "meridian/api/v1"
+)
+
+func trustDisksCommand() *cobra.Command {
+	var sure bool
+	cmd := &cobra.Command{
+		Use:   "trust-disks GROUP --yes",
+		Short: "Vouch that a restarted group's disks are current",
+		Long: `A replica can't tell whether its own disk has been put back to an older copy. So when a
+whole group restarts, it waits for more than a plain majority of its disks.
+
+If the missing machines are not coming back, and you know that no running replica's disk
+was restored, rolled back or replaced, this lets a plain majority go on. If you are
+wrong, calls that were confirmed as saved can be lost. GROUP may be "registry".`,
+		Example:           "  meridian status 2\n  meridian trust-disks 2 --yes",
+		Args:              arguments("GROUP"),
+		ValidArgsFunction: completeFirst(completeGroups),
+		RunE: online(func(ctx context.Context, r *remote, args []string) error {
+			if !sure {
+				return advise(errors.New("if one of the group's disks is an old copy, this can lose saved data"),
+					"Read \"meridian trust-disks --help\", and add --yes if you are sure.")
+			}
+			heard, err := ask(ctx, r, r.api.TrustDisks, &apiv1.TrustDisksRequest{Group: args[0]})
+			if err != nil {
+				return err
+			}
+			return r.say(heard, "Replicas %v of group %s now trust their disks. See \"meridian status %[2]s\".", heard.Replicas, args[0])
+		}),
+	}
+	cmd.Flags().BoolVar(&sure, "yes", false, "I know that the running replicas' disks are current")
+	return cmd
+}
