@@ -33,7 +33,8 @@ type flow struct {
 
 	first, last *call
 	held        *call // the first with no number
-	overdue     int   // calls that have outlasted the timeout; while there are any, new ones are held
+	overdue     int   // calls that have outlasted the timeout
+	listed      bool  // in link.busy
 	idleSince   time.Duration
 
 	retryAt time.Duration // when the refused calls are sent again; 0 if there are none
@@ -70,6 +71,10 @@ const (
 	flowLife = grid.SessionLife / 4
 	// callLife is how long after its stamp a call could still run.
 	callLife = grid.OutcomeLife + grid.MaxStampLead
+
+	// maxOverdue is where a flow stops sending, so that a dead group can't fill the client with calls that may
+	// not be dropped.
+	maxOverdue = 16
 
 	shortestPause = 20 * time.Millisecond
 	longestPause  = time.Second
@@ -131,7 +136,7 @@ func (l *link) forgetAttempt(c *call) {
 
 // advance numbers and sends the held calls, if it may.
 func (l *link) advance(f *flow) {
-	if f.held == nil || l.conn == nil || f.overdue > 0 {
+	if f.held == nil || l.conn == nil || f.overdue >= maxOverdue {
 		return
 	}
 	if f.closed {
@@ -299,8 +304,13 @@ func (l *link) sweep(f *flow, nowMillis int64) {
 		}
 	}
 	l.advance(f)
-	if f.first == nil && l.now-f.idleSince >= flowLife {
-		f.session.raiseFloor(f.generation + 1)
-		delete(l.flows, f.flowKey)
+}
+
+func (l *link) dropIdleFlows() {
+	for key, f := range l.flows {
+		if f.first == nil && l.now-f.idleSince >= flowLife {
+			f.session.raiseFloor(f.generation + 1)
+			delete(l.flows, key)
+		}
 	}
 }

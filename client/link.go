@@ -45,6 +45,7 @@ type link struct {
 	now       time.Duration
 	fruitful  time.Duration // when the connection was made, or last brought an outcome
 	flows     map[flowKey]*flow
+	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
 	attempts  map[uint64]*call // by tag
 	tag       uint64
 	batch     pipeline.Batch
@@ -126,6 +127,10 @@ func (l *link) add(key flowKey, c *call) {
 		f = newFlow(key)
 		l.flows[key] = f
 	}
+	if !f.listed {
+		f.listed = true
+		l.busy = append(l.busy, f)
+	}
 	f.push(c)
 	l.advance(f)
 }
@@ -151,7 +156,7 @@ func (l *link) write(c *pipeline.Call) {
 
 // failAll ends every caller's wait for a reason that is no fault of any one call.
 func (l *link) failAll(reason *Error) {
-	for _, f := range l.flows {
+	for _, f := range l.busy {
 		for c := f.first; c != nil; c = c.next {
 			if err := *reason; c.mayRun() {
 				l.fail(c, newError(outcome.Timeout, "the call was sent, and then "+reason.Detail))
@@ -185,7 +190,7 @@ func (l *link) close() {
 func (l *link) tend() {
 	timer := time.NewTimer(sweepEvery)
 	defer timer.Stop()
-	for swept := time.Duration(0); ; {
+	for swept, dropped := time.Duration(0), time.Duration(0); ; {
 		select {
 		case <-l.client.ctx.Done():
 			return
@@ -194,10 +199,11 @@ func (l *link) tend() {
 		l.lock()
 		if l.now-swept >= sweepEvery {
 			swept = l.now
-			nowMillis := time.Now().UnixMilli()
-			for _, f := range l.flows {
-				l.sweep(f, nowMillis)
-			}
+			l.sweepAll()
+		}
+		if l.now-dropped >= flowLife/2 {
+			dropped = l.now
+			l.dropIdleFlows()
 		}
 		l.retry()
 		if len(l.retrying)+len(l.attempts) > 0 {
@@ -207,6 +213,15 @@ func (l *link) tend() {
 		}
 		l.unlock()
 	}
+}
+
+func (l *link) sweepAll() {
+	nowMillis := time.Now().UnixMilli()
+	l.busy = slices.DeleteFunc(l.busy, func(f *flow) bool {
+		l.sweep(f, nowMillis)
+		f.listed = f.first != nil
+		return !f.listed
+	})
 }
 
 func (l *link) retry() {
@@ -269,7 +284,7 @@ func (l *link) serve(conn *connection) error {
 		return errClosed
 	}
 	l.conn, l.fruitful = conn, l.now
-	for _, f := range l.flows {
+	for _, f := range l.busy {
 		l.resend(f)
 	}
 	l.unlock()

@@ -11,8 +11,9 @@ import (
 type group struct {
 	id     grid.GroupID
 	leader grid.Leadership
-	// suspect means that the leader's connection broke, or that it denies leading. Nothing is sent until it
-	// or a successor speaks: followers go on naming a dead leader, and resending on their word would loop.
+	// suspect means that the leader's connection broke, that it denies leading, or that it has long been
+	// silent. Nothing is sent until it or a successor speaks: followers go on naming a dead leader, and
+	// resending on their word would loop.
 	suspect bool
 
 	heard  time.Duration // from the leader, or when the group last had no work
@@ -52,6 +53,8 @@ func (r *Router) probe(g *group) {
 func (r *Router) tendGroup(g *group) {
 	if !g.wanted {
 		g.heard = r.now
+	} else if g.usable() && r.now-g.heard >= longSilence {
+		r.suspect(g)
 	} else if (!g.usable() || r.now-g.heard >= silence) && r.now-g.probed >= probeEvery {
 		r.probe(g)
 	}

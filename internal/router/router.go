@@ -40,6 +40,7 @@ const (
 	tickEvery   = 25 * time.Millisecond  // while there is work; all timeouts are this coarse
 	surveyEvery = time.Second            // groups with no known leader are probed, with or without work
 	silence     = 100 * time.Millisecond // of a leader that has work, before its group is probed
+	longSilence = 3 * time.Second        // before it is sent nothing more, so that new calls can be cleanly refused
 	probeEvery  = 50 * time.Millisecond
 
 	firstResend = time.Second // of what has had no answer, with no other sign of loss

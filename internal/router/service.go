@@ -33,6 +33,7 @@ type service struct {
 
 const (
 	leastPortion = 16
+	lastChance   = 100 * time.Millisecond
 	longestPause = 800 * time.Millisecond
 	// leastReview keeps a long queue from being walked at every tick.
 	leastReview = 100 * time.Millisecond
@@ -119,14 +120,15 @@ func (r *Router) release(s *service) {
 	}
 	portion, sent := max(leastPortion, 2*s.answers), 0
 	for c := s.first; c != nil && sent < portion; c = c.next {
-		if c.state == queued {
+		// An attempt just before the deadline would only turn a clean refusal into a doubt.
+		if c.state == queued && c.waiters[len(c.waiters)-1].deadline-r.now > lastChance {
 			r.send(c)
 			sent++
 		}
 	}
 	s.answers, s.releaseAt = 0, r.now+s.pause
 	// A service that answers, and has caught up, is let go. One that only bounces keeps its long pause.
-	s.throttled = sent == portion || sent > 0 && s.pause > tickEvery
+	s.throttled = sent == portion || s.pause > tickEvery
 }
 
 func (r *Router) tendServices() {

@@ -1,0 +1,243 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+var (
+	home  = grid.Route{Owner: 0, Epoch: 1}
+	moved = grid.Route{Owner: 1, Epoch: 2}
+)
+
+func TestAMoveResendsEachCallOnceAtOnceAndInOrder(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3, 4)
+	s.wantAttempts("0/0@1[2 3 4]")
+	s.answer(0, grid.Moved, moved, 2)
+	s.wantAttempts("1/0@2[2 3 4]")
+	s.answer(0, grid.Moved, moved, 3, 4)
+	s.call("a", 5)
+	s.wantAttempts("1/0@2[5]")
+
+	s.answer(0, grid.Replied, home, 2) // a saved outcome names the old route, which must not come back
+	s.call("a", 6)
+	s.wantAttempts("1/0@2[6]")
+	s.wantOutcomes("2:replied")
+}
+
+func TestAReplyMayComeFromTheNextOwner(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.answer(1, grid.Replied, moved, 2)
+	s.call("a", 3)
+	s.wantOutcomes("2:replied")
+	s.wantAttempts("0/0@1[2] 1/0@2[3]")
+}
+
+func TestANewLeaderGetsAllUnansweredWork(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3)
+	s.Submit(0, []byte("body"), time.Minute, func([]byte, error) {})
+	s.pass(silence + tickEvery)
+	first := s.take(grid.FrameSubmit)
+	if probes := s.take(grid.FrameProbe); len(probes) != 3 {
+		t.Fatalf("a silent group got %d probes", len(probes))
+	}
+	s.lead(node(0, 1), 2, 2)
+	s.lead(node(0, 2), 2, 2)
+	s.wantAttempts("0/0@1[2 3] 0/2@1[2 3]")
+	if again := s.take(grid.FrameSubmit); len(again) != 1 || !bytes.Equal(again[0].frame, first[0].frame) {
+		t.Fatalf("submitted %v, and then %v", first, again)
+	}
+}
+
+func TestALostLeaderIsNotResentToOnAFollowersWord(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.Lost(node(0, 0))
+	s.call("a", 3)
+	s.lead(node(0, 1), 0, 1)
+	s.wantAttempts("0/0@1[2]")
+	s.lead(node(0, 0), 0, 1)
+	s.wantAttempts("0/0@1[2 3]")
+}
+
+func TestOnlyACallThatCannotRunIsRefused(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.pass(longSilence + time.Second)
+	s.call("a", 3)
+	s.pass(2 * scriptTimeout)
+	s.wantOutcomes("2:timeout 3:unavailable")
+}
+
+func TestAGapIsARefusalOnceEveryAttemptIsTurnedAway(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 5)
+	s.passLed(2 * time.Second)
+	s.wantAttempts("0/0@1[5] 0/0@1[5]")
+	s.answer(0, grid.Gap, home, 5)
+	s.wantOutcomes("")
+	s.answer(0, grid.Gap, home, 5)
+	s.wantOutcomes("5:gap")
+}
+
+func TestAGapWithAnAttemptOpenIsUnknown(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 5)
+	s.passLed(2 * time.Second)
+	s.answer(0, grid.Gap, home, 5)
+	s.passLed(closingWait + time.Second)
+	s.wantOutcomes("5:timeout")
+
+	s.call("a", 5)
+	s.answer(0, grid.Gap, home, 5) // this may be the old attempt's
+	s.wantOutcomes("5:timeout")
+}
+
+func TestNothingSentIsRefusedOnANetworkThatRepeats(t *testing.T) {
+	s := newScript(t, func(c *Config) { c.Repeats = true })
+	s.call("a", 5)
+	s.answer(0, grid.Gap, home, 5)
+	s.wantOutcomes("5:timeout")
+}
+
+func TestAGapOfTheRoutersOwnMakingIsFilled(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3)
+	s.answer(0, grid.Gap, home, 3)
+	s.pass(tickEvery)
+	s.wantAttempts("0/0@1[2 3] 0/0@1[3]")
+	s.answer(0, grid.Replied, home, 2, 3)
+	s.wantOutcomes("2:replied 3:replied")
+}
+
+func TestBusyIsRetriedInOrderAndEverMoreSlowly(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3)
+	s.answer(0, grid.Busy, home, 2, 3)
+	s.call("a", 4)
+	s.wantAttempts("0/0@1[2 3]")
+	rounds := 0
+	for range scriptTimeout/probeEvery + 10 {
+		s.passLed(probeEvery)
+		if got := s.attempts(); got == "0/0@1[2 3 4]" {
+			s.answer(0, grid.Busy, home, 2, 3, 4)
+			rounds++
+		} else if got != "" {
+			t.Fatalf("sent %s", got)
+		}
+	}
+	if limit := int(scriptTimeout/longestPause) + 6; rounds < 5 || rounds > limit {
+		t.Errorf("%d rounds of resends, want 5 to %d", rounds, limit)
+	}
+	s.wantOutcomes("2:busy 3:busy 4:busy")
+}
+
+func TestCallsInASlowMailboxAreNotResent(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3, 4, 5, 6, 7, 8, 9)
+	for n := uint64(2); n <= 9; n++ {
+		s.passLed(firstResend / 2)
+		s.answer(0, grid.Replied, home, n)
+	}
+	s.wantAttempts("0/0@1[2 3 4 5 6 7 8 9]")
+}
+
+func TestAnOvertakenCallIsResent(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	for n := uint64(3); n < 6; n++ {
+		s.passLed(firstResend / 2)
+		s.call("a", n)
+		s.answer(0, grid.Replied, home, n)
+	}
+	if got := s.attempts(); strings.Count(got, "[2]") != 2 {
+		t.Fatalf("sent %s", got)
+	}
+}
+
+func TestAServiceThatLeftADeadGroupIsFound(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.pass(firstResend + 2*leastReview)
+	s.attempts()
+	s.resolved(row("a", 1, 2))
+	s.wantAttempts("1/0@2[2]")
+}
+
+func TestTheSameCallTwiceGetsOneAttemptAndTwoOutcomes(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.call("a", 2)
+	s.answer(0, grid.Rejected, home, 2)
+	s.wantAttempts("0/0@1[2]")
+	s.wantOutcomes("2:rejected 2:rejected")
+}
+
+func TestAnUnknownAddressIsConfirmedWithTheRegistry(t *testing.T) {
+	s := newScript(t)
+	s.call("b", 1)
+	s.call("c", 7)
+	if asked := s.resolved(); slices.Contains(asked, grid.Registry) {
+		t.Fatalf("asked %v first", asked)
+	}
+	s.wantOutcomes("")
+	s.resolved(row("b", 1, 1))
+	s.wantAttempts("1/0@1[1]")
+	s.wantOutcomes("7:unknown_address")
+	if s.byAddress["c"] != nil {
+		t.Error("an unknown address is remembered")
+	}
+}
+
+func TestWithoutTheRegistryEveryGroupConfirmsAnUnknownAddress(t *testing.T) {
+	s := newScript(t)
+	s.Lost(node(grid.Registry, 0))
+	var got error
+	s.Resolve("b", time.Minute, func(_ *control.Row, err error) { got = err })
+	s.pass(0)
+	s.resolved()
+	s.pass(lookupTimeout + tickEvery)
+	if asked := s.resolved(); !slices.Equal(asked, []grid.GroupID{0, 1}) || !errors.Is(got, ErrUnknownAddress) {
+		t.Fatalf("asked %v, and got %v", asked, got)
+	}
+}
+
+func TestAnExchangeTakesOnlyItsOwnGroupsResponse(t *testing.T) {
+	s := newScript(t)
+	var got []error
+	s.Submit(grid.Registry, nil, time.Second, func(_ []byte, err error) { got = append(got, err) })
+	s.pass(0)
+	id, _, _ := grid.DecodeExchange(s.take(grid.FrameSubmit)[0].frame[1:])
+	s.receive(node(0, 0), grid.AppendExchange(nil, grid.FrameResponse, id, nil))
+	s.pass(2 * time.Second)
+	if !slices.Equal(got, []error{ErrTimeout}) {
+		t.Fatalf("got %v", got)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add((&grid.Answer{Service: 'a', Number: 2, Status: grid.Moved, Route: moved}).Append([]byte{byte(grid.FrameAnswers)}))
+	f.Add(grid.Leadership{Term: 9, Index: 1, Known: true}.Frame())
+	f.Add(grid.AppendExchange(nil, grid.FrameResponse, 2, control.Append(nil, &control.Report{Rows: &control.Rows{Rows: []*control.Row{row("b", 1, 1)}}})))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		s := newScript(t)
+		s.call("a", 2)
+		s.call("b", 1)
+		s.receive(node(0, 0), frame)
+		s.receive(node(1, 0), frame)
+		s.pass(scriptTimeout + time.Second)
+		if len(s.outcomes) != 2 || len(s.calls) != 0 {
+			t.Fatalf("two calls had the outcomes %v", s.outcomes)
+		}
+	})
+}
