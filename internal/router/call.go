@@ -69,6 +69,7 @@ type call struct {
 	payload   []byte // the method and then the body; a copy, so that a slow call pins no one's batch
 	methodLen int
 	waiters   []waiter
+	arrived   time.Duration
 
 	state   callState
 	refusal outcome.Code // what to report if it ends with no attempt open
@@ -116,7 +117,7 @@ func (r *Router) newCall(id identity, in *Call) *call {
 	c.identity, c.received, c.firstSent = id, in.Received, in.FirstSent
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, firstResend
-	c.doubted, c.sentAt = r.abandoned.has(id), r.now
+	c.doubted, c.arrived, c.sentAt = r.abandoned.has(id), r.now, r.now
 	return c
 }
 
@@ -277,6 +278,7 @@ func (r *Router) finish(c *call, o Outcome) {
 	if o.Code == outcome.Timeout {
 		r.abandoned.add(c.identity, r.now)
 	}
+	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
 	delete(r.calls, c.identity)
 	c.service.remove(c)
 	for _, w := range c.waiters {

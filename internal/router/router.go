@@ -69,6 +69,7 @@ type Router struct {
 	spare     []*call
 	abandoned abandoned
 	lookups   lookups
+	history   history
 
 	exchanges map[uint64]*exchange
 	waiting   []*exchange // the same in order, and until the next tick some that are done

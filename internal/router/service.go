@@ -29,6 +29,8 @@ type service struct {
 
 	lookingUp bool
 	lookedUp  time.Duration
+
+	waits waits
 }
 
 const (
@@ -87,6 +89,7 @@ func (r *Router) learnRoute(s *service, route grid.Route) {
 	}
 	if s.group != nil {
 		r.counts.reroutes.Add(1)
+		s.waits.watch(r.now)
 	}
 	s.route, s.group = route, r.group(route.Owner)
 	r.resendService(s)
