@@ -33,6 +33,8 @@ type Token struct {
 	Expires       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	IssuedBy      string                 `protobuf:"bytes,6,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
 	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Rate          uint32                 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"` // as in IssueTokenRequest
+	InFlight      uint32                 `protobuf:"varint,9,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,11 +118,27 @@ func (x *Token) GetRevoked() bool {
 	return false
 }
 
+func (x *Token) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Token) GetInFlight() uint32 {
+	if x != nil {
+		return x.InFlight
+	}
+	return 0
+}
+
 type IssueTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Life          *durationpb.Duration   `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"` // the default is 30 days
+	Life          *durationpb.Duration   `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"`                          // the default is 30 days
+	Rate          uint32                 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`                         // calls and requests a second, at each gateway; 0 is no limit
+	InFlight      uint32                 `protobuf:"varint,5,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"` // unanswered calls, at each gateway; 0 is the default
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +192,20 @@ func (x *IssueTokenRequest) GetLife() *durationpb.Duration {
 		return x.Life
 	}
 	return nil
+}
+
+func (x *IssueTokenRequest) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *IssueTokenRequest) GetInFlight() uint32 {
+	if x != nil {
+		return x.InFlight
+	}
+	return 0
 }
 
 type IssueTokenResponse struct {
@@ -581,7 +613,7 @@ var File_api_v1_access_proto protoreflect.FileDescriptor
 
 const file_api_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/access.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe6\x01\n" +
+	"\x13api/v1/access.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x97\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -589,11 +621,15 @@ const file_api_v1_access_proto_rawDesc = "" +
 	"\x06issued\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x124\n" +
 	"\aexpires\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x1b\n" +
 	"\tissued_by\x18\x06 \x01(\tR\bissuedBy\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"p\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12\x12\n" +
+	"\x04rate\x18\b \x01(\rR\x04rate\x12\x1b\n" +
+	"\tin_flight\x18\t \x01(\rR\binFlight\"\xa1\x01\n" +
 	"\x11IssueTokenRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12-\n" +
-	"\x04life\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04life\"V\n" +
+	"\x04life\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04life\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\rR\x04rate\x12\x1b\n" +
+	"\tin_flight\x18\x05 \x01(\rR\binFlight\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"$\n" +

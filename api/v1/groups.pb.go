@@ -1210,7 +1210,7 @@ func (x *AddGroupResponse) GetAdded() bool {
 	return false
 }
 
-// Drain moves nothing itself: order the moves that it returns, and ask again until safe is set.
+// Drain moves no live service itself: order the moves that it returns, and ask again until safe is set.
 type DrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`

@@ -28,9 +28,10 @@ func (r *Registry) deploy(c *request.Command, d *apiv1.DeployRequest) (*apiv1.De
 	if err := r.requireModule(module, owners); err != nil {
 		return nil, nil, err
 	}
-	if len(d.Services) > 0 {
-		r.state.Version++
+	if len(d.Services) == 0 {
+		return &apiv1.DeployResponse{Module: module}, nil, nil
 	}
+	r.state.Version++
 	response := &apiv1.DeployResponse{Module: module, Version: r.state.Version}
 	for i, wanted := range d.Services {
 		s := &record.Service{Id: uint32(len(r.services) + 1), Address: wanted.Address, Owner: places[i], Epoch: 1, Module: module}
@@ -162,6 +163,7 @@ func (r *Registry) storeModule(c *request.Command) error {
 		return request.Refuse(request.Response_FULL, "the registry holds %d MiB of modules, and has no room for more", r.state.ModuleBytes>>20)
 	}
 	r.state.ModuleBytes += int64(len(code))
+	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
 	r.shelf.putLong(named(moduleKeys, m.Hash), code)
 	return nil
 }

@@ -193,7 +193,7 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 	case len(heirs) == 0:
 		return conflict("no other group could take the services of group %d", g.Id)
 	default:
-		r.rehomeDeleted(g.Id, heirs[0].Id)
+		r.moveDeleted(c, g.Id, heirs[0].Id)
 		if !g.Draining {
 			r.audit(c, 0, "drain", "%d", g.Id)
 		}
@@ -205,17 +205,17 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 	return nil
 }
 
-// rehomeDeleted finds another owner for a group's deleted services, since someone has to reject their
-// calls after the group has gone. They have no state, so this takes no move.
-func (r *Registry) rehomeDeleted(from, to uint32) {
-	deleted := r.deletedOn(from)
-	if len(deleted) > 0 {
-		r.state.Version++
+// moveDeleted orders a group's deleted services elsewhere, since someone has to reject their calls after
+// the group has gone. No operator's order can name them.
+func (r *Registry) moveDeleted(c *request.Command, from, to uint32) {
+	var moves []*record.Move
+	for _, s := range r.deletedOn(from) {
+		if r.moving[s.Id] == nil && r.moves.Len()+len(moves) < maxActiveMoves {
+			moves = append(moves, &record.Move{Service: s.Id, View: &apiv1.Move{Address: s.Address, Source: from, Destination: to}})
+		}
 	}
-	for _, s := range deleted {
-		s.Owner = to
-		s.Epoch++
-		r.publish(s, from)
+	if len(moves) > 0 {
+		r.launch(c, new(record.Order), moves)
 	}
 }
 

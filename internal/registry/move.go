@@ -130,8 +130,10 @@ func (r *Registry) commit(from uint32, p *control.Prepared) {
 	r.state.Version++
 	s.Owner, s.MovedAt = v.Destination, int64(r.env.Now)
 	s.Epoch++
-	r.group(v.Source).Services--
-	r.group(v.Destination).Services++
+	if !s.Deleted {
+		r.group(v.Source).Services--
+		r.group(v.Destination).Services++
+	}
 	r.publish(s, v.Source).Move = v.Id
 
 	seal := p.GetSeal()

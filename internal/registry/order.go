@@ -12,6 +12,7 @@ import (
 // A draft is an order that has been checked, move by move, and has changed nothing yet.
 type draft struct {
 	r        *Registry
+	rate     int64
 	sizes    map[uint32]int64
 	named    map[uint32]bool
 	moves    []*record.Move
@@ -39,27 +40,32 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 	if len(d.moves) == 0 {
 		return response, nil
 	}
+	order.Refusals = d.refusals
+	r.launch(c, order, d.moves)
+	if o.AutopilotAfter != nil {
+		r.chargeAutopilot(order.Id, d.moves)
+	}
+	response.Order, response.Moves = order.Id, r.views(d.moves)
+	return response, nil
+}
+
+// launch numbers an order and its moves, and queues them.
+func (r *Registry) launch(c *request.Command, order *record.Order, moves []*record.Move) {
 	r.state.LastOrder++
-	order.Id, order.FirstMove, order.Moves, order.Refusals = r.state.LastOrder, r.state.LastMove+1, uint32(len(d.moves)), d.refusals
+	order.Id, order.FirstMove, order.Moves = r.state.LastOrder, r.state.LastMove+1, uint32(len(moves))
 	r.shelf.put(key(orderKeys, order.Id), order)
 	if order.Key != "" {
 		r.shelf.put(named(orderKeyKeys, order.Key), &record.Order{Id: order.Id, Fingerprint: order.Fingerprint})
 	}
-	for _, m := range d.moves {
+	for _, m := range moves {
 		r.state.LastMove++
-		m.View.Id, m.View.Order, m.View.RateLimit = r.state.LastMove, order.Id, wanted.GetBytesPerSecond()
+		m.View.Id, m.View.Order = r.state.LastMove, order.Id
 		r.queue(m)
-		response.Moves = append(response.Moves, m.View)
 	}
-	if o.AutopilotAfter != nil {
-		r.chargeAutopilot(order.Id, d.moves)
-	}
-	response.Order = order.Id
-	r.audit(c, order.Id, "order", "%s", some(len(d.moves), func(i int) string {
-		v := d.moves[i].View
+	r.audit(c, order.Id, "order", "%s", some(len(moves), func(i int) string {
+		v := moves[i].View
 		return fmt.Sprintf("%s from %d to %d", v.Address, v.Source, v.Destination)
 	}))
-	return response, nil
 }
 
 func (r *Registry) orderAgain(id uint64) (*apiv1.OrderResponse, error) {
@@ -94,7 +100,7 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 	case wanted.GetBytesPerSecond() < 0:
 		return nil, invalid("a rate can't be negative")
 	}
-	d := &draft{r: r, sizes: make(map[uint32]int64), named: make(map[uint32]bool)}
+	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]int64), named: make(map[uint32]bool)}
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = max(size.Bytes, 0)
 	}
@@ -128,7 +134,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	case d.r.backedUp(s.Owner):
 		return nil, errBackedUp(s.Owner)
 	}
-	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: d.sizes[s.Id]}
+	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: d.sizes[s.Id], RateLimit: d.rate}
 	return &record.Move{Service: s.Id, View: view}, d.r.takesServices(to)
 }
 

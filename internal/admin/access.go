@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/registry/request"
+	"meridian/internal/token"
+)
+
+const defaultTokenLife = 30 * 24 * time.Hour
+
+// IssueToken hands a token out only after the registry has listed it, so none exists that can't be found.
+func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueTokenRequest]) (*connect.Response[apiv1.IssueTokenResponse], error) {
+	role, err := token.ParseRole(r.Msg.Role)
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	life := defaultTokenLife
+	if r.Msg.Life != nil {
+		life = r.Msg.Life.AsDuration()
+	}
+	if life <= 0 {
+		return nil, invalid("a token's life must be positive")
+	}
+	now := time.Now()
+	claims := token.Claims{ID: token.NewID(), Subject: r.Msg.Subject, Role: role, Expires: now.Add(life), Rate: int(r.Msg.Rate), InFlight: int(r.Msg.InFlight)}
+	secret, err := s.cfg.Key.Sign(claims)
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	listed := &apiv1.Token{
+		Id: claims.ID, Subject: claims.Subject, Role: string(role), IssuedBy: Caller(ctx).Subject,
+		Issued: timestamppb.New(now), Expires: timestamppb.New(claims.Expires), Rate: r.Msg.Rate, InFlight: r.Msg.InFlight,
+	}
+	err = s.submit(ctx, &request.Command{Kind: &request.Command_IssueToken{IssueToken: listed}}, nil, commandTimeout)
+	return respond(&apiv1.IssueTokenResponse{Secret: secret, Token: listed}, err)
+}
+
+// RevokeToken ends a token.
+func (s *Server) RevokeToken(ctx context.Context, r *connect.Request[apiv1.RevokeTokenRequest]) (*connect.Response[apiv1.RevokeTokenResponse], error) {
+	return command[apiv1.RevokeTokenResponse](ctx, s, &request.Command{Kind: &request.Command_RevokeToken{RevokeToken: r.Msg}})
+}
+
+// ListTokens lists the tokens that the registry knows.
+func (s *Server) ListTokens(ctx context.Context, r *connect.Request[apiv1.ListTokensRequest]) (*connect.Response[apiv1.ListTokensResponse], error) {
+	return query[apiv1.ListTokensResponse](ctx, s, &request.Query{Kind: &request.Query_Tokens{Tokens: r.Msg}})
+}
+
+// Audit reads the audit trail.
+func (s *Server) Audit(ctx context.Context, r *connect.Request[apiv1.AuditRequest]) (*connect.Response[apiv1.AuditResponse], error) {
+	return query[apiv1.AuditResponse](ctx, s, &request.Query{Kind: &request.Query_Audit{Audit: r.Msg}})
+}

@@ -1,0 +1,296 @@
+// Package admin serves the public API, all but Call, in a gateway. It turns each request into a command or a
+// query for the registry, or into questions for the groups, and joins their answers.
+//
+// It decides nothing and remembers nothing that matters: every change is one command in the registry's log,
+// so a gateway, or an operator's command, may die at any moment. The gateway checks a request's token against
+// Roles before it comes here, and names the bearer with WithCaller.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/request"
+	"meridian/internal/router"
+	"meridian/internal/sandbox"
+	"meridian/internal/token"
+)
+
+// Roles gives the least role for each procedure. One that is missing here is allowed to nobody.
+var Roles = map[string]token.Role{
+	apiv1connect.GridCallProcedure:  token.Call,
+	apiv1connect.GridWhereProcedure: token.Call,
+
+	apiv1connect.GridListServicesProcedure: token.View,
+	apiv1connect.GridListMovesProcedure:    token.View,
+	apiv1connect.GridPlanProcedure:         token.View,
+	apiv1connect.GridGetAutopilotProcedure: token.View,
+	apiv1connect.GridStatusProcedure:       token.View,
+	apiv1connect.GridTopProcedure:          token.View,
+	apiv1connect.GridDirectoryProcedure:    token.View,
+
+	apiv1connect.GridDeployProcedure:  token.Deploy,
+	apiv1connect.GridUpgradeProcedure: token.Deploy,
+	apiv1connect.GridDeleteProcedure:  token.Deploy,
+	apiv1connect.GridExportProcedure:  token.Deploy,
+	apiv1connect.GridImportProcedure:  token.Deploy,
+
+	apiv1connect.GridOrderProcedure:        token.Operate,
+	apiv1connect.GridMoveBackProcedure:     token.Operate,
+	apiv1connect.GridCancelProcedure:       token.Operate,
+	apiv1connect.GridSteerProcedure:        token.Operate,
+	apiv1connect.GridPinProcedure:          token.Operate,
+	apiv1connect.GridSetAutopilotProcedure: token.Operate,
+	apiv1connect.GridAddGroupProcedure:     token.Operate,
+	apiv1connect.GridDrainProcedure:        token.Operate,
+	apiv1connect.GridRetireGroupProcedure:  token.Operate,
+	apiv1connect.GridSetReplicaProcedure:   token.Operate,
+	apiv1connect.GridTrustDisksProcedure:   token.Operate,
+	apiv1connect.GridIssueTokenProcedure:   token.Operate,
+	apiv1connect.GridRevokeTokenProcedure:  token.Operate,
+	apiv1connect.GridListTokensProcedure:   token.Operate,
+	apiv1connect.GridAuditProcedure:        token.Operate,
+}
+
+// MaxRequestBytes is the size of the largest request that makes sense: a module, in JSON.
+const MaxRequestBytes = sandbox.MaxModule*4/3 + 8<<20
+
+const (
+	commandTimeout = 15 * time.Second
+	deployTimeout  = 90 * time.Second // the registry gives up sooner, and says why
+	queryTimeout   = 5 * time.Second
+	glanceTimeout  = 700 * time.Millisecond // for answers that we can do without
+	askAgain       = 20 * time.Millisecond
+)
+
+// Config is what a Server needs of its gateway.
+type Config struct {
+	Router *router.Router
+	Key    token.Key
+	// Check reports whether the replicas would load a module: see sandbox.Engine.Check.
+	Check func(code []byte) error
+	// Groups are those of the topology. Run makes them known to the registry.
+	Groups   []grid.GroupID
+	Replicas int // in every group
+	Log      *slog.Logger
+}
+
+// A Server has the methods of apiv1connect.GridHandler, but for Call.
+type Server struct {
+	cfg     Config
+	founded chan struct{} // closed when the registry has all of Config.Groups
+	checks  chan struct{} // a place for each module that is being compiled
+
+	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
+	// that is behind it, so through one gateway the registry never seems to go back.
+	seen   atomic.Uint64
+	groups atomic.Pointer[[]*apiv1.Group] // as last heard, for when the registry is down
+}
+
+// New returns a Server, which needs Run.
+func New(cfg Config) *Server {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &Server{cfg: cfg, founded: make(chan struct{}), checks: make(chan struct{}, 2)}
+	var groups []*apiv1.Group
+	for _, g := range cfg.Groups {
+		groups = append(groups, &apiv1.Group{Group: uint32(g)})
+	}
+	s.groups.Store(&groups)
+	return s
+}
+
+// Run adds the topology's groups to the registry, and then flies the autopilot until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	founder := WithCaller(ctx, token.Claims{Subject: "topology"})
+	inParallel(s.cfg.Groups, func(g grid.GroupID) error {
+		add := &request.Command{Kind: &request.Command_AddGroup{AddGroup: &apiv1.AddGroupRequest{Group: uint32(g)}}}
+		for s.submit(founder, add, nil, commandTimeout) != nil && sleep(ctx, time.Second) {
+			s.cfg.Log.Warn("waiting for the registry to add a group", "group", g)
+		}
+		return nil
+	})
+	close(s.founded)
+	s.fly(ctx)
+}
+
+type callerKey struct{}
+
+// WithCaller names the bearer of a request's token, for the audit trail.
+func WithCaller(ctx context.Context, c token.Claims) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// Caller is the inverse of WithCaller.
+func Caller(ctx context.Context) token.Claims {
+	c, _ := ctx.Value(callerKey{}).(token.Claims)
+	return c
+}
+
+// await turns one of the router's calls into one that blocks.
+func await[T any](ctx context.Context, start func(done func(T, error))) (value T, err error) {
+	type result struct {
+		value T
+		err   error
+	}
+	results := make(chan result, 1)
+	start(func(value T, err error) { results <- result{value, err} })
+	select {
+	case r := <-results:
+		return r.value, r.err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// within shortens a timeout to the context's, so that the router stops resending when nobody waits.
+func within(ctx context.Context, timeout time.Duration) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(timeout, time.Until(deadline))
+	}
+	return timeout
+}
+
+// sleep reports whether ctx has outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func inParallel[T, R any](items []T, f func(T) R) []R {
+	results := make([]R, len(items))
+	var running sync.WaitGroup
+	for i, item := range items {
+		running.Go(func() { results[i] = f(item) })
+	}
+	running.Wait()
+	return results
+}
+
+// submit puts a command in the registry's log, and reads the response's body into body.
+func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
+	caller := Caller(ctx)
+	c.Subject, c.Token = caller.Subject, caller.ID
+	encoded, err := await(ctx, func(done func([]byte, error)) {
+		s.cfg.Router.Submit(grid.Registry, c.Encode(), within(ctx, timeout), done)
+	})
+	if err != nil {
+		return unavailable("the registry has not answered, and may or may not have acted: see meridian status")
+	}
+	_, err = s.decode(encoded, body)
+	return err
+}
+
+// query asks the registry's leader outside the log.
+func (s *Server) query(ctx context.Context, q *request.Query, body proto.Message, timeout time.Duration) (*request.Response, error) {
+	q.MinIndex = max(q.MinIndex, s.seen.Load())
+	report, err := s.ask(ctx, grid.Registry, q.Question(), timeout)
+	if err != nil {
+		return nil, err
+	}
+	return s.decode(report.Registry, body)
+}
+
+func (s *Server) decode(encoded []byte, body proto.Message) (*request.Response, error) {
+	response, err := request.Decode(encoded, body)
+	for seen := s.seen.Load(); seen < response.Index && !s.seen.CompareAndSwap(seen, response.Index); {
+		seen = s.seen.Load()
+	}
+	if refusal, ok := errors.AsType[*request.Refusal](err); ok {
+		return nil, connect.NewError(connect.Code(refusal.Code), refusal)
+	}
+	return response, err
+}
+
+// ask puts a question to a group's leader, and again for as long as it declines.
+func (s *Server) ask(ctx context.Context, group grid.GroupID, q *control.Question, timeout time.Duration) (*control.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	why := "see meridian status"
+	for {
+		report, err := await(ctx, func(done func(*control.Report, error)) { s.cfg.Router.Ask(group, q, within(ctx, timeout), done) })
+		if err == nil && report.Error == "" {
+			return report, nil
+		}
+		if err == nil {
+			why = report.Error
+		}
+		if !sleep(ctx, askAgain) {
+			return nil, unavailable("%s has not answered: %s", nameOf(group), why)
+		}
+	}
+}
+
+func (s *Server) askNode(ctx context.Context, node grid.NodeID, q *control.Question, timeout time.Duration) (*control.Report, error) {
+	return await(ctx, func(done func(*control.Report, error)) { s.cfg.Router.AskNode(node, q, within(ctx, timeout), done) })
+}
+
+// command is a procedure that is one command.
+func command[T any, M interface {
+	*T
+	proto.Message
+}](ctx context.Context, s *Server, c *request.Command) (*connect.Response[T], error) {
+	body := M(new(T))
+	return respond[T](body, s.submit(ctx, c, body, commandTimeout))
+}
+
+// query is a procedure that is one query.
+func query[T any, M interface {
+	*T
+	proto.Message
+}](ctx context.Context, s *Server, q *request.Query) (*connect.Response[T], error) {
+	body := M(new(T))
+	_, err := s.query(ctx, q, body, queryTimeout)
+	return respond[T](body, err)
+}
+
+func respond[T any](body *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(body), nil
+}
+
+// note records in the audit trail something that goes past the registry, if the registry is there.
+func (s *Server) note(ctx context.Context, action, detail string) {
+	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: action, Detail: detail}}}
+	if s.submit(ctx, c, nil, 2*time.Second) != nil {
+		s.cfg.Log.Warn("left out of the audit trail, as the registry is down", "action", action, "detail", detail, "subject", c.Subject)
+	}
+}
+
+func nameOf(group grid.GroupID) string {
+	if group == grid.Registry {
+		return "the registry"
+	}
+	return "group " + group.String()
+}
+
+func errorf(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+func invalid(format string, args ...any) error {
+	return errorf(connect.CodeInvalidArgument, format, args...)
+}
+
+func unavailable(format string, args ...any) error {
+	return errorf(connect.CodeUnavailable, format, args...)
+}

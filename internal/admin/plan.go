@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/balance"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/request"
+)
+
+// maxPlanMoves is as many as one order may have.
+const maxPlanMoves = 50_000
+
+// usualPace is that of replicas with their default tuning. It is only for forecasts.
+var usualPace = balance.Pace{MoveBytesPerSecond: 80 << 20, GroupBytesPerSecond: 80 << 20, Slots: 64, Overhead: 300 * time.Millisecond}
+
+// A landscape is the grid as plans see it: the groups' loads, joined with what the registry knows.
+type landscape struct {
+	survey *request.Survey
+	grid   balance.Grid      // as it will be when the moves under way are done
+	ids    map[string]uint32 // of the services that are listed in it
+	silent []uint32          // groups that are left out of it
+}
+
+func (s *Server) survey(ctx context.Context, services bool, timeout time.Duration) (*request.Survey, error) {
+	survey := new(request.Survey)
+	q := &request.SurveyQuery{Services: services, Now: time.Now().UnixNano()}
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Survey{Survey: q}}, survey, timeout); err != nil {
+		return nil, err
+	}
+	survey.Groups = slices.DeleteFunc(survey.Groups, (*apiv1.Group).GetRetired)
+	s.groups.Store(&survey.Groups)
+	return survey, nil
+}
+
+// landscape lists the services of the groups that are of interest, and of those that are giving some away.
+func (s *Server) landscape(ctx context.Context, ofInterest func(group uint32) bool) (*landscape, error) {
+	survey, err := s.survey(ctx, true, queryTimeout)
+	if err != nil {
+		return nil, err
+	}
+	moving, giving := make(map[uint32]*request.Moving), make(map[uint32]bool)
+	for _, m := range survey.Moving {
+		moving[m.Service], giving[m.Source] = m, true
+	}
+	loads := inParallel(survey.Groups, func(g *apiv1.Group) *control.Load {
+		if ofInterest(g.Group) {
+			return s.load(ctx, g.Group, &control.LoadQuestion{All: true}, queryTimeout)
+		}
+		return s.load(ctx, g.Group, &control.LoadQuestion{All: giving[g.Group]}, glanceTimeout)
+	})
+	land := &landscape{survey: survey, ids: make(map[string]uint32)}
+	var underWay []balance.Move
+	for i, g := range survey.Groups {
+		if loads[i] == nil {
+			land.silent = append(land.silent, g.Group)
+			continue
+		}
+		group := balance.Group{ID: g.Group, Count: int(loads[i].Services), Bytes: loads[i].Bytes, Closed: g.Draining}
+		demand := 0.0
+		for _, load := range loads[i].Top {
+			m := moving[load.Service]
+			_, pinned := slices.BinarySearch(survey.Pinned, load.Service)
+			service := balance.Service{Address: load.Address, Busy: load.Busy, Bytes: load.Bytes, Pinned: pinned, Fixed: m != nil}
+			if m != nil && m.Source == g.Group {
+				underWay = append(underWay, balance.Move{Service: service, From: m.Source, To: m.Destination})
+			}
+			group.Services, land.ids[load.Address] = append(group.Services, service), load.Service
+			demand += load.Busy
+		}
+		group.Busy = max(loads[i].Busy, demand)
+		land.grid = append(land.grid, group)
+	}
+	land.grid = land.grid.After(underWay)
+	return land, nil
+}
+
+func (land *landscape) group(id uint32) (*balance.Group, error) {
+	if g := land.grid.Find(id); g != nil {
+		return g, nil
+	}
+	if slices.Contains(land.silent, id) {
+		return nil, unavailable("group %d has not told its load: see meridian status", id)
+	}
+	return nil, errorf(connect.CodeNotFound, "there is no group %d", id)
+}
+
+func (land *landscape) forecast(moves []balance.Move, bytesPerSecond int64) *apiv1.Forecast {
+	pace := usualPace
+	pace.MoveBytesPerSecond = cmp.Or(bytesPerSecond, pace.MoveBytesPerSecond)
+	f := &apiv1.Forecast{Time: durationpb.New(balance.Duration(moves, pace))}
+	for _, m := range moves {
+		f.Bytes += m.Bytes
+	}
+	for i, after := range land.grid.After(moves) {
+		before := land.grid[i]
+		f.Groups = append(f.Groups, &apiv1.GroupForecast{
+			Group:      before.ID,
+			BusyBefore: before.Busy, BusyAfter: after.Busy,
+			ServicesBefore: uint32(max(before.Count, 0)), ServicesAfter: uint32(max(after.Count, 0)),
+			BytesBefore: before.Bytes, BytesAfter: after.Bytes,
+		})
+	}
+	return f
+}
+
+func (land *landscape) describe(p balance.Plan) *apiv1.PlanResponse {
+	if len(p.Moves) > maxPlanMoves {
+		p.Moves, p.Notes = p.Moves[:maxPlanMoves], append(p.Notes, "this is as much as one order takes: plan again afterwards")
+	}
+	for _, group := range land.silent {
+		p.Notes = append(p.Notes, fmt.Sprintf("group %d has not told its load, and is left out", group))
+	}
+	return &apiv1.PlanResponse{Moves: placements(p), Forecast: land.forecast(p.Moves, 0), Notes: p.Notes}
+}
+
+func placements(p balance.Plan) []*apiv1.Placement {
+	moves := make([]*apiv1.Placement, len(p.Moves))
+	for i, m := range p.Moves {
+		moves[i] = &apiv1.Placement{Address: m.Address, Group: m.To}
+	}
+	return moves
+}
+
+// Plan proposes moves.
+func (s *Server) Plan(ctx context.Context, r *connect.Request[apiv1.PlanRequest]) (*connect.Response[apiv1.PlanResponse], error) {
+	switch goal := r.Msg.Goal.(type) {
+	case *apiv1.PlanRequest_Busiest_:
+		return respond(s.planBusiest(ctx, goal.Busiest))
+	case *apiv1.PlanRequest_Rebalance_:
+		return respond(s.planRebalance(ctx, goal.Rebalance))
+	case *apiv1.PlanRequest_Drain:
+		return respond(s.planDrain(ctx, goal.Drain))
+	}
+	return nil, invalid("give a goal: busiest, rebalance or drain")
+}
+
+// around returns the landscape with the services of one group, and that group.
+func (s *Server) around(ctx context.Context, id uint32) (*landscape, *balance.Group, error) {
+	land, err := s.landscape(ctx, func(group uint32) bool { return group == id })
+	if err != nil {
+		return nil, nil, err
+	}
+	group, err := land.group(id)
+	return land, group, err
+}
+
+func (s *Server) planBusiest(ctx context.Context, goal *apiv1.PlanRequest_Busiest) (*apiv1.PlanResponse, error) {
+	if goal.GetCount() == 0 || goal.To != nil && goal.GetTo() == goal.Group {
+		return nil, invalid("move at least one service, and to another group")
+	}
+	land, from, err := s.around(ctx, goal.Group)
+	if err != nil {
+		return nil, err
+	}
+	among := land.grid
+	if goal.To != nil {
+		to, err := land.group(goal.GetTo())
+		if err != nil {
+			return nil, err
+		}
+		among = balance.Grid{*to}
+	}
+	return land.describe(among.Busiest(from, int(goal.Count))), nil
+}
+
+func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Rebalance) (*apiv1.PlanResponse, error) {
+	limits := balance.Limits{
+		Hot:   cmp.Or(goal.GetHot(), balance.DefaultHot),
+		Moves: int(cmp.Or(goal.GetMaxMoves(), maxPlanMoves)),
+		Bytes: cmp.Or(goal.GetMaxBytes(), math.MaxInt64),
+	}
+	if !(limits.Hot > 0 && limits.Hot <= 1) || limits.Bytes < 0 {
+		return nil, invalid("hot is above 0 and at most 1, and no limit is negative")
+	}
+	land, err := s.landscape(ctx, func(uint32) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	return land.describe(land.grid.Rebalance(limits)), nil
+}
+
+func (s *Server) planDrain(ctx context.Context, id uint32) (*apiv1.PlanResponse, error) {
+	land, from, err := s.around(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return land.describe(land.grid.Drain(from)), nil
+}

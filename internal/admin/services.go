@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/registry/request"
+	"meridian/internal/sandbox"
+)
+
+// Where goes through the registry's log, so that its answer is never stale.
+func (s *Server) Where(ctx context.Context, r *connect.Request[apiv1.WhereRequest]) (*connect.Response[apiv1.WhereResponse], error) {
+	return command[apiv1.WhereResponse](ctx, s, &request.Command{Kind: &request.Command_Where{Where: r.Msg}})
+}
+
+// Deploy creates services.
+func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequest]) (*connect.Response[apiv1.DeployResponse], error) {
+	select { // a new grid's first services must not all land on the first group to be added
+	case <-s.founded:
+	case <-time.After(queryTimeout):
+	}
+	hash, err := s.storeModule(ctx, r.Msg.Module)
+	if err != nil || len(r.Msg.Services) == 0 && len(r.Msg.Module.Code) > 0 {
+		return respond(&apiv1.DeployResponse{Module: hash}, err)
+	}
+	r.Msg.Module = &apiv1.Module{Hash: hash}
+	response := new(apiv1.DeployResponse)
+	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}, response, deployTimeout))
+}
+
+// Upgrade gives a service new code.
+func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
+	hash, err := s.storeModule(ctx, r.Msg.Module)
+	if err != nil {
+		return nil, err
+	}
+	r.Msg.Module = &apiv1.Module{Hash: hash}
+	response := new(apiv1.UpgradeResponse)
+	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout))
+}
+
+// storeModule checks code, gives it to the registry, and returns its hash. That is a command of its own, and
+// one that is answered at once: a command is resent while it waits, and would put the code in the log each time.
+func (s *Server) storeModule(ctx context.Context, m *apiv1.Module) (hash []byte, err error) {
+	switch {
+	case len(m.GetCode()) == 0 && len(m.GetHash()) == 0:
+		return nil, invalid("give a module's code, or its hash")
+	case len(m.Code) == 0:
+		return m.Hash, nil
+	case len(m.Code) > sandbox.MaxModule:
+		return nil, invalid("the module has %d bytes, and the most is %d", len(m.Code), sandbox.MaxModule)
+	}
+	if err := s.check(ctx, m.Code); err != nil {
+		return nil, err
+	}
+	stored := new(apiv1.DeployResponse)
+	err = s.submit(ctx, &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{Module: m}}}, stored, commandTimeout)
+	return stored.Module, err
+}
+
+// check takes turns, so that compiling can't crowd out the gateway's calls.
+func (s *Server) check(ctx context.Context, code []byte) error {
+	select {
+	case s.checks <- struct{}{}:
+		defer func() { <-s.checks }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := s.cfg.Check(code); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
+// Delete ends a service.
+func (s *Server) Delete(ctx context.Context, r *connect.Request[apiv1.DeleteRequest]) (*connect.Response[apiv1.DeleteResponse], error) {
+	response := new(apiv1.DeleteResponse)
+	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Delete{Delete: r.Msg}}, response, deployTimeout))
+}
+
+// ListServices reads the table.
+func (s *Server) ListServices(ctx context.Context, r *connect.Request[apiv1.ListServicesRequest]) (*connect.Response[apiv1.ListServicesResponse], error) {
+	return query[apiv1.ListServicesResponse](ctx, s, &request.Query{Kind: &request.Query_Services{Services: r.Msg}})
+}
+
+// Pin keeps services out of plans.
+func (s *Server) Pin(ctx context.Context, r *connect.Request[apiv1.PinRequest]) (*connect.Response[apiv1.PinResponse], error) {
+	return command[apiv1.PinResponse](ctx, s, &request.Command{Kind: &request.Command_Pin{Pin: r.Msg}})
+}

@@ -1,0 +1,172 @@
+// Package balance chooses what to move. It is pure: a Grid of loads goes in, and a Plan comes out.
+//
+// Loads are shares of a group's time, so 1 is full, and groups are taken to be equally strong. A service is
+// taken to bring its load with it.
+package balance
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A Service is as much as a plan needs to know of one.
+type Service struct {
+	Address string
+	Busy    float64
+	Bytes   int64
+	Pinned  bool // only a drain moves it
+	Fixed   bool // no plan moves it: it is moving already, or has to rest
+}
+
+// A Group's Services may be only some of those that its totals count.
+type Group struct {
+	ID       uint32
+	Busy     float64 // above 1 if work is piling up
+	Count    int
+	Bytes    int64
+	Closed   bool // it takes no services
+	Services []Service
+}
+
+// A Grid is the groups whose load is known. No function here changes one.
+type Grid []Group
+
+// A Move is one service's part in a plan.
+type Move struct {
+	Service
+	From, To uint32
+}
+
+// A Plan is moves, and notes on what they can't achieve.
+type Plan struct {
+	Moves []Move
+	Notes []string
+}
+
+func (p *Plan) note(format string, args ...any) {
+	p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
+}
+
+// Find returns nil for a group whose load is not known.
+func (g Grid) Find(id uint32) *Group {
+	if i := slices.IndexFunc(g, func(group Group) bool { return group.ID == id }); i >= 0 {
+		return &g[i]
+	}
+	return nil
+}
+
+// After returns the grid with the totals that it would have after the moves.
+func (g Grid) After(moves []Move) Grid {
+	after := slices.Clone(g)
+	for _, m := range moves {
+		after.shift(m)
+	}
+	return after
+}
+
+func (g Grid) shift(m Move) {
+	if from := g.Find(m.From); from != nil {
+		from.Busy, from.Count, from.Bytes = max(from.Busy-m.Busy, 0), from.Count-1, from.Bytes-m.Bytes
+	}
+	if to := g.Find(m.To); to != nil {
+		to.Busy, to.Count, to.Bytes = to.Busy+m.Busy, to.Count+1, to.Bytes+m.Bytes
+	}
+}
+
+// pressure is mostly load. Services and bytes count a little, so that idle services are spread too.
+func (g *Group) pressure() float64 {
+	return g.Busy + float64(g.Count)/10_000 + float64(g.Bytes)/(32<<30)
+}
+
+// coolest returns the open group, other than from, that is least pressed; or nil.
+func (g Grid) coolest(from uint32) (best *Group) {
+	for i := range g {
+		if group := &g[i]; !group.Closed && group.ID != from && (best == nil || group.pressure() < best.pressure()) {
+			best = group
+		}
+	}
+	return best
+}
+
+// busiestFirst returns the services for which keep is true.
+func (g *Group) busiestFirst(keep func(Service) bool) []Service {
+	services := slices.DeleteFunc(slices.Clone(g.Services), func(s Service) bool { return !keep(s) })
+	slices.SortStableFunc(services, func(a, b Service) int {
+		return cmp.Or(cmp.Compare(b.Busy, a.Busy), cmp.Compare(b.Bytes, a.Bytes))
+	})
+	return services
+}
+
+func free(s Service) bool { return !s.Pinned && !s.Fixed }
+
+// spread gives each service in turn to the group that is then coolest.
+func (g Grid) spread(from uint32, services []Service) (p Plan) {
+	g = slices.Clone(g)
+	for _, s := range services {
+		to := g.coolest(from)
+		if to == nil {
+			p.note("no other group can take services: add one")
+			break
+		}
+		p.Moves = append(p.Moves, Move{s, from, to.ID})
+		g.shift(p.Moves[len(p.Moves)-1])
+	}
+	return p
+}
+
+// Busiest spreads the n busiest services of a group over the open groups.
+func (g Grid) Busiest(from *Group, n int) Plan {
+	services := from.busiestFirst(free)
+	p := g.spread(from.ID, services[:min(n, len(services))])
+	if len(services) < n {
+		p.note("group %d has only %d services that are neither pinned nor moving", from.ID, len(services))
+	}
+	return p
+}
+
+// Drain spreads all services of a group over the open groups.
+func (g Grid) Drain(from *Group) Plan {
+	p := g.spread(from.ID, from.busiestFirst(func(s Service) bool { return !s.Fixed }))
+	pinned := 0
+	for _, m := range p.Moves {
+		if m.Pinned {
+			pinned++
+		}
+	}
+	if pinned > 0 {
+		p.note("%d pinned services move too", pinned)
+	}
+	return p
+}
+
+// A Pace is how fast moves go, for Duration.
+type Pace struct {
+	MoveBytesPerSecond  int64 // of one move
+	GroupBytesPerSecond int64 // into or out of one group, unless a single move may go faster
+	Slots               int   // moves at a time, at one group
+	Overhead            time.Duration
+}
+
+// Duration estimates how long moves take: as long as the slowest move, or the group with most to do.
+func Duration(moves []Move, pace Pace) (longest time.Duration) {
+	type end struct {
+		group    uint32
+		arriving bool
+	}
+	bytes, count := make(map[end]int64), make(map[uint32]int)
+	copying := func(bytes, rate int64) time.Duration {
+		return time.Duration(float64(bytes) / float64(rate) * float64(time.Second))
+	}
+	for _, m := range moves {
+		longest = max(longest, pace.Overhead+copying(m.Bytes, pace.MoveBytesPerSecond))
+		for _, e := range []end{{m.From, false}, {m.To, true}} {
+			bytes[e] += m.Bytes
+			count[e.group]++
+			waves := time.Duration((count[e.group] + pace.Slots - 1) / pace.Slots)
+			longest = max(longest, waves*pace.Overhead+copying(bytes[e], max(pace.GroupBytesPerSecond, pace.MoveBytesPerSecond)))
+		}
+	}
+	return longest
+}
