@@ -137,15 +137,18 @@ func TestNothingIsLeftOver(t *testing.T) {
 	readThenWrite := func(address int32, write Code) Code {
 		return slices.Concat(Code{}.I32(0).I32(address).Access(I64Load, 0).Access(I64Store, 0), write)
 	}
+	here := Code{}.Get(localScratch).I64(-1).Access(I64Store, 8000)
 	for name, body := range map[string]Code{
 		"a store across two blocks": readThenWrite(8*rewrite.BlockSize, storeAt(8*rewrite.BlockSize-1, 0)),
-		"a distant offset":          readThenWrite(40_000, storeAt(8, 39_992)),
-		"a fill":                    readThenWrite(30_000, Code{}.I32(9000).I32(-1).I32(21_001).Op(MemoryFill)),
-		"a value from the host":     readThenWrite(20_000, Code{}.I32(0).I32(0).I32(20_000).I32(8).Op(Call, funcGet).Op(Drop)),
-		"the end of the inbox":      readThenWrite(1500, nil),
-		"grown memory":              slices.Concat(growBy(1023), readThenWrite(MaxMemory-8, storeAt(MaxMemory-8, 0))),
-		"the size of memory":        Code{}.I32(0).I32(1).Op(MemoryGrow).I32(1).Op(I32Sub).Access(I32Store, 0),
-		"a global":                  Code{}.I32(0).Op(GlobalGet, 0).Access(I32Store, 0).I32(-1).Op(GlobalSet, 0),
+		"a loop that moves its address": readThenWrite(16_000, slices.Concat(here, Code{}.Op(Loop), here).
+			Get(localScratch).I32(1000).Op(I32Add).Op(LocalTee, localScratch).I32(20_000).Op(I32LeU).Op(BrIf, 0).Op(End)),
+		"a distant offset":      readThenWrite(40_000, storeAt(8, 39_992)),
+		"a fill":                readThenWrite(30_000, Code{}.I32(9000).I32(-1).I32(21_001).Op(MemoryFill)),
+		"a value from the host": readThenWrite(20_000, Code{}.I32(0).I32(0).I32(20_000).I32(8).Op(Call, funcGet).Op(Drop)),
+		"the end of the inbox":  readThenWrite(1500, nil),
+		"grown memory":          slices.Concat(growBy(1023), readThenWrite(MaxMemory-8, storeAt(MaxMemory-8, 0))),
+		"the size of memory":    Code{}.I32(0).I32(1).Op(MemoryGrow).I32(1).Op(I32Sub).Access(I32Store, 0),
+		"a global":              Code{}.I32(0).Op(GlobalGet, 0).Access(I32Store, 0).I32(-1).Op(GlobalSet, 0),
 	} {
 		p, h := load(t, guest(body)), newRecorder()
 		h.store[""] = []byte("a secret")
@@ -187,6 +190,7 @@ func TestInvalidModules(t *testing.T) {
 		{"a frame beyond measure", guest(slices.Repeat(Code{}.Op(Block).Op(End), 1000), func(m *Module) {
 			m.Funcs[0].Locals = slices.Repeat([]Type{I64}, 4000)
 		}), "too complex"},
+		{"loops that take minutes to compile", guest(slices.Repeat(Code{}.Op(Loop).Get(0).Op(BrIf, 0).Op(End), 20_000)), "too complex"},
 		{"an unknown import", guest(nil, func(m *Module) { m.Imports[0].Name = "launch" }), `"meridian1.launch"`},
 		{"a mistyped import", guest(nil, func(m *Module) { m.Imports[0].Name = "get" }), "wrong signature"},
 		{"no handler", guest(nil, func(m *Module) { m.Exports = m.Exports[1:] }), "doesn't export meridian1_handle"},

@@ -1,7 +1,6 @@
 package rewrite
 
 import (
-	"errors"
 	"math"
 	"slices"
 
@@ -29,10 +28,9 @@ const (
 // A function is the state of one body's rewriting.
 type function struct {
 	added
-	module         *wasm.Module
-	mutableGlobals int
-	locals         []wasm.Type // the original's, parameters first
-	out            wasm.Code
+	module *wasm.Module
+	locals []wasm.Type // the original's, parameters first
+	out    wasm.Code
 
 	stretch  stretch
 	scopes   []scope
@@ -40,30 +38,26 @@ type function struct {
 	head     int                 // the place of the loop whose head this is, while it could be a dispatch; or 0
 	dispatch dispatch
 	tracker  tracker
-	values   int64 // an upper bound of the values that the engine may keep in the frame
+	size     size
 }
 
-// rewriteFunc returns the rewritten function, and the bound of its frame in bytes.
-func rewriteFunc(m *wasm.Module, a added, mutableGlobals int, original wasm.Func) (wasm.Func, int64, error) {
+// rewriteFunc returns the rewritten function, and its size.
+func rewriteFunc(m *wasm.Module, a added, mutableGlobals int, original wasm.Func) (wasm.Func, size, error) {
 	f := function{
-		added:          a,
-		module:         m,
-		mutableGlobals: mutableGlobals,
-		locals:         slices.Concat(m.Signatures[original.Signature].Params, original.Locals),
-		out:            make(wasm.Code, 0, 2*len(original.Body)),
-		scopes:         []scope{{op: wasm.Block}},
+		added:  a,
+		module: m,
+		locals: slices.Concat(m.Signatures[original.Signature].Params, original.Locals),
+		out:    make(wasm.Code, 0, 2*len(original.Body)),
+		scopes: []scope{{op: wasm.Block}},
 	}
+	f.size = size{locals: len(f.locals), mutableGlobals: mutableGlobals}
 	frameSize := f.prologue()
 	if err := m.Instructions(original, f.instruction); err != nil {
-		return wasm.Func{}, 0, err
+		return wasm.Func{}, size{}, err
 	}
 	f.endStretch()
-	frame := 8 * (f.values + int64(len(f.locals)) + 32)
-	if frame > maxFrame {
-		return wasm.Func{}, 0, errors.New("it is too large or too complex: split it")
-	}
-	f.out.Fill(frameSize, uint32(frame))
-	return wasm.Func{Signature: original.Signature, Locals: slices.Concat(original.Locals, addedLocals), Body: f.out}, frame, nil
+	f.out.Fill(frameSize, uint32(f.size.frame()))
+	return wasm.Func{Signature: original.Signature, Locals: slices.Concat(original.Locals, addedLocals), Body: f.out}, f.size, nil
 }
 
 // prologue takes fuel and a frame, and tests both with one branch. The frame is
@@ -82,29 +76,13 @@ func (f *function) local(added int) uint32 { return uint32(len(f.locals) + added
 func (f *function) scratch(t wasm.Type) uint32 { return f.local(localI32 + int(wasm.I32-t)) }
 
 func (f *function) instruction(in wasm.Instruction) {
-	f.countValues(in)
+	f.size.add(in)
 	f.payFor(in)
 	f.emit(in)
 	f.tracker.follow(in)
 	f.followDispatch(in)
 	f.followBranches(in)
 	f.recent[0], f.recent[1] = in, f.recent[0]
-}
-
-// countValues assumes the worst of the engine: a slot for each value that is
-// computed, and for each local wherever two paths join.
-func (f *function) countValues(in wasm.Instruction) {
-	switch op := in.Op; {
-	case op.In(wasm.LocalGet, wasm.LocalTee):
-	case op.In(wasm.Block, wasm.If):
-		f.values += int64(len(f.locals) + 2*in.Width + 4)
-	case op.IsLoad(), op.IsStore():
-		f.values += 3
-	case op == wasm.Call, op == wasm.CallIndirect:
-		f.values += int64(4 + in.Width + f.mutableGlobals) // which it reads again after a call
-	default:
-		f.values += int64(1 + in.Width + len(in.Targets))
-	}
 }
 
 func (f *function) emit(in wasm.Instruction) {

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"meridian/internal/sandbox/wasm"
 )
@@ -11,8 +12,8 @@ import (
 // memory, locals that change under them, and jumps through a dispatch.
 //
 // Every function takes an i32 and returns an i64. Each counts down the global
-// turns at its loops and calls, so the original needs no meter. Each statement
-// adds one to the global steps.
+// turns at its loops and calls, so the original needs no meter. The global
+// steps counts at most a quarter of the instructions that have run.
 type generator struct {
 	*rand.Rand
 	code   wasm.Code
@@ -26,7 +27,9 @@ const (
 	globalSteps
 	globalData
 
-	i32Locals = 3 // the parameter and two more; then a case, and an i64
+	pages = 4
+
+	i32Locals = 2 // the parameter and another; then a case, and an i64
 	localCase = i32Locals
 	localWide = i32Locals + 1
 )
@@ -35,17 +38,18 @@ var unary = wasm.Signature{Params: []wasm.Type{wasm.I32}, Results: []wasm.Type{w
 
 func generate(seed uint64) *wasm.Module {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 0)), funcs: 3}
-	m := &wasm.Module{Memory: wasm.Limits{Min: 1, Max: 3}, TableSize: 3}
+	m := &wasm.Module{Memory: wasm.Limits{Min: pages, Max: pages + 2}, TableSize: 3}
 	m.AddGlobal(wasm.Global{Type: wasm.I32, Mutable: true, Init: wasm.Code{}.I32(60)})
 	m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(0)})
 	m.AddGlobal(wasm.Global{Type: wasm.I64, Mutable: true, Init: wasm.Code{}.I64(5)})
 	for range g.funcs {
-		g.code, g.budget = nil, 40
+		g.code, g.budget = nil, 5+g.IntN(40)
 		g.takeTurn()
+		g.code = g.code.I32(g.address()).Op(wasm.LocalSet, 1)
 		for g.budget > 0 {
 			g.statement()
 		}
-		m.AddFunc(unary, []wasm.Type{wasm.I32, wasm.I32, wasm.I32, wasm.I64}, g.code.Get(localWide))
+		m.AddFunc(unary, []wasm.Type{wasm.I32, wasm.I32, wasm.I64}, g.code.Get(localWide))
 	}
 	m.Elements = []wasm.Elements{{Funcs: []uint32{0, 1, 2}}}
 	m.Data = []wasm.Data{{Offset: 500, Bytes: []byte("some bytes to start with")}}
@@ -65,23 +69,30 @@ func (g *generator) between(first, last wasm.Op) wasm.Op {
 	return first + wasm.Op(g.IntN(int(last-first)+1))
 }
 
-func (g *generator) number() int32 {
-	if g.IntN(150) == 0 {
-		return pick[int32](g, -1, -Base, wasm.PageSize-4, wasm.PageSize, 1<<30)
+// address is the last byte of a block, from where a mark reaches least far.
+// There are many, so that one store's mark seldom makes up for another's.
+func (g *generator) address() int32 {
+	if g.IntN(200) == 0 {
+		return pick[int32](g, -1, -Base, pages*wasm.PageSize-4, pages*wasm.PageSize, 1<<30)
 	}
-	return pick[int32](g, 0, 0, 0, reach, BlockSize, 5*BlockSize) + pick[int32](g, 0, 1, 7, 8, 64, reach, BlockSize-1)
+	return (8+g.Int32N(pages*wasm.PageSize/BlockSize/2))*BlockSize - 1
+}
+
+// distance is an offset, a size, or a step from an address.
+func (g *generator) distance() int32 {
+	return pick[int32](g, 0, 0, 0, 1, 8, Overhang-8, Overhang-6, Overhang, BlockSize, 2*BlockSize)
 }
 
 func (g *generator) i32() {
-	switch g.IntN(8) {
+	switch g.IntN(12) {
 	case 0:
-		g.code = g.code.I32(g.number())
+		g.code = g.code.I32(g.address())
 	case 1:
 		g.i32()
-		g.code = g.code.I32(g.number()).Op(pick(g, wasm.I32Add, wasm.I32Add, wasm.I32And, wasm.I32Or))
+		g.code = g.code.I32(g.distance()).Op(pick(g, wasm.I32Add, wasm.I32Sub, wasm.I32Or))
 	case 2:
 		g.i32()
-		g.code = g.code.Op(wasm.I64ExtendI32U).I64(-int64(g.number())).Op(wasm.I64Sub).Op(wasm.I32WrapI64)
+		g.code = g.code.Op(wasm.I64ExtendI32U).I64(int64(g.distance())).Op(pick(g, wasm.I64Add, wasm.I64Sub)).Op(wasm.I32WrapI64)
 	case 3:
 		g.i32()
 		g.op(wasm.LocalTee, g.Uint32N(i32Locals))
@@ -94,7 +105,7 @@ func (g *generator) i64() {
 	switch g.IntN(8) {
 	case 0:
 		g.i32()
-		g.code = g.code.Access(pick(g, wasm.I64Load, wasm.I64Load32U), uint32(g.number()))
+		g.code = g.code.Access(pick(g, wasm.I64Load, wasm.I64Load32U), uint32(g.distance()))
 	case 1:
 		g.i64()
 		g.i64()
@@ -124,7 +135,7 @@ func (g *generator) store() {
 	case wasm.F64:
 		g.code = g.code.F64(g.Uint64N(1 << 62)).Op(g.between(wasm.F64Abs, wasm.F64Sqrt))
 	}
-	g.code = g.code.Access(op, uint32(g.number()))
+	g.code = g.code.Access(op, uint32(g.distance()))
 }
 
 // takeTurn returns from the function if no turns are left.
@@ -151,24 +162,32 @@ func (g *generator) condition() {
 	g.code = g.code.Op(wasm.GlobalGet, globalSteps).Op(wasm.I32WrapI64).I32(pick[int32](g, 1, 2, 3)).Op(wasm.I32And)
 }
 
+func (g *generator) step(n int64) {
+	g.code = g.code.Op(wasm.GlobalGet, globalSteps).I64(n).Op(wasm.I64Add).Op(wasm.GlobalSet, globalSteps)
+}
+
 func (g *generator) statement() {
-	g.code = g.code.Op(wasm.GlobalGet, globalSteps).I64(1).Op(wasm.I64Add).Op(wasm.GlobalSet, globalSteps)
+	g.step(1)
 	if g.budget--; g.budget > 0 && g.IntN(3) == 0 {
 		g.control()
 		return
 	}
 	switch g.IntN(12) {
-	case 0, 1:
-		g.i32()
-		g.op(wasm.LocalSet, g.Uint32N(i32Locals))
+	case 0:
+		g.code = g.code.I32(g.address()).Op(wasm.LocalSet, g.Uint32N(i32Locals))
+	case 1:
+		local := g.Uint32N(i32Locals)
+		g.code = g.code.Get(local).I32(g.distance()).Op(pick(g, wasm.I32Add, wasm.I32Sub)).Op(wasm.LocalSet, local)
+	case 5: // so long that skipping its payment can't hide behind other overcharges
+		g.code = append(g.code, slices.Repeat(wasm.Code{}.I32(0).Op(wasm.Drop), 1000)...)
+		g.step(500)
 	case 2:
 		g.i64()
 		g.op(wasm.GlobalSet, globalData)
 	case 3:
 		g.i32()
 		g.i32()
-		g.i32()
-		g.op(pick(g, wasm.MemoryCopy, wasm.MemoryFill))
+		g.code = g.code.I32(g.distance()).Op(pick(g, wasm.MemoryCopy, wasm.MemoryFill))
 	case 4:
 		g.code = g.code.I32(pick[int32](g, 0, 1, 3, -1)).Op(wasm.MemoryGrow).Op(wasm.MemorySize).Op(wasm.I32Add).
 			Op(wasm.I64ExtendI32U).Op(wasm.LocalSet, localWide)
@@ -180,9 +199,10 @@ func (g *generator) statement() {
 func (g *generator) control() {
 	switch g.IntN(8) {
 	case 0:
-		g.scope(wasm.Block, g.statements)
+		g.scope(wasm.Block, func() { g.condition(); g.op(wasm.BrIf, 0); g.statements() })
 	case 1:
-		g.scope(wasm.Loop, func() { g.takeTurn(); g.statements() })
+		g.store()
+		g.scope(wasm.Loop, func() { g.store(); g.takeTurn(); g.statements(); g.condition(); g.op(wasm.BrIf, 0) })
 	case 2:
 		g.condition()
 		g.scope(wasm.If, g.statements)

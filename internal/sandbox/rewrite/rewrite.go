@@ -21,7 +21,6 @@
 package rewrite
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -45,14 +44,10 @@ const (
 	basePages    = (savedGlobals+8*maxMutableGlobals)/wasm.PageSize + 1
 )
 
-// Limits on code. A frame's bound also grows with the work of compiling it.
-const (
-	// MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
-	MaxStack          = 16 << 20
-	maxFrame          = 4 << 20
-	maxAllFrames      = 512 << 20
-	maxMutableGlobals = 64
-)
+// MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
+const MaxStack = 16 << 20
+
+const maxMutableGlobals = 64
 
 // The exports that are added.
 const (
@@ -104,7 +99,7 @@ func Module(m *wasm.Module, entry string) error {
 }
 
 func rewriteBodies(m *wasm.Module, a added) error {
-	var frames int64
+	var total budget
 	var mutableGlobals int
 	for _, g := range m.Globals {
 		if g.Mutable {
@@ -112,12 +107,12 @@ func rewriteBodies(m *wasm.Module, a added) error {
 		}
 	}
 	for i, f := range m.Funcs {
-		rewritten, frame, err := rewriteFunc(m, a, mutableGlobals, f)
+		rewritten, size, err := rewriteFunc(m, a, mutableGlobals, f)
+		if err == nil {
+			err = total.spend(size)
+		}
 		if err != nil {
 			return fmt.Errorf("function %d: %w", len(m.Imports)+i, err)
-		}
-		if frames += frame; frames > maxAllFrames {
-			return errors.New("its code is too complex to compile")
 		}
 		m.Funcs[i] = rewritten
 	}

@@ -57,7 +57,7 @@ type ending struct {
 }
 
 func runEntry(t *testing.T, m api.Module) (e ending) {
-	results, err := m.ExportedFunction("entry").Call(t.Context(), 1000)
+	results, err := m.ExportedFunction("entry").Call(t.Context(), 8*BlockSize-1)
 	if err != nil {
 		e.trap, _, _ = strings.Cut(err.Error(), "\n")
 	} else {
@@ -73,7 +73,7 @@ func memoryOf(m api.Module) []byte {
 }
 
 func FuzzAgainstTheOriginal(f *testing.F) {
-	for seed := range uint64(300) {
+	for seed := range uint64(400) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
@@ -100,9 +100,14 @@ func FuzzAgainstTheOriginal(f *testing.F) {
 }
 
 func checkMarks(t *testing.T, memory, before []byte) {
-	for address, b := range memory[Base:] {
-		if b != before[address] && memory[address/BlockSize] != 1 && memory[max(0, address-Overhang)/BlockSize] != 1 {
-			t.Fatalf("address %d changed without a mark", address)
+	after := memory[Base:]
+	for block := range len(after) / BlockSize {
+		from, to := block*BlockSize, (block+1)*BlockSize
+		if block > 0 && memory[block-1] == 1 {
+			from += Overhang
+		}
+		if memory[block] != 1 && !bytes.Equal(after[from:to], before[from:to]) {
+			t.Fatalf("block %d changed without a mark", block)
 		}
 	}
 }
