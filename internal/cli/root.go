@@ -27,7 +27,8 @@ type section struct {
 func sections() []section {
 	return []section{
 		{"Run a grid:", []*cobra.Command{
-			// demo, up, down, node
+			upCommand(), downCommand(),
+			// demo, node
 		}},
 		{"Services:", []*cobra.Command{
 			deployCommand(), upgradeCommand(), deleteCommand(), callCommand(),
@@ -42,6 +43,7 @@ func sections() []section {
 			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
+			restartCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{

@@ -25,7 +25,10 @@ func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 	if err != nil {
 		return 0, err
 	}
-	return group, g.join(ctx, g.plan.Grid.Group(group))
+	if err := g.join(ctx, g.plan.Grid.Group(group)); err != nil {
+		return 0, err
+	}
+	return group, g.retry(ctx, func(api apiv1connect.GridClient) error { return g.plan.AnnounceGroup(ctx, api, group) })
 }
 
 // Replace does what an operator does about a dead machine: it gives the node new credentials, a new
@@ -47,8 +50,10 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = g.join(ctx, []topology.Member{m})
-	return g.Node(id), err
+	if err := g.join(ctx, []topology.Member{m}); err != nil {
+		return nil, err
+	}
+	return g.Node(id), g.retry(ctx, func(api apiv1connect.GridClient) error { return provision.AnnounceReplacement(ctx, api, m) })
 }
 
 // checkOthers refuses to discard a disk unless the rest of its group can do without it.
@@ -76,25 +81,21 @@ func (g *Grid) join(ctx context.Context, members []topology.Member) error {
 	for _, m := range members {
 		nodes = append(nodes, g.Node(m.ID()))
 	}
-	if err := g.bringUp(ctx, nodes); err != nil {
-		return err
-	}
-	return g.retry(ctx, func(api apiv1connect.GridClient) error { return g.plan.Announce(ctx, api) })
+	return g.bringUp(ctx, nodes)
 }
 
-// awaitGroups returns when the registry knows the groups that the grid began with. The gateways tell it.
-func (g *Grid) awaitGroups(ctx context.Context) error {
-	config, err := g.Group(grid.Gateways)[0].folder.Config()
-	if err != nil {
-		return err
-	}
+// announceGroups returns when the registry knows all groups. The gateways tell it of those that the grid
+// began with, so this matters for one whose AddGroup was interrupted.
+func (g *Grid) announceGroups(ctx context.Context) error {
 	return g.retry(ctx, func(api apiv1connect.GridClient) error {
 		listed, err := api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
 		if err != nil {
 			return err
 		}
-		if missing := provision.MissingGroups(&config.Grid, listed.Msg); len(missing) > 0 {
-			return fmt.Errorf("the registry doesn't know the groups %v", missing)
+		for _, group := range provision.MissingGroups(&g.plan.Grid, listed.Msg) {
+			if err := g.plan.AnnounceGroup(ctx, api, group); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

@@ -30,12 +30,12 @@ type Entry struct {
 	Admin   string   `json:"admin"`  // the URL of its health, metrics and profiles
 }
 
-// ReadManifest reads the manifest of the grid in dir.
+// ReadManifest reads the manifest of the grid in dir. If there is none, the error is an os.ErrNotExist.
 func ReadManifest(dir string) (*Manifest, error) {
 	path := filepath.Join(dir, ManifestFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("there is no grid in %s: start one with `meridian up`, or name its folder with --dir", dir)
+		return nil, noGridError(dir)
 	} else if err != nil {
 		return nil, err
 	}
@@ -45,3 +45,11 @@ func ReadManifest(dir string) (*Manifest, error) {
 	}
 	return m, nil
 }
+
+type noGridError string
+
+func (dir noGridError) Error() string {
+	return fmt.Sprintf("there is no grid in %s: start one with `meridian up`, or name its folder with --dir", string(dir))
+}
+
+func (noGridError) Unwrap() error { return os.ErrNotExist }

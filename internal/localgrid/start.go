@@ -36,7 +36,7 @@ func (g *Grid) start(ctx context.Context) error {
 	}
 	idle := slices.DeleteFunc(g.Nodes(), (*Node).Running)
 	if err = g.bringUp(ctx, idle); err == nil {
-		err = g.awaitGroups(ctx)
+		err = g.announceGroups(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, each(idle, (*Node).Kill))
@@ -85,7 +85,7 @@ func (g *Grid) provision() (err error) {
 
 func (g *Grid) checkShape() error {
 	o, t := g.options, &g.plan.Grid
-	if !g.plan.FaultSwitch {
+	if !g.plan.Local() {
 		return fmt.Errorf("%s was provisioned for other machines, which each run `meridian node`", o.Dir)
 	}
 	groups, gateways := len(t.Groups()), len(t.Group(grid.Gateways))

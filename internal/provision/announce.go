@@ -21,32 +21,20 @@ func AddGroupRequest(t *topology.Topology, group grid.GroupID) *apiv1.AddGroupRe
 	return request
 }
 
-// Announce tells a running grid of the groups and replacements in the plan that it doesn't know. It may
-// be repeated.
-func (p *Plan) Announce(ctx context.Context, api apiv1connect.GridClient) error {
-	listed, err := api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
-	if err != nil {
-		return fmt.Errorf("reading the registry's directory: %w", err)
+// AnnounceGroup makes a group that is running part of the grid. It may be repeated.
+func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, group grid.GroupID) error {
+	if len(p.Grid.Group(group)) == 0 {
+		return fmt.Errorf("group %v has not been provisioned", group)
 	}
-	for _, group := range MissingGroups(&p.Grid, listed.Msg) {
-		if _, err := api.AddGroup(ctx, connect.NewRequest(AddGroupRequest(&p.Grid, group))); err != nil {
-			return fmt.Errorf("adding group %v: %w", group, err)
-		}
-	}
-	known := map[string]uint32{}
-	for _, r := range listed.Msg.Replicas {
-		known[fmt.Sprintf("%s/%d", r.Group, r.Index)] = r.Generation
-	}
-	for _, m := range p.Grid.Members {
-		if m.Generation <= max(known[m.ID().String()], 1) {
-			continue
-		}
-		replica := &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation}
-		if _, err := api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica})); err != nil {
-			return fmt.Errorf("announcing node %v: %w", m.ID(), err)
-		}
-	}
-	return nil
+	_, err := api.AddGroup(ctx, connect.NewRequest(AddGroupRequest(&p.Grid, group)))
+	return err
+}
+
+// AnnounceReplacement tells the registry of a node's new machine. It may be repeated.
+func AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member) error {
+	replica := &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation}
+	_, err := api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica}))
+	return err
 }
 
 // MissingGroups returns the groups of a topology that the registry has never had.

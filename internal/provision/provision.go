@@ -161,6 +161,9 @@ func Open(dir string) (*Plan, error) {
 	return p, errors.Join(authorityErr, keyErr, p.Grid.Check())
 }
 
+// Local reports whether the plan is that of a grid on this machine: no other has the fault switch.
+func (p *Plan) Local() bool { return p.FaultSwitch }
+
 // Token returns the operator's token.
 func (p *Plan) Token() string { return p.token }
 

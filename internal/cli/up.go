@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian/internal/grid"
+	"meridian/internal/localgrid"
+	"meridian/internal/topology"
+)
+
+const (
+	gatewayPort = 7100
+	// localPatience bounds a wait for nodes to be ready. It allows for one that has gigabytes to catch up on.
+	localPatience = 10 * time.Minute
+)
+
+// report prints a result that didn't come from the API: v if JSON is wanted, or else the text.
+func report(cmd *cobra.Command, v any, format string, args ...any) error {
+	if wantsJSON(cmd) {
+		return printJSON(cmd.OutOrStdout(), v)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	return err
+}
+
+// readiness returns a context for waiting on nodes.
+func readiness(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	patience := localPatience
+	if cmd.Flags().Changed("timeout") {
+		patience, _ = cmd.Flags().GetDuration("timeout")
+	}
+	return context.WithTimeout(cmd.Context(), patience)
+}
+
+func upCommand() *cobra.Command {
+	var o localgrid.Options
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Start a grid on this machine, or restart it from its disks",
+		Long: `Up starts a grid on this machine, each replica a process of its own, and says when
+every group is ready. It makes all credentials, and writes grid.json into the grid's
+folder, where the other commands find it. Of a grid that is partly running, it starts the rest.`,
+		Example: `  meridian up                          # until Ctrl-C
+  meridian up --groups 8 --detach      # until "meridian down"`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, flag := range []string{"groups", "replicas", "gateways"} {
+				if n, _ := cmd.Flags().GetInt(flag); n < 1 && cmd.Flags().Changed(flag) {
+					return misuse(cmd, fmt.Errorf("--%s must be at least 1", flag))
+				}
+			}
+			o.Dir = gridDir(cmd)
+			return up(cmd, o)
+		},
+	}
+	f := cmd.Flags()
+	f.IntVar(&o.Groups, "groups", 0, "groups that run services (default 3)")
+	f.IntVar(&o.Replicas, "replicas", 0, "replicas in each group, and in the registry (default 7)")
+	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 1)")
+	f.IntVar(&o.Port, "port", gatewayPort, "the first gateway's port, if it is free")
+	f.IntVar(&o.Cores, "cores", 0, "CPUs that each replica may use (default: any)")
+	f.BoolVar(&o.Detach, "detach", false, "return when the grid is ready, and leave it running")
+	return cmd
+}
+
+func up(cmd *cobra.Command, o localgrid.Options) error {
+	ctx, cancel := readiness(cmd)
+	defer cancel()
+	g, err := localgrid.Start(ctx, o)
+	if err != nil {
+		return err
+	}
+	if !o.Detach {
+		defer g.Stop()
+	}
+	manifest, err := localgrid.ReadManifest(g.Dir())
+	if err != nil {
+		return err
+	}
+	replicas, stop := len(g.Group(grid.Registry)), "Ctrl-C"
+	if o.Detach {
+		stop = `"meridian down"`
+	}
+	err = report(cmd, manifest, "The grid is ready: %s of %d, and a registry.\n  gateway  %s\n  console  %s\n  folder   %s\n%s stops it.",
+		counted(len(manifest.Replicas)/replicas-1, "group"), replicas,
+		manifest.Gateways[0], consoleURL(manifest.Gateways[0], manifest.Token), g.Dir(), stop)
+	if err != nil || o.Detach {
+		return err
+	}
+	for slices.ContainsFunc(g.Nodes(), (*localgrid.Node).Running) && pause(cmd.Context(), time.Second/2) == nil {
+	}
+	// Another command may have added nodes meanwhile.
+	if g, err = localgrid.Open(g.Dir()); err != nil {
+		return err
+	}
+	return g.Stop()
+}
+
+func downCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "down",
+		Short:   "Stop the grid on this machine",
+		Long:    "Down stops every process of a local grid, however it was started. The disks stay, and up restarts from them.",
+		Example: "  meridian down\n  meridian down && rm -r .meridian     # and forget all its data",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			g, err := localgrid.Open(gridDir(cmd))
+			if err != nil {
+				return err
+			}
+			running := len(slices.DeleteFunc(g.Nodes(), func(n *localgrid.Node) bool { return !n.Running() }))
+			if err := g.Stop(); err != nil {
+				return err
+			}
+			return report(cmd, map[string]int{"stopped": running}, "Stopped %s. The data stays in %s.", counted(running, "node"), g.Dir())
+		},
+	}
+}
+
+func restartCommand() *cobra.Command {
+	var binary string
+	var gateways bool
+	cmd := &cobra.Command{
+		Use:   "restart [NODE...]",
+		Short: "Restart a local grid's replicas one by one, with no call failing",
+		Long: `Restart stops one replica at a time, only when the rest of its group is ready, and
+waits for it to be ready again. A leader hands over first.
+
+Gateways are left alone unless they are asked for: a client rides out their restart only
+if it resends. For a grid on other machines, see docs/deploy.md.`,
+		Example: `  meridian restart
+  meridian restart --binary ./meridian --gateways    # an upgrade
+  meridian restart 2/4 registry/0`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			g, err := localgrid.Open(gridDir(cmd))
+			if err != nil {
+				return err
+			}
+			nodes, err := chooseNodes(g, args, gateways)
+			if err != nil {
+				return err
+			}
+			ctx, cancel := readiness(cmd)
+			defer cancel()
+			var done []string
+			err = g.Roll(ctx, nodes, binary, func(n *localgrid.Node) {
+				done = append(done, n.ID.String())
+				fmt.Fprintf(cmd.ErrOrStderr(), "Node %v is ready again (%d of %d).\n", n.ID, len(done), len(nodes))
+			})
+			if err != nil {
+				return err
+			}
+			return report(cmd, map[string]any{"restarted": done}, "Restarted %s.", counted(len(done), "node"))
+		},
+	}
+	cmd.Flags().StringVar(&binary, "binary", "", "the program that the nodes run from now on")
+	cmd.Flags().BoolVar(&gateways, "gateways", false, "restart the gateways too, last")
+	return cmd
+}
+
+func chooseNodes(g *localgrid.Grid, names []string, gateways bool) (nodes []*localgrid.Node, err error) {
+	for _, name := range names {
+		id, err := topology.ParseNode(name)
+		if err != nil {
+			return nil, err
+		}
+		if g.Node(id) == nil {
+			return nil, fmt.Errorf("the grid has no node %v", id)
+		}
+		nodes = append(nodes, g.Node(id))
+	}
+	if len(names) == 0 {
+		nodes = slices.DeleteFunc(g.Nodes(), func(n *localgrid.Node) bool { return n.ID.Group == grid.Gateways })
+	}
+	if gateways {
+		nodes = append(nodes, g.Group(grid.Gateways)...)
+	}
+	return nodes, nil
+}
