@@ -155,12 +155,12 @@ func (l *lane) serve() {
 
 // drain runs the lane until it is idle. After limit, unless that is zero, a new goroutine carries on.
 func (l *lane) drain(limit time.Duration) {
-	if !l.take() {
-		return
+	if l.take() {
+		l.run(0, limit)
 	}
-	l.run(0, limit)
 }
 
+// run is drain, from the middle of what has been taken.
 func (l *lane) run(next int, limit time.Duration) {
 	deadline := l.world.Elapsed() + limit
 	for {
