@@ -60,7 +60,7 @@ func story(fs vfs.FS, source *Store) (saved uint64, copied bool) {
 		return 0, false
 	}
 	defer s.Close()
-	for index := uint64(1); index <= 9; index++ {
+	for index := uint64(1); index <= 11; index++ {
 		writePairs(s, index)
 		c := s.Cut(index, [][]byte{be.AppendUint64(nil, index)})
 		if c.Write() != nil {
@@ -112,6 +112,34 @@ func TestEveryFileOperationFails(t *testing.T) {
 			t.Fatalf("after operation %d failed: the resumed copy is wrong", target)
 		}
 		must(t, s.Close())
+	}
+}
+
+// Each start replaces Pebble's manifest, and a crash may keep any of the directory's unsynced changes.
+func TestCrashDuringOpen(t *testing.T) {
+	whole := vfs.NewCrashableMem()
+	s := openSmall(t, whole)
+	writePairs(s, 1)
+	checkpoint(t, s, 1)
+	must(t, s.Close())
+
+	var mu sync.Mutex
+	var crashes []vfs.FS
+	rng := rand.New(rand.NewPCG(1, 1))
+	s = openSmall(t, errorfs.Wrap(whole, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync {
+			mu.Lock()
+			defer mu.Unlock()
+			for range 16 {
+				crashes = append(crashes, whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rng}))
+			}
+		}
+		return nil
+	})))
+	checkpoint(t, s, 1)
+	must(t, s.Close())
+	for _, fs := range crashes {
+		must(t, verify(t, fs))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,6 +12,10 @@ import (
 // A fuse is the file system as Pebble sees it. Once the store has failed, it refuses every change,
 // so the disk stays as a crash at that moment would have left it. Pebble gets the same safety by
 // ending the process; with the fuse it can be made to carry on until it is closed.
+//
+// Pebble can't survive an error in the middle of a change to its manifest, so the fuse hides
+// those. Nothing can be built on the lie, as nothing more reaches the disk, and the store checks
+// the fuse before it reports any write as done.
 type fuse struct {
 	vfs.FS
 	store *Store
@@ -28,7 +33,7 @@ func (f fuse) change(do func() error) error {
 	if err := f.store.Err(); err != nil {
 		return err
 	}
-	return f.watch(do())
+	return f.store.fail(do())
 }
 
 func (f fuse) wrap(file vfs.File, err error) (vfs.File, error) {
@@ -39,10 +44,34 @@ func (f fuse) wrap(file vfs.File, err error) (vfs.File, error) {
 }
 
 func (f fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	base := f.PathBase(name)
+	marker := strings.HasPrefix(base, "marker.")
+	if !marker && !strings.HasPrefix(base, "MANIFEST") {
+		return f.create(name, category)
+	}
+	// Pebble creates a manifest and a marker that names it, deletes the old marker, and only then
+	// syncs the directory. A crash may keep any of those changes, unless they are put in order.
+	if marker {
+		f.syncDir()
+		defer f.syncDir()
+	}
+	file, err := f.create(name, category)
+	if f.store.fail(err) != nil {
+		return vfs.NewMem().Create("nowhere", category)
+	}
+	return quietFile{file}, nil
+}
+
+func (f fuse) create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.store.Err(); err != nil {
 		return nil, err
 	}
 	return f.wrap(f.FS.Create(name, category))
+}
+
+// syncDir leaves any failure in the fuse.
+func (f fuse) syncDir() {
+	_ = f.change(func() error { return syncDir(f.FS, f.store.dir) })
 }
 
 func (f fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -54,7 +83,7 @@ func (f fuse) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fusedDir{dir}, nil
+	return quietFile{dir}, nil
 }
 
 func (f fuse) List(dir string) ([]string, error) {
@@ -72,7 +101,10 @@ func (f fuse) MkdirAll(dir string, mode fs.FileMode) error {
 }
 
 func (f fuse) Remove(name string) error {
-	return f.change(func() error { return f.FS.Remove(name) })
+	if err := f.store.Err(); err != nil {
+		return err
+	}
+	return f.watch(f.FS.Remove(name))
 }
 
 func (f fuse) Rename(from, to string) error {
@@ -110,11 +142,20 @@ func (f fusedFile) Sync() error     { return f.fuse.change(f.File.Sync) }
 func (f fusedFile) SyncData() error { return f.fuse.change(f.File.SyncData) }
 func (f fusedFile) Close() error    { return f.fuse.watch(f.File.Close()) }
 
-type fusedDir struct{ vfs.File }
+// A quietFile is a fused file that hides its failures to write.
+type quietFile struct{ vfs.File }
 
-// Sync hides its failure, which would make Pebble panic. The fuse has blown by then, so nothing
-// can be built on the lie, and the store checks the fuse before it reports any write as done.
-func (d fusedDir) Sync() error {
-	_ = d.File.Sync()
+func (q quietFile) Write(p []byte) (int, error) {
+	_, _ = q.File.Write(p)
+	return len(p), nil
+}
+
+func (q quietFile) Sync() error {
+	_ = q.File.Sync()
+	return nil
+}
+
+func (q quietFile) Close() error {
+	_ = q.File.Close()
 	return nil
 }

@@ -186,10 +186,7 @@ func (s *Store) prepareDir() error {
 // syncUpward syncs a directory and its ancestors, up to one that this process can't have changed.
 func syncUpward(fsys vfs.FS, dir string) error {
 	for child := ""; dir != child; child, dir = dir, fsys.PathDir(dir) {
-		f, err := fsys.OpenDir(dir)
-		if err == nil {
-			err = errors.Join(f.Sync(), f.Close())
-		}
+		err := syncDir(fsys, dir)
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
 			return nil
 		} else if err != nil {
@@ -197,6 +194,14 @@ func syncUpward(fsys vfs.FS, dir string) error {
 		}
 	}
 	return nil
+}
+
+func syncDir(fsys vfs.FS, dir string) error {
+	f, err := fsys.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // Err returns the store's first failure. After one, the machine lane's answers mean nothing,

@@ -34,9 +34,9 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		MemTableSize:        4 << 10, // never written
 		MaxManifestFileSize: 4 << 20, // it is replayed at each start
 
-		L0CompactionThreshold: 8,
+		L0CompactionThreshold: 16,      // about eight overlapping checkpoints
 		L0StopWritesThreshold: 1 << 20, // ingests never stop
-		LBaseMaxBytes:         256 << 20,
+		LBaseMaxBytes:         64 << 20,
 
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
