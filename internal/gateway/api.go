@@ -1,7 +1,126 @@
 package gateway
 
-import "net/http"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
 
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/admin"
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+	"meridian/internal/token"
+)
+
+const (
+	// smallRequestBytes bounds the requests of procedures that take no module: a full call, in JSON.
+	smallRequestBytes = 2 * grid.MaxBodyBytes
+	// uploadTimeout is the time to send a request, which may hold a module.
+	uploadTimeout = 2 * time.Minute
+)
+
+// api is the public API: package admin's procedures, and Call.
+type api struct {
+	*admin.Server
+	gateway *Gateway
+}
+
+type bearerKey struct{}
+
+// api guards the procedures as plain HTTP, where an interceptor would see a request only once it has been read.
 func (g *Gateway) api() (string, http.Handler) {
-	return "/meridian.v1.Grid/", http.HandlerFunc(serveNotFound)
+	service := api{g.admin, g}
+	path, small := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(smallRequestBytes), compressLarge)
+	_, large := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(admin.MaxRequestBytes), compressLarge)
+	errorWriter := connect.NewErrorWriter()
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
+		needed, known := admin.Roles[r.URL.Path]
+		if !known {
+			http.NotFound(w, r)
+			return
+		}
+		b, d := g.enter(r, needed)
+		if d != nil {
+			skipBody(w)
+			errorWriter.Write(w, r, apiError(d.ending()))
+			return
+		}
+		defer b.leave()
+		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
+		ctx, stop := b.bind(r.Context())
+		defer stop()
+		r = r.WithContext(context.WithValue(admin.WithCaller(ctx, b.Claims), bearerKey{}, b))
+		if b.Role.Allows(token.Deploy) {
+			large.ServeHTTP(w, r)
+		} else {
+			small.ServeHTTP(w, r)
+		}
+	})
+}
+
+var compressLarge = connect.WithCompressMinBytes(64 << 10)
+
+// Call is POST /v1/call for those who speak gRPC or Connect.
+func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*connect.Response[apiv1.CallResponse], error) {
+	e := a.call(ctx, r.Msg)
+	if a.gateway.metrics.count(e.Code); e.Code != outcome.Replied {
+		return nil, apiError(e)
+	}
+	return connect.NewResponse(&apiv1.CallResponse{Body: e.Body, Group: uint32(e.Route.Owner), Epoch: uint32(e.Route.Epoch)}), nil
+}
+
+func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
+	b, id := ctx.Value(bearerKey{}).(*bearer), r.Identity
+	c := pipeline.Call{
+		Address: []byte(r.Address), Method: []byte(r.Method), Body: r.Body,
+		Session: []byte(id.GetSession()), Number: id.GetNumber(), FirstSent: uint64(id.GetFirstSentUnixMs()),
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		c.Timeout = uint64(max(1, time.Until(deadline).Milliseconds()))
+	}
+	room := roomFor(len(c.Body))
+	d := check(b, &c, id != nil)
+	if d == nil {
+		d = a.gateway.reserve(b, room)
+	}
+	if d != nil {
+		return d.ending()
+	}
+	return a.gateway.call(ctx, b, &c, room)
+}
+
+// apiCodes keeps UNAVAILABLE, DEADLINE_EXCEEDED and UNKNOWN for calls that may have run.
+var apiCodes = map[outcome.Code]connect.Code{
+	outcome.Rejected:        connect.CodeAborted,
+	outcome.Timeout:         connect.CodeDeadlineExceeded,
+	outcome.Unavailable:     connect.CodeResourceExhausted,
+	outcome.Busy:            connect.CodeResourceExhausted,
+	outcome.RateLimited:     connect.CodeResourceExhausted,
+	outcome.Gap:             connect.CodeFailedPrecondition,
+	outcome.UnknownSession:  connect.CodeFailedPrecondition,
+	outcome.BadStamp:        connect.CodeInvalidArgument,
+	outcome.Malformed:       connect.CodeInvalidArgument,
+	outcome.TooLarge:        connect.CodeInvalidArgument,
+	outcome.UnknownAddress:  connect.CodeNotFound,
+	outcome.Unauthenticated: connect.CodeUnauthenticated,
+	outcome.Forbidden:       connect.CodePermissionDenied,
+}
+
+// apiError carries a problem's fields as metadata.
+func apiError(e ending) *connect.Error {
+	p := e.problem()
+	err := connect.NewError(cmp.Or(apiCodes[e.Code], connect.CodeUnknown), errors.New(cmp.Or(p.Detail, p.Title)))
+	err.Meta().Set("Meridian-Kind", string(p.Kind))
+	err.Meta().Set("Meridian-Code", e.Code.String())
+	err.Meta().Set("Meridian-Retryable", strconv.FormatBool(p.Retryable))
+	setRoute(err.Meta(), e.Route)
+	return err
 }

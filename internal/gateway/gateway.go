@@ -27,17 +27,25 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"meridian/internal/admin"
+	"meridian/internal/grid"
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 	"meridian/internal/router"
 	"meridian/internal/token"
 )
 
-// Config is what a gateway is told at its start. Only Router and Key are needed.
+// Config is what a gateway is told at its start. The fields from Dir on are optional.
 type Config struct {
 	// Router must be the node of the process's world, for as long as the gateway runs.
 	Router *router.Router
 	Key    token.Key
+	// Groups are those of the topology, each with this many Replicas.
+	Groups   []grid.GroupID
+	Replicas int
+	// Check reports whether the replicas would load a module.
+	Check func(code []byte) error
+
 	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down.
 	Dir string
 	// TLS holds the certificate. Without it the gateway serves only on loopback.
@@ -60,6 +68,7 @@ const (
 type Gateway struct {
 	cfg      Config
 	server   *http.Server
+	admin    *admin.Server
 	bearers  *bearers
 	sessions sessionPool
 	metrics  *metrics
@@ -76,10 +85,16 @@ func New(cfg Config) (*Gateway, error) {
 	if err := cfg.Key.Check(); err != nil {
 		return nil, err
 	}
+	if cfg.Router == nil || cfg.Check == nil || cfg.Replicas < 1 {
+		return nil, errors.New("gateway.Config needs Router, Replicas and Check")
+	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	g := &Gateway{cfg: cfg}
+	g.admin = admin.New(admin.Config{
+		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
+	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
 		return nil, err
@@ -102,6 +117,7 @@ func New(cfg Config) (*Gateway, error) {
 		g.server.TLSConfig.MinVersion = max(cfg.TLS.MinVersion, tls.VersionTLS12)
 	}
 	g.running.Go(g.keepHouse)
+	g.running.Go(func() { g.admin.Run(g.ctx) })
 	return g, nil
 }
 
@@ -180,7 +196,7 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// keepHouse does all that a gateway does unasked.
+// keepHouse keeps the tokens up to date, and drops what has gone idle.
 func (g *Gateway) keepHouse() {
 	ticker := time.NewTicker(revocationPoll)
 	defer ticker.Stop()

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/client"
+	"meridian/internal/pipeline"
+	"meridian/internal/token"
+)
+
+// The roles that the API's documentation promises, written out apart from the table that enforces them.
+var promisedRoles = map[token.Role]string{
+	token.Call:   "Call Where",
+	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Directory",
+	token.Deploy: "Deploy Upgrade Delete Export Import",
+	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks " +
+		"IssueToken RevokeToken ListTokens Audit",
+}
+
+func endpoints(t *testing.T) map[string]token.Role {
+	needs := map[string]token.Role{
+		"/v1/call/s/add": token.Call, "/v1/call/s/$import": token.Deploy, pipeline.Path: token.Call, "/metrics": token.View,
+		"/debug/pprof/": token.Operate, "/debug/pprof/heap": token.Operate, "/debug/pprof/symbol": token.Operate,
+		"/debug/pprof/profile?seconds=1": token.Operate, "/debug/pprof/trace?seconds=0.01": token.Operate,
+	}
+	service := apiv1.File_api_v1_grid_proto.Services().Get(0)
+	for role, procedures := range promisedRoles {
+		for procedure := range strings.FieldsSeq(procedures) {
+			needs[fmt.Sprintf("/%s/%s", service.FullName(), procedure)] = role
+		}
+	}
+	for i := range service.Methods().Len() {
+		if path := fmt.Sprintf("/%s/%s", service.FullName(), service.Methods().Get(i).Name()); needs[path] == "" {
+			t.Errorf("this test doesn't know the role for %s", path)
+		}
+	}
+	return needs
+}
+
+func TestEveryEndpointNeedsAValidTokenWithItsRole(t *testing.T) {
+	g := newTestGrid(t)
+	gateway := g.open(0, "", Config{})
+	invalid := map[string]string{
+		"no token":       "",
+		"rubbish":        "rubbish",
+		"another grid's": newTestGrid(t).token(token.Claims{Role: token.Operate}),
+		"an expired one": g.token(token.Claims{Role: token.Operate, Expires: time.Now().Add(-time.Minute)}),
+	}
+	for path, needed := range endpoints(t) {
+		// The body is malformed, so a request that is let in changes nothing and waits for nothing.
+		status := func(secret string) int {
+			response, _ := gateway.do(http.MethodPost, path, secret, "{", "Content-Type", "application/json")
+			return response.StatusCode
+		}
+		for name, secret := range invalid {
+			if got := status(secret); got != http.StatusUnauthorized {
+				t.Errorf("%s with %s: %d", path, name, got)
+			}
+		}
+		for role := range promisedRoles {
+			got := status(g.token(token.Claims{Role: role}))
+			if got == http.StatusUnauthorized || got == http.StatusNotFound || (got == http.StatusForbidden) == role.Allows(needed) {
+				t.Errorf("%s needs %s, and with %s: %d", path, needed, role, got)
+			}
+		}
+	}
+}
+
+func TestOnlyHealthAndTheConsoleAreOpen(t *testing.T) {
+	console := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "console") })
+	gateway := newTestGrid(t).open(0, "", Config{Console: console})
+	for path, body := range map[string]string{"/healthz": "ok\n", "/readyz": "ready\n", "/": "console"} {
+		eventually(t, path+" answers", func() bool {
+			_, got := gateway.do(http.MethodGet, path, "", "")
+			return got == body
+		})
+	}
+}
+
+func callOverAPI(c *client.Client, address, method string) string {
+	response, err := c.Grid().Call(context.Background(), connect.NewRequest(&apiv1.CallRequest{Address: address, Method: method}))
+	if e, ok := errors.AsType[*connect.Error](err); ok {
+		return fmt.Sprint(e.Code(), " ", e.Meta().Get("Meridian-Kind"), " ", e.Meta().Get("Meridian-Code"))
+	}
+	return string(response.Msg.Body)
+}
+
+func TestTheAPICallsWithTheSameRules(t *testing.T) {
+	g := newTestGrid(t)
+	dead, gateway := g.open(1, "", Config{}), g.open(0, "", Config{})
+	dead.stop()
+	c := g.client(client.Config{Gateways: []string{dead.url, gateway.url}})
+	want(t, callOverAPI(c, "s", "add"), "1")
+	want(t, callOverAPI(c, "s", "reject"), "aborted reject rejected")
+	want(t, callOverAPI(c, "nobody", "add"), "not_found refusal unknown_address")
+	want(t, callOverAPI(c, "s", "$open"), "permission_denied refusal forbidden")
+}
+
+func TestARevocationEndsOpenPipelinesAndOutlivesTheRegistryAndTheGateway(t *testing.T) {
+	t.Parallel()
+	g, dir := newTestGrid(t), t.TempDir()
+	gateway := g.open(0, "", Config{Dir: dir})
+	stolen, other := g.token(token.Claims{ID: "stolen", Role: token.Call}), g.token(token.Claims{Role: token.Call})
+	want(t, gateway.post("s/add", stolen, ""), "1")
+	conn := gateway.upgrade(stolen)
+	g.change(func() { g.revoked = []string{"stolen"} })
+	io.Copy(io.Discard, conn)
+	want(t, gateway.post("s/add", stolen, ""), "refusal unauthenticated")
+
+	g.change(func() { g.noAnswers = true })
+	gateway.stop()
+	gateway = g.open(0, "", Config{Dir: dir})
+	want(t, gateway.post("s/add", stolen, ""), "refusal unauthenticated")
+	want(t, gateway.post("s/add", other, ""), "2")
+}
+
+func TestAStaleListBringsNoTokenBack(t *testing.T) {
+	var r revocations
+	r.load("")
+	r.update(9, []string{"a"})
+	r.update(5, []string{"b"})
+	want(t, fmt.Sprint(r.ids), "map[a:true b:true]")
+	r.update(10, []string{"b"})
+	want(t, fmt.Sprint(r.ids), "map[b:true]")
+}
+
+func TestExpiryEndsOpenPipelines(t *testing.T) {
+	g := newTestGrid(t)
+	gateway := g.open(0, "", Config{})
+	conn := gateway.upgrade(g.token(token.Claims{Role: token.Call}))
+	gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
+	io.Copy(io.Discard, conn)
+}
+
+func TestLimitsHoldForOneTokenAlone(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, other := g.open(0, "", Config{}), g.token(token.Claims{Role: token.Call})
+	slow := g.token(token.Claims{Role: token.Call, Rate: 1})
+	eventually(t, "the rate is reached", func() bool { return gateway.post("s/add", slow, "") == "refusal rate_limited retryable" })
+
+	narrow := g.token(token.Claims{Role: token.Call, InFlight: 1})
+	g.client(client.Config{Gateways: []string{gateway.url}, Token: narrow}).NewSession().Go("s", "hang", nil, func(client.Reply, error) {})
+	eventually(t, "the call is in", func() bool { return gateway.room.Load() > 0 })
+	want(t, gateway.post("s2/add", narrow, ""), "refusal rate_limited retryable")
+	want(t, gateway.post("s2/add", other, ""), "1")
+
+	for _, line := range []string{`meridian_gateway_denied_total{code="rate_limited"} 1`, "meridian_gateway_pipelines 1", `meridian_grid_group_replicas{group="1"} 1`} {
+		eventually(t, "the metrics have "+line, func() bool {
+			_, metrics := gateway.do(http.MethodGet, "/metrics", g.token(token.Claims{Role: token.View}), "")
+			return strings.Contains(metrics, line+"\n")
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+)
+
+// statusLife keeps scrapers, however many, from asking every replica more often than this.
+const statusLife = time.Second
+
+// gridMetrics turns the grid's status into metrics, so that one gateway is enough to scrape. Every gateway
+// reports the same grid: aggregate them with max. The only label is the group.
+type gridMetrics struct {
+	gateway *Gateway
+
+	mu     sync.Mutex
+	status *apiv1.StatusResponse
+	read   time.Time
+}
+
+// Describe sends nothing: which metrics there are depends on who answers.
+func (*gridMetrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *gridMetrics) Collect(out chan<- prometheus.Metric) {
+	status, all := m.current(), sample{out: out}
+	all.gauge("services", "Services in the grid.", float64(status.GetServices()))
+	all.gauge("table_version", "The version of the registry's table.", float64(status.GetVersion()))
+	all.gauge("moves_queued", "Moves that wait to begin.", float64(status.GetMovesQueued()))
+	all.gauge("moves_running", "Moves that have begun and not ended.", float64(status.GetMovesRunning()))
+	all.gauge("stuck", "Things that `meridian status` lists as waiting.", float64(len(status.GetStuck())))
+	for _, g := range status.GetGroups() {
+		sample{out, prometheus.Labels{"group": g.Name}}.group(g)
+	}
+}
+
+func (m *gridMetrics) current() *apiv1.StatusResponse {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.read) >= statusLife {
+		m.status = nil
+		if response, err := m.gateway.admin.Status(m.gateway.ctx, connect.NewRequest(new(apiv1.StatusRequest))); err == nil {
+			m.status = response.Msg
+		}
+		m.read = time.Now()
+	}
+	return m.status
+}
+
+type sample struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (s sample) gauge(name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("meridian_grid_"+name, help, nil, s.labels), prometheus.GaugeValue, value)
+}
+
+func (s sample) group(g *apiv1.GroupStatus) {
+	var up, ready, backlog, age float64
+	if g.Condition != apiv1.Condition_CONDITION_DOWN {
+		up = 1
+	}
+	for _, r := range g.Replicas {
+		if r.Ready {
+			ready++
+		}
+	}
+	for _, b := range g.Backlog {
+		backlog, age = backlog+float64(b.Bytes), max(age, b.Age.AsDuration().Seconds())
+	}
+	s.gauge("group_up", "Whether the group has a leader and a majority.", up)
+	s.gauge("group_replicas", "Replicas in the group.", float64(len(g.Replicas)))
+	s.gauge("group_replicas_ready", "Replicas that are caught up and voting.", ready)
+	s.gauge("group_backlog_bytes", "What other groups have not yet taken from its streams.", backlog)
+	s.gauge("group_backlog_age_seconds", "The age of the oldest of that.", age)
+	if l := g.Load; l != nil && g.Group != uint32(grid.Registry) {
+		s.gauge("group_busy_ratio", "The share of its time that the group spends running calls.", l.Busy)
+		s.gauge("group_calls_per_second", "Calls run, over the last few seconds.", l.CallsPerSecond)
+		s.gauge("group_services", "Services that the group owns.", float64(l.Services))
+		s.gauge("group_state_bytes", "The size of their state.", float64(l.Bytes))
+		s.gauge("group_calls_waiting", "Calls that have not run yet.", float64(l.Waiting))
+		s.gauge("group_services_leaving", "Services that are moving away.", float64(l.Leaving))
+		s.gauge("group_services_arriving", "Services that are moving here.", float64(l.Arriving))
+		s.gauge("group_old_copies", "Copies left by moves, and not yet freed.", float64(l.OldCopies))
+	}
+}
