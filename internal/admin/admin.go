@@ -35,6 +35,7 @@ var Roles = map[string]token.Role{
 
 	apiv1connect.GridListServicesProcedure: token.View,
 	apiv1connect.GridListMovesProcedure:    token.View,
+	apiv1connect.GridWaitsProcedure:        token.View,
 	apiv1connect.GridPlanProcedure:         token.View,
 	apiv1connect.GridGetAutopilotProcedure: token.View,
 	apiv1connect.GridStatusProcedure:       token.View,
@@ -81,7 +82,7 @@ type Config struct {
 	Key    token.Key
 	// Check reports whether the replicas would load a module: see sandbox.Engine.Check.
 	Check func(code []byte) error
-	// Groups are those of the topology. Run makes them known to the registry.
+	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID
 	Replicas int // in every group
 	Log      *slog.Logger
@@ -90,7 +91,7 @@ type Config struct {
 // A Server has the methods of apiv1connect.GridHandler, but for Call.
 type Server struct {
 	cfg     Config
-	founded chan struct{} // closed when the registry has all of Config.Groups
+	founded atomic.Bool   // the registry has all of Config.Groups
 	checks  chan struct{} // a place for each module that is being compiled
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
@@ -99,32 +100,18 @@ type Server struct {
 	groups atomic.Pointer[[]*apiv1.Group] // as last heard, for when the registry is down
 }
 
-// New returns a Server, which needs Run.
+// New returns a Server. Its autopilot needs Run.
 func New(cfg Config) *Server {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{cfg: cfg, founded: make(chan struct{}), checks: make(chan struct{}, 2)}
+	s := &Server{cfg: cfg, checks: make(chan struct{}, 2)}
 	var groups []*apiv1.Group
 	for _, g := range cfg.Groups {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})
 	}
 	s.groups.Store(&groups)
 	return s
-}
-
-// Run adds the topology's groups to the registry, and then flies the autopilot until ctx ends.
-func (s *Server) Run(ctx context.Context) {
-	founder := WithCaller(ctx, token.Claims{Subject: "topology"})
-	inParallel(s.cfg.Groups, func(g grid.GroupID) error {
-		add := &request.Command{Kind: &request.Command_AddGroup{AddGroup: &apiv1.AddGroupRequest{Group: uint32(g)}}}
-		for s.submit(founder, add, nil, commandTimeout) != nil && sleep(ctx, time.Second) {
-			s.cfg.Log.Warn("waiting for the registry to add a group", "group", g)
-		}
-		return nil
-	})
-	close(s.founded)
-	s.fly(ctx)
 }
 
 type callerKey struct{}

@@ -31,9 +31,9 @@ func (s *Server) SetAutopilot(ctx context.Context, r *connect.Request[apiv1.SetA
 	return command[apiv1.Autopilot](ctx, s, &request.Command{Kind: &request.Command_SetAutopilot{SetAutopilot: r.Msg}})
 }
 
-// fly is this gateway's autopilot. Every gateway has one, so none has to be elected: the registry takes the
-// first order, and refuses the others.
-func (s *Server) fly(ctx context.Context) {
+// Run is this gateway's autopilot, until ctx ends. Every gateway has one, so none has to be elected: the
+// registry takes the first order, and refuses the others.
+func (s *Server) Run(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
 	var watch balance.Watch
 	for sleep(ctx, lookEvery) {

@@ -2,11 +2,12 @@ package admin
 
 import (
 	"context"
-	"time"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
 	"meridian/internal/registry/request"
 	"meridian/internal/sandbox"
 )
@@ -18,10 +19,7 @@ func (s *Server) Where(ctx context.Context, r *connect.Request[apiv1.WhereReques
 
 // Deploy creates services.
 func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequest]) (*connect.Response[apiv1.DeployResponse], error) {
-	select { // a new grid's first services must not all land on the first group to be added
-	case <-s.founded:
-	case <-time.After(queryTimeout):
-	}
+	s.awaitFounding(ctx)
 	hash, err := s.storeModule(ctx, r.Msg.Module)
 	if err != nil || len(r.Msg.Services) == 0 && len(r.Msg.Module.Code) > 0 {
 		return respond(&apiv1.DeployResponse{Module: hash}, err)
@@ -29,6 +27,25 @@ func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequ
 	r.Msg.Module = &apiv1.Module{Hash: hash}
 	response := new(apiv1.DeployResponse)
 	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}, response, deployTimeout))
+}
+
+// awaitFounding waits a little for a new grid's groups to be added, or its first services would all be placed
+// on the first of them.
+func (s *Server) awaitFounding(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	for !s.founded.Load() {
+		listed := new(apiv1.DirectoryResponse)
+		s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout)
+		missing := func(id grid.GroupID) bool {
+			return !slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == uint32(id) })
+		}
+		if !slices.ContainsFunc(s.cfg.Groups, missing) {
+			s.founded.Store(true)
+		} else if !sleep(ctx, askAgain) {
+			return
+		}
+	}
 }
 
 // Upgrade gives a service new code.
