@@ -1819,6 +1819,174 @@ func (x *SetAutopilotRequest) GetRest() *durationpb.Duration {
 	return nil
 }
 
+// A gateway remembers the waits of a service's calls if they come at about 30 a second or more, and for 30 s
+// after the service has moved or been asked about. It knows only the clients' calls that pass through it,
+// and the busier it is, the sooner it forgets.
+type WaitsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Last          *durationpb.Duration   `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"` // how far to look back; the default is a minute
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitsRequest) Reset() {
+	*x = WaitsRequest{}
+	mi := &file_api_v1_moves_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitsRequest) ProtoMessage() {}
+
+func (x *WaitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_moves_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitsRequest.ProtoReflect.Descriptor instead.
+func (*WaitsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_moves_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *WaitsRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *WaitsRequest) GetLast() *durationpb.Duration {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+type WaitsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spells        []*Spell               `protobuf:"bytes,1,rep,name=spells,proto3" json:"spells,omitempty"` // oldest first; at most the latest 6,000
+	Length        *durationpb.Duration   `protobuf:"bytes,2,opt,name=length,proto3" json:"length,omitempty"` // of each
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitsResponse) Reset() {
+	*x = WaitsResponse{}
+	mi := &file_api_v1_moves_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitsResponse) ProtoMessage() {}
+
+func (x *WaitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_moves_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitsResponse.ProtoReflect.Descriptor instead.
+func (*WaitsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_moves_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *WaitsResponse) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+func (x *WaitsResponse) GetLength() *durationpb.Duration {
+	if x != nil {
+		return x.Length
+	}
+	return nil
+}
+
+// A Spell sums up the calls that ended within a short time.
+type Spell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"` // its start, by the gateway's clock
+	Calls         uint32                 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	Longest       *durationpb.Duration   `protobuf:"bytes,3,opt,name=longest,proto3" json:"longest,omitempty"` // from a call's arrival at the gateway until its outcome
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spell) Reset() {
+	*x = Spell{}
+	mi := &file_api_v1_moves_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spell) ProtoMessage() {}
+
+func (x *Spell) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_moves_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spell.ProtoReflect.Descriptor instead.
+func (*Spell) Descriptor() ([]byte, []int) {
+	return file_api_v1_moves_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Spell) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Spell) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Spell) GetLongest() *durationpb.Duration {
+	if x != nil {
+		return x.Longest
+	}
+	return nil
+}
+
 // Busiest spreads a group's busiest services over the others.
 type PlanRequest_Busiest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1831,7 +1999,7 @@ type PlanRequest_Busiest struct {
 
 func (x *PlanRequest_Busiest) Reset() {
 	*x = PlanRequest_Busiest{}
-	mi := &file_api_v1_moves_proto_msgTypes[24]
+	mi := &file_api_v1_moves_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2011,7 @@ func (x *PlanRequest_Busiest) String() string {
 func (*PlanRequest_Busiest) ProtoMessage() {}
 
 func (x *PlanRequest_Busiest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_moves_proto_msgTypes[24]
+	mi := &file_api_v1_moves_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2060,7 @@ type PlanRequest_Rebalance struct {
 
 func (x *PlanRequest_Rebalance) Reset() {
 	*x = PlanRequest_Rebalance{}
-	mi := &file_api_v1_moves_proto_msgTypes[25]
+	mi := &file_api_v1_moves_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2072,7 @@ func (x *PlanRequest_Rebalance) String() string {
 func (*PlanRequest_Rebalance) ProtoMessage() {}
 
 func (x *PlanRequest_Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_moves_proto_msgTypes[25]
+	mi := &file_api_v1_moves_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2267,17 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x03_onB\x06\n" +
 	"\x04_hotB\x11\n" +
 	"\x0f_moves_per_hourB\x11\n" +
-	"\x0f_bytes_per_hour*\xa2\x01\n" +
+	"\x0f_bytes_per_hour\"W\n" +
+	"\fWaitsRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12-\n" +
+	"\x04last\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04last\"n\n" +
+	"\rWaitsResponse\x12*\n" +
+	"\x06spells\x18\x01 \x03(\v2\x12.meridian.v1.SpellR\x06spells\x121\n" +
+	"\x06length\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06length\"~\n" +
+	"\x05Spell\x12*\n" +
+	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\rR\x05calls\x123\n" +
+	"\alongest\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\alongest*\xa2\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fPHASE_QUEUED\x10\x01\x12\x11\n" +
@@ -2124,7 +2302,7 @@ func file_api_v1_moves_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_moves_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_v1_moves_proto_goTypes = []any{
 	(Phase)(0),                    // 0: meridian.v1.Phase
 	(*Move)(nil),                  // 1: meridian.v1.Move
@@ -2151,46 +2329,54 @@ var file_api_v1_moves_proto_goTypes = []any{
 	(*Autopilot)(nil),             // 22: meridian.v1.Autopilot
 	(*GetAutopilotRequest)(nil),   // 23: meridian.v1.GetAutopilotRequest
 	(*SetAutopilotRequest)(nil),   // 24: meridian.v1.SetAutopilotRequest
-	(*PlanRequest_Busiest)(nil),   // 25: meridian.v1.PlanRequest.Busiest
-	(*PlanRequest_Rebalance)(nil), // 26: meridian.v1.PlanRequest.Rebalance
-	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*WaitsRequest)(nil),          // 25: meridian.v1.WaitsRequest
+	(*WaitsResponse)(nil),         // 26: meridian.v1.WaitsResponse
+	(*Spell)(nil),                 // 27: meridian.v1.Spell
+	(*PlanRequest_Busiest)(nil),   // 28: meridian.v1.PlanRequest.Busiest
+	(*PlanRequest_Rebalance)(nil), // 29: meridian.v1.PlanRequest.Rebalance
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
 }
 var file_api_v1_moves_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Move.phase:type_name -> meridian.v1.Phase
 	2,  // 1: meridian.v1.Move.timeline:type_name -> meridian.v1.Step
-	27, // 2: meridian.v1.Move.time_left:type_name -> google.protobuf.Duration
+	30, // 2: meridian.v1.Move.time_left:type_name -> google.protobuf.Duration
 	3,  // 3: meridian.v1.Move.receipt:type_name -> meridian.v1.Receipt
 	0,  // 4: meridian.v1.Step.phase:type_name -> meridian.v1.Phase
-	28, // 5: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
-	27, // 6: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
+	31, // 5: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
+	30, // 6: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
 	4,  // 7: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
 	5,  // 8: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
 	1,  // 9: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
 	8,  // 10: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
 	9,  // 11: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
-	27, // 12: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
+	30, // 12: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
 	10, // 13: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
-	27, // 14: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
+	30, // 14: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
 	1,  // 15: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
 	1,  // 16: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
 	8,  // 17: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
 	1,  // 18: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
 	8,  // 19: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
-	25, // 20: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
-	26, // 21: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
+	28, // 20: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
+	29, // 21: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
 	4,  // 22: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
 	9,  // 23: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
-	27, // 24: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
-	27, // 25: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
-	28, // 26: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
-	27, // 27: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
-	27, // 28: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	30, // 24: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
+	30, // 25: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
+	31, // 26: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
+	30, // 27: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
+	30, // 28: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
+	30, // 29: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
+	27, // 30: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
+	30, // 31: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
+	31, // 32: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
+	30, // 33: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_moves_proto_init() }
@@ -2206,14 +2392,14 @@ func file_api_v1_moves_proto_init() {
 		(*PlanRequest_Drain)(nil),
 	}
 	file_api_v1_moves_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_v1_moves_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_moves_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_moves_proto_rawDesc), len(file_api_v1_moves_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

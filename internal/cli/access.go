@@ -149,7 +149,7 @@ With --role it makes a new, short-lived token instead, for someone else or a wal
 		Example: "  meridian console\n  meridian console --role view --life 8h",
 		Args:    arguments(),
 		RunE: online(func(ctx context.Context, r *remote, _ []string) error {
-			token := r.token
+			token := r.config.Token
 			if role != "" {
 				issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{Subject: "console", Role: role, Life: durationpb.New(life)})
 				if err != nil {
@@ -157,7 +157,7 @@ With --role it makes a new, short-lived token instead, for someone else or a wal
 				}
 				token = issued.Secret
 			}
-			address := consoleURL(r.endpoints[0], token)
+			address := consoleURL(r.config.Gateways[0], token)
 			if r.json {
 				return printJSON(r.out, map[string]string{"url": address})
 			}

@@ -56,7 +56,7 @@ func (r *remote) explain(err error) error {
 	case connect.CodeCanceled:
 		return advise(text, "The grid may have had the request already.")
 	case connect.CodeUnavailable, connect.CodeDeadlineExceeded:
-		return advise(fmt.Errorf("no answer within %v, so the request may or may not take effect: %w", r.patience, text), checkStatus)
+		return advise(fmt.Errorf("no answer within %v, so the request may or may not take effect: %w", r.config.Timeout, text), checkStatus)
 	case connect.CodeResourceExhausted:
 		return advise(text, "Nothing was changed. Ask for less, or try again later.")
 	}
@@ -67,5 +67,5 @@ func (r *remote) noGateway(err error) error {
 	if r.dir != "" {
 		return advise(fmt.Errorf("the grid in %s is not running: %w", r.dir, err), `Start it again from its disks with "meridian up --detach".`)
 	}
-	return advise(fmt.Errorf("no gateway answers at %s: %w", strings.Join(r.endpoints, ", "), err), "Check --endpoint, and that the gateways are running.")
+	return advise(fmt.Errorf("no gateway answers at %s: %w", strings.Join(r.config.Gateways, ", "), err), "Check --endpoint, and that the gateways are running.")
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	apiv1 "meridian/api/v1"
 	"meridian/client"
 	"meridian/internal/grid"
 )
@@ -78,8 +77,9 @@ func callBody(stdin io.Reader, args []string) ([]byte, error) {
 
 func (r *remote) call(ctx context.Context, address, method string, body []byte) (client.Reply, error) {
 	// The client would wait for a grid that isn't running to come back, which a person doesn't want.
-	// A gateway refuses this request by itself, so it tests no more than that one is there.
-	if _, err := askOnce(ctx, r, r.api.Call, &apiv1.CallRequest{}); !r.reached {
+	if probe, err := client.Dial(ctx, r.config); err == nil {
+		probe.Close()
+	} else if _, answered := errors.AsType[*client.Error](err); !answered {
 		return client.Reply{}, r.explain(err)
 	}
 	said := make(chan struct{})

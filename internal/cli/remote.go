@@ -23,14 +23,12 @@ const resendPause = 250 * time.Millisecond
 
 // A remote is a grid, as one command sees it.
 type remote struct {
-	cmd       *cobra.Command
-	client    *client.Client
-	api       apiv1connect.GridClient
-	endpoints []string
-	token     string
-	dir       string        // of a local grid, or empty
-	patience  time.Duration // for one request, resends included
-	reached   bool          // a gateway has answered, so one that now doesn't is worth waiting for
+	cmd     *cobra.Command
+	client  *client.Client
+	api     apiv1connect.GridClient
+	config  client.Config
+	dir     string // of a local grid, or empty
+	reached bool   // a gateway has answered, so one that now doesn't is worth waiting for
 
 	json        bool
 	out, errOut io.Writer
@@ -53,23 +51,22 @@ func online(body func(ctx context.Context, r *remote, args []string) error) func
 // and a local grid's token is never sent to an endpoint that isn't its own.
 func dial(cmd *cobra.Command) (r *remote, err error) {
 	r = &remote{cmd: cmd, json: wantsJSON(cmd), out: cmd.OutOrStdout(), errOut: cmd.ErrOrStderr()}
-	r.patience, _ = cmd.Flags().GetDuration("timeout")
-	r.token = setting(cmd, "token", "MERIDIAN_TOKEN")
+	r.config.Timeout, _ = cmd.Flags().GetDuration("timeout")
+	r.config.Token = setting(cmd, "token", "MERIDIAN_TOKEN")
 	endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT")
 	if endpoints == "" || cmd.Flags().Changed("dir") && !cmd.Flags().Changed("endpoint") {
 		if err := r.findLocal(gridDir(cmd)); err != nil {
 			return nil, err
 		}
-	} else if r.endpoints = strings.Split(endpoints, ","); r.token == "" {
+	} else if r.config.Gateways = strings.Split(endpoints, ","); r.config.Token == "" {
 		return nil, advise(errors.New("--endpoint needs a token"), "Give --token, or set MERIDIAN_TOKEN.")
 	}
-	config := client.Config{Gateways: r.endpoints, Token: r.token, Timeout: r.patience, Connections: 1}
 	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
-		if config.CA, err = os.ReadFile(path); err != nil {
+		if r.config.CA, err = os.ReadFile(path); err != nil {
 			return nil, fmt.Errorf("--ca: %w", err)
 		}
 	}
-	if r.client, err = client.New(config); err != nil {
+	if r.client, err = client.New(r.config); err != nil {
 		return nil, err
 	}
 	r.api = r.client.Grid()
@@ -81,9 +78,9 @@ func (r *remote) findLocal(dir string) error {
 	if err != nil {
 		return err
 	}
-	r.dir, r.endpoints = dir, manifest.Gateways
-	if r.token == "" {
-		r.token = manifest.Token
+	r.dir, r.config.Gateways = dir, manifest.Gateways
+	if r.config.Token == "" {
+		r.config.Token = manifest.Token
 	}
 	return nil
 }
@@ -106,7 +103,7 @@ func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], req
 // ask sends a request until it is answered, and says meanwhile what it waits
 // for. The request must be safe to repeat, or carry a key that makes it so.
 func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.patience)
+	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
 	var waiting error
 	for {

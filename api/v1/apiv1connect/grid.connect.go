@@ -55,6 +55,8 @@ const (
 	GridMoveBackProcedure = "/meridian.v1.Grid/MoveBack"
 	// GridListMovesProcedure is the fully-qualified name of the Grid's ListMoves RPC.
 	GridListMovesProcedure = "/meridian.v1.Grid/ListMoves"
+	// GridWaitsProcedure is the fully-qualified name of the Grid's Waits RPC.
+	GridWaitsProcedure = "/meridian.v1.Grid/Waits"
 	// GridCancelProcedure is the fully-qualified name of the Grid's Cancel RPC.
 	GridCancelProcedure = "/meridian.v1.Grid/Cancel"
 	// GridSteerProcedure is the fully-qualified name of the Grid's Steer RPC.
@@ -117,6 +119,8 @@ type GridClient interface {
 	MoveBack(context.Context, *connect.Request[v1.MoveBackRequest]) (*connect.Response[v1.OrderResponse], error)
 	// ListMoves describes moves, and can wait for them to change. Role: view.
 	ListMoves(context.Context, *connect.Request[v1.ListMovesRequest]) (*connect.Response[v1.ListMovesResponse], error)
+	// Waits says how long clients' calls to a service have lately waited at this gateway. Role: view.
+	Waits(context.Context, *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error)
 	// Cancel aborts moves that have not been committed. Role: operate.
 	Cancel(context.Context, *connect.Request[v1.CancelRequest]) (*connect.Response[v1.CancelResponse], error)
 	// Steer pauses or resumes moves, or changes their copy rate. Role: operate.
@@ -231,6 +235,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+GridListMovesProcedure,
 			connect.WithSchema(gridMethods.ByName("ListMoves")),
+			connect.WithClientOptions(opts...),
+		),
+		waits: connect.NewClient[v1.WaitsRequest, v1.WaitsResponse](
+			httpClient,
+			baseURL+GridWaitsProcedure,
+			connect.WithSchema(gridMethods.ByName("Waits")),
 			connect.WithClientOptions(opts...),
 		),
 		cancel: connect.NewClient[v1.CancelRequest, v1.CancelResponse](
@@ -357,6 +367,7 @@ type gridClient struct {
 	order        *connect.Client[v1.OrderRequest, v1.OrderResponse]
 	moveBack     *connect.Client[v1.MoveBackRequest, v1.OrderResponse]
 	listMoves    *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	waits        *connect.Client[v1.WaitsRequest, v1.WaitsResponse]
 	cancel       *connect.Client[v1.CancelRequest, v1.CancelResponse]
 	steer        *connect.Client[v1.SteerRequest, v1.SteerResponse]
 	plan         *connect.Client[v1.PlanRequest, v1.PlanResponse]
@@ -430,6 +441,11 @@ func (c *gridClient) MoveBack(ctx context.Context, req *connect.Request[v1.MoveB
 // ListMoves calls meridian.v1.Grid.ListMoves.
 func (c *gridClient) ListMoves(ctx context.Context, req *connect.Request[v1.ListMovesRequest]) (*connect.Response[v1.ListMovesResponse], error) {
 	return c.listMoves.CallUnary(ctx, req)
+}
+
+// Waits calls meridian.v1.Grid.Waits.
+func (c *gridClient) Waits(ctx context.Context, req *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error) {
+	return c.waits.CallUnary(ctx, req)
 }
 
 // Cancel calls meridian.v1.Grid.Cancel.
@@ -546,6 +562,8 @@ type GridHandler interface {
 	MoveBack(context.Context, *connect.Request[v1.MoveBackRequest]) (*connect.Response[v1.OrderResponse], error)
 	// ListMoves describes moves, and can wait for them to change. Role: view.
 	ListMoves(context.Context, *connect.Request[v1.ListMovesRequest]) (*connect.Response[v1.ListMovesResponse], error)
+	// Waits says how long clients' calls to a service have lately waited at this gateway. Role: view.
+	Waits(context.Context, *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error)
 	// Cancel aborts moves that have not been committed. Role: operate.
 	Cancel(context.Context, *connect.Request[v1.CancelRequest]) (*connect.Response[v1.CancelResponse], error)
 	// Steer pauses or resumes moves, or changes their copy rate. Role: operate.
@@ -656,6 +674,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		GridListMovesProcedure,
 		svc.ListMoves,
 		connect.WithSchema(gridMethods.ByName("ListMoves")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridWaitsHandler := connect.NewUnaryHandler(
+		GridWaitsProcedure,
+		svc.Waits,
+		connect.WithSchema(gridMethods.ByName("Waits")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gridCancelHandler := connect.NewUnaryHandler(
@@ -790,6 +814,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridMoveBackHandler.ServeHTTP(w, r)
 		case GridListMovesProcedure:
 			gridListMovesHandler.ServeHTTP(w, r)
+		case GridWaitsProcedure:
+			gridWaitsHandler.ServeHTTP(w, r)
 		case GridCancelProcedure:
 			gridCancelHandler.ServeHTTP(w, r)
 		case GridSteerProcedure:
@@ -877,6 +903,10 @@ func (UnimplementedGridHandler) MoveBack(context.Context, *connect.Request[v1.Mo
 
 func (UnimplementedGridHandler) ListMoves(context.Context, *connect.Request[v1.ListMovesRequest]) (*connect.Response[v1.ListMovesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.ListMoves is not implemented"))
+}
+
+func (UnimplementedGridHandler) Waits(context.Context, *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Waits is not implemented"))
 }
 
 func (UnimplementedGridHandler) Cancel(context.Context, *connect.Request[v1.CancelRequest]) (*connect.Response[v1.CancelResponse], error) {

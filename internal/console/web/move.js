@@ -17,13 +17,17 @@ function span(m) {
   return { start, end, from: start - marginMs, to: end + marginMs };
 }
 
-// fetchWaits adds to the spells that the page has, as the gateway forgets them after a while.
-export async function fetchWaits(m, known = []) {
-  const { spells = [], length } = await ask("Waits", { address: m.address });
-  const fresh = spells.map((s) => ({ at: Date.parse(s.at), length: ms(length), calls: num(s.calls), longest: ms(s.longest) }));
-  const { from, to } = span(m);
-  const all = new Map([...known, ...fresh].map((s) => [s.at, s]));
-  return [...all.values()].filter((s) => s.at >= from && s.at < to);
+// fetchWaits returns the spells of calls around a move. Once the chart is full they are kept, as the
+// gateway forgets them after a while.
+export async function fetchWaits(m, known) {
+  if (known?.final) return known;
+  const { from, to } = span(m), now = Date.now();
+  const { spells = [], length } = await ask("Waits", { address: m.address, last: `${Math.ceil((now - from) / 1000) + 1}s` });
+  return {
+    final: ended(m) && now > to,
+    spells: spells.map((s) => ({ at: Date.parse(s.at), length: ms(length), calls: num(s.calls), longest: ms(s.longest) }))
+      .filter((s) => s.at >= from && s.at < to),
+  };
 }
 
 export function showMove({ move: m, waits }) {
@@ -34,7 +38,7 @@ export function showMove({ move: m, waits }) {
       h("h2", {}, `Move ${m.id}`, h("span.address", {}, m.address)),
       h("span.quiet", {}, `group ${num(m.source)} → ${num(m.destination)} · ${time(end - start)}`), phaseTag(m)),
     h("div.scroll", {},
-      chart(m, waits ?? []),
+      chart(m, waits?.spells ?? []),
       h("ul.key", {}, phases(m).map((p) => h(`li.${p.phase}`, {}, `${p.phase} ${time(p.until - p.at)}`))),
       m.receipt ? h("dl.receipt", {}, figures(receipt(m.receipt)))
         : h("p.quiet", {}, [note(m), m.waitingFor && !note(m).startsWith("waiting") && `waiting for ${m.waitingFor}`].filter(Boolean).join(" · "))));
