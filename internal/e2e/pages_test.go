@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// pages are those whose sh blocks are run, each page as one script in a new folder. In a page:
+//
+//	meridian call visits get    # prints 5     checks the output, or a part of it
+//	meridian status             # not run      is left out
+//	<!-- test: COMMAND -->                     is run but not shown: it sets the scene
+var pages = []string{"README.md", "docs/operating.md", "docs/runbook.md", "docs/writing-a-service.md"}
+
+var (
+	hiddenCommand = regexp.MustCompile(`^<!-- test: (.*) -->$`)
+	expectation   = regexp.MustCompile(`^(.*?)\s+# prints (.*)$`)
+	goRun         = regexp.MustCompile(`\bgo run \./cmd/meridian\b|(^|\s)\./(bin/)?meridian\b`)
+	// These have tests of their own, or are how this test was built and started.
+	testedElsewhere = regexp.MustCompile(`^(go (test|build|install)|git clone|meridian (demo|bench|sim))\b|# not run`)
+)
+
+// script returns the commands that a page shows.
+func script(page string) (commands []string) {
+	inBlock := false
+	for line := range strings.SplitSeq(strings.ReplaceAll(page, "\\\n", ""), "\n") {
+		line = strings.TrimSpace(line)
+		switch hidden := hiddenCommand.FindStringSubmatch(line); {
+		case strings.HasPrefix(line, "```"):
+			inBlock = line == "```sh"
+		case hidden != nil:
+			commands = append(commands, hidden[1])
+		case inBlock:
+			line = goRun.ReplaceAllString(line, "${1}meridian")
+			if m := expectation.FindStringSubmatch(line); m != nil {
+				line = fmt.Sprintf("output=$(%s); echo \"$output\"; [[ $output == *%s* ]]", m[1], quote(m[2]))
+			}
+			if line != "" && !testedElsewhere.MatchString(line) {
+				commands = append(commands, line)
+			}
+		}
+	}
+	return commands
+}
+
+func quote(s string) string { return "'" + strings.ReplaceAll(s, "'", `'\''`) + "'" }
+
+// prelude makes a script stop at its first failure, and gives pages a way to wait for a condition.
+const prelude = `set -euo pipefail
+trap 'echo "FAILED: $BASH_COMMAND"' ERR
+shows() { until [[ $("${@:2}" 2>&1) == *"$1"* ]]; do sleep 0.1; done; }
+`
+
+func TestThePagesCommandsWork(t *testing.T) {
+	for _, page := range pages {
+		t.Run(filepath.Base(page), func(t *testing.T) {
+			text, err := os.ReadFile(filepath.Join("../..", page))
+			if err != nil {
+				t.Fatal(err)
+			}
+			commands := strings.Join(script(string(text)), "\n")
+			for _, tool := range []string{"curl", "jq"} {
+				if _, err := exec.LookPath(tool); err != nil && strings.Contains(commands, tool+" ") {
+					t.Skipf("the page uses %s, which is not installed", tool)
+				}
+			}
+			newUser(t).runScript(prelude + commands)
+		})
+	}
+}
+
+func (u user) runScript(script string) {
+	if _, err := exec.LookPath("bash"); err != nil {
+		u.Skip("bash is not installed")
+	}
+	program, err := os.Executable()
+	u.must(err)
+	bin := u.TempDir()
+	u.must(os.Symlink(program, filepath.Join(bin, "meridian")))
+	u.must(os.Symlink(program, filepath.Join(bin, "fault")))
+
+	ctx, cancel := context.WithTimeout(u.Context(), patience)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "bash", "-c", script)
+	cmd.Dir = u.home
+	cmd.Env = append(cmd.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
+	cmd.WaitDelay = patience / 10
+	output, err := cmd.CombinedOutput()
+	u.Logf("%s", output)
+	u.must(err)
+}
