@@ -211,7 +211,7 @@ func (p *instance) replyTo(args []uint64) {
 
 func (p *instance) setTimer(args []uint64) {
 	name, at := p.limited(args, "a timer's name", MaxName), int64(args[2])
-	method, body := p.limited(args[3:], "a method's name", MaxName), p.limited(args[5:], "a timer's body", MaxBody)
+	method, body := p.limited(args[3:], "a method's name", MaxName), p.limited(args[5:], "a timer's body", MaxContext)
 	p.must(p.use(priceEffect, len(name)+len(method)+len(body)).SetTimer(name, at, method, body))
 }
 

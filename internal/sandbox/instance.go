@@ -106,6 +106,7 @@ func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	err = p.deliver()
 	p.host, p.message = nil, nil
 	left := int64(p.fuel.Get()) - p.owed - p.memory.reset()
+	runtime.KeepAlive(p) // or its memory could be unmapped during the reset
 	if left < 0 {
 		return fuel, ErrOutOfFuel
 	}

@@ -6,8 +6,8 @@ import "meridian/internal/sandbox/rewrite"
 
 // Sizes, in bytes.
 const (
-	MaxBody    = 1 << 20  // of a call, a reply or a timer
-	MaxContext = 64 << 10 // attached to a call, for its outcome
+	MaxBody    = 1 << 20 // of a call or a reply
+	MaxContext = 3 << 10 // what waits for a later handler: a call's context, or a timer's body
 	MaxKey     = 512
 	MaxValue   = 1 << 20
 	MaxName    = 255 // of an address, a method or a timer

@@ -2,9 +2,12 @@ package sandbox
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+	"weak"
 )
 
 func TestGoGuest(t *testing.T) {
@@ -45,6 +48,7 @@ func checkReset(t testing.TB, program Program) {
 	if len(m.guest) != m.imageSize || string(m.guest[:n]) != string(m.image[:n]) {
 		t.Fatal("memory was not put back")
 	}
+	runtime.KeepAlive(program)
 }
 
 func TestHistoryDoesNotMatter(t *testing.T) {
@@ -146,5 +150,23 @@ func TestGoGuestsStartWarm(t *testing.T) {
 	p := probe(t)
 	if extra := runCall(p, "allocate", "").used - runCall(p, "empty", "").used; extra > 15_000 {
 		t.Errorf("four allocations cost %d fuel", extra)
+	}
+}
+
+func TestWhatIsUnreachableIsFreed(t *testing.T) {
+	e, _ := NewEngine(t.TempDir())
+	p, err := e.Load(greeterCode(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.Close()
+	if _, err := e.Load(greeterCode(t)); err != errClosed || runCall(p, "greet", "Ann").err != "" {
+		t.Errorf("after Close, Load gave %v, or the Program stopped working", err)
+	}
+	memory, code := weak.Make(p.(*instance).memory), weak.Make(p.(*instance).compiled)
+	for deadline := time.Now().Add(time.Minute); memory.Value() != nil || code.Value() != nil; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatal("the instance or its code is still there")
+		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // A real grid's limits, in bytes.
 const (
 	maxBody    = 1 << 20
-	maxContext = 64 << 10
+	maxContext = 3 << 10
 	maxKey     = 512
 	maxValue   = 1 << 20
 	maxName    = 255
@@ -177,7 +177,7 @@ func (h *handling) ReplyTo(ticket uint64, body []byte) error {
 
 func (h *handling) SetTimer(name string, at int64, method string, body []byte) {
 	limit("a name", max(len(name), len(method)), maxName)
-	limit("a timer's body", len(body), maxBody)
+	limit("a timer's body", len(body), maxContext)
 	h.timers[name] = timer{at, method, bytes.Clone(body)}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // Limits on code, which bound the engine's stack and its work of compiling. A Go
-// module of 7 MB, with templates, XML and cryptography, uses a third or less of each.
+// module of 7 MB, with templates, XML and cryptography, is well within them.
 const (
 	maxFrame     = 2 << 20   // bytes
 	maxAllFrames = 96 << 20  // of all functions; it grows with the compiler's linear work
