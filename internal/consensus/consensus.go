@@ -1,0 +1,385 @@
+// Package consensus keeps one group's log with etcd's raft, and doesn't trust its own disk.
+//
+// Raft supplies elections and replication. This package adds the timers, which are seeded so that a
+// simulation replays; the writes, which overlap with sending; and recovery (trust.go), because plain Raft
+// loses committed entries when a replica comes back with an older disk.
+//
+// The log is independent of the state. A replica that is behind the leader's log is given a new base and
+// goes on taking entries at once; fetching a state for that base is its owner's business, however long it
+// takes. So catching up never races with the truncation of anyone's log.
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/grid"
+	"meridian/internal/wal"
+	"meridian/internal/world"
+)
+
+// TickInterval is how often Tick is to be called, and so how often a leader sends heartbeats.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	maxMessageBytes  = 1 << 20
+	maxInflight      = 256
+	maxInflightBytes = 8 << 20
+	transferTicks    = 10 // after which a hand-over that hasn't happened is given up
+)
+
+// Config is what a Node needs.
+type Config struct {
+	Self     grid.NodeID
+	Replicas int
+	OldDisks int // tolerated when no majority of the replicas has stayed up
+
+	Log   *wal.Log
+	World world.World
+	Lane  world.Lane // on which all methods of the Node are called
+	Disk  world.Lane // for flushes
+
+	// Changed is called on Lane when the node has got on by itself. The owner then calls Drive.
+	Changed func()
+	// Failed is called when the log can't be written or read.
+	Failed func(error)
+	Event  func(name string)
+}
+
+// A Node is one replica's part in its group's consensus. It only collects what it is given: nothing is
+// sent or written until Drive.
+type Node struct {
+	Config
+	raft  *raft.RawNode
+	peers []peer // by index; this node's own is unused
+	trust trust
+	vote  election
+
+	role   raft.StateType
+	term   uint64
+	lead   uint64 // raft's id, or 0
+	commit uint64
+	floor  uint64 // every replica's log reaches this far
+	eager  bool
+
+	flushing bool
+	waiting  []*pb.Message // to be delivered once all that is now in the log's view is on disk
+}
+
+// A peer is another replica as we last heard of it.
+type peer struct {
+	standing
+	heardAt time.Duration
+
+	// While we lead:
+	id       uint64 // under which raft tracks it
+	fence    uint64 // the entry whose safety will admit it, if it is recovering
+	fencedAt time.Duration
+	flowing  bool        // its last response accepted an append
+	held     *pb.Message // an append that only brings the commit index, and may be overtaken
+}
+
+// Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
+const learnerIDs = 100
+
+func voterID(index int) uint64 { return uint64(index) + 1 }
+func indexOf(id uint64) int    { return int(id%learnerIDs) - 1 }
+
+// Found writes the log of a founding member: every founder starts from the same base.
+func Found(log *wal.Log, base uint64) error {
+	log.Reset(base, 1)
+	log.SetState(wal.State{Term: 1, Commit: base})
+	return log.Pending().Flush()
+}
+
+// New starts a node, which trusts nothing that it finds in the log until its peers have vouched for it.
+func New(c Config) (*Node, error) {
+	n := &Node{Config: c, peers: make([]peer, c.Replicas)}
+	state, _, _ := storage{n}.InitialState()
+	n.term, n.commit = state.GetTerm(), state.GetCommit()
+	var err error
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID: n.id(), Storage: storage{n}, Applied: n.commit, Logger: quiet{},
+		HeartbeatTick: 1, ElectionTick: transferTicks, PreVote: true, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
+		DisableProposalForwarding: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	base, _ := c.Log.Base()
+	n.trust.blank = base == 0 || c.Log.Damaged()
+	n.vote.ledAt = c.World.Elapsed()
+	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*rankGap
+	n.Distrust()
+	return n, nil
+}
+
+func (n *Node) id() uint64 { return voterID(int(n.Self.Index)) }
+
+// others yields the peers.
+func (n *Node) others(yield func(int, *peer) bool) {
+	for i := range n.peers {
+		if i != int(n.Self.Index) && !yield(i, &n.peers[i]) {
+			return
+		}
+	}
+}
+
+// Commit returns the index up to which entries may be applied.
+func (n *Node) Commit() uint64 { return n.commit }
+
+// Term returns the current term.
+func (n *Node) Term() uint64 { return n.term }
+
+// Leading reports whether this node leads.
+func (n *Node) Leading() bool { return n.role == raft.StateLeader }
+
+// Leadership returns who leads, as far as this node knows.
+func (n *Node) Leadership() grid.Leadership {
+	if n.lead == raft.None {
+		return grid.Leadership{Term: n.term}
+	}
+	return grid.Leadership{Term: n.term, Index: uint16(indexOf(n.lead)), Known: true}
+}
+
+// Floor returns an index that every replica's log is known to reach.
+func (n *Node) Floor() uint64 { return n.floor }
+
+// Live reports whether a peer counts, and has been heard from lately. Only a leader hears from all.
+func (n *Node) Live(index int) bool {
+	if index == int(n.Self.Index) {
+		return n.Trusted()
+	}
+	p := &n.peers[index]
+	return p.life != 0 && !p.recovering && n.World.Elapsed()-p.heardAt < electionTimeout
+}
+
+// SetEager says whether followers should hear of each commit at once. Otherwise they hear with the next
+// entry or heartbeat, which halves the packets.
+func (n *Node) SetEager(eager bool) {
+	if n.eager = eager; eager {
+		n.releaseHeld()
+	}
+}
+
+// Propose appends an entry, and reports false if this node can't just now.
+func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
+
+// Tick lets time pass.
+func (n *Node) Tick() {
+	if n.Leading() {
+		n.releaseHeld()
+		n.raft.Tick()
+		n.checkQuorum()
+		n.admit()
+		n.findFloor()
+		return
+	}
+	n.countVotes()
+	n.maybeCampaign()
+}
+
+func (n *Node) findFloor() {
+	match := n.matches()
+	n.floor = n.commit
+	for i := range n.others {
+		n.floor = min(n.floor, match[i])
+	}
+}
+
+// Drive sends and writes all that is ready.
+func (n *Node) Drive() {
+	for {
+		n.skipApply()
+		if !n.raft.HasReady() {
+			if !n.flush() {
+				return
+			}
+			continue
+		}
+		ready := n.raft.Ready()
+		if ready.HardState != nil {
+			n.term = ready.HardState.GetTerm()
+		}
+		for _, m := range ready.Messages {
+			if m.GetTo() == raft.LocalAppendThread {
+				n.write(m)
+			}
+		}
+		if ready.SoftState != nil {
+			n.changeRole(ready.SoftState)
+		}
+		for _, m := range ready.Messages {
+			if !raft.IsLocalMsgTarget(m.GetTo()) {
+				n.send(m)
+			}
+		}
+	}
+}
+
+// skipApply tells raft that whatever is committed has been applied. The owner reads entries from the log
+// at its own pace, and need not wait for this replica's disk to do so.
+func (n *Node) skipApply() {
+	if status := n.raft.BasicStatus(); status.GetCommit() > status.Applied {
+		n.step(&pb.Message{
+			Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*pb.Entry{{Index: status.Commit}},
+		})
+	}
+}
+
+// step ignores errors: they mean that a message came too late to matter.
+func (n *Node) step(m *pb.Message) { _ = n.raft.Step(m) }
+
+func (n *Node) write(m *pb.Message) {
+	if m.Snapshot != nil {
+		n.Event("log rebased")
+		n.Log.Reset(m.Snapshot.Metadata.GetIndex(), m.Snapshot.Metadata.GetTerm())
+		n.Distrust()
+	}
+	if len(m.Entries) > 0 {
+		entries := make([]wal.Entry, len(m.Entries))
+		for i, e := range m.Entries {
+			entries[i] = wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+		}
+		n.Log.Append(entries)
+	}
+	if m.Term != nil {
+		n.commit = m.GetCommit()
+		n.Log.SetState(wal.State{Term: m.GetTerm(), Vote: m.GetVote(), Commit: n.commit})
+	}
+	n.waiting = append(n.waiting, m.Responses...)
+}
+
+// flush starts the next write, if none is under way. It reports whether it delivered anything instead.
+func (n *Node) flush() bool {
+	if n.flushing {
+		return false
+	}
+	batch, responses := n.Log.Pending(), n.waiting
+	n.waiting = nil
+	if batch == nil {
+		n.deliver(responses)
+		return len(responses) > 0
+	}
+	n.flushing = true
+	n.Disk.Do(func() {
+		if err := batch.Flush(); err != nil {
+			n.Failed(err)
+			return
+		}
+		n.Lane.Do(func() {
+			n.flushing = false
+			n.deliver(responses)
+			n.admit()
+			n.Changed()
+		})
+	})
+	return false
+}
+
+func (n *Node) deliver(responses []*pb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == n.id() {
+			n.step(m)
+		} else {
+			n.send(m)
+		}
+	}
+}
+
+func (n *Node) changeRole(state *raft.SoftState) {
+	began := state.RaftState == raft.StateLeader
+	n.role, n.lead = state.RaftState, state.Lead
+	for _, p := range n.others {
+		p.held = nil
+	}
+	if began {
+		n.Event("elected")
+		n.takeOffice()
+	}
+}
+
+func (n *Node) releaseHeld() {
+	for i, p := range n.others {
+		if p.held != nil {
+			n.transmit(i, p.held)
+			p.held = nil
+		}
+	}
+}
+
+func (n *Node) send(m *pb.Message) {
+	to := indexOf(m.GetTo())
+	p := &n.peers[to]
+	if fromLeader(m.GetType()) {
+		if !n.Leading() || m.GetTo() != p.id {
+			return
+		}
+		if m.GetType() == pb.MsgApp {
+			if p.held = nil; len(m.Entries) == 0 && p.flowing && !n.eager {
+				p.held = m
+				return
+			}
+		}
+	}
+	n.transmit(to, m)
+	if m.GetType() == pb.MsgSnap {
+		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // it is only a position, so it is sent already
+	}
+}
+
+func fromLeader(t pb.MessageType) bool {
+	return t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap || t == pb.MsgTimeoutNow
+}
+
+func (n *Node) transmit(to int, m *pb.Message) {
+	p := &n.peers[to]
+	e := envelope{standing: n.trust.standing, toLife: p.life, message: m}
+	if n.Leading() {
+		e.floor, e.admitted = n.floor, n.admits(to)
+	}
+	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, grid.Urgent, e.frame())
+}
+
+// Receive takes a grid.FrameConsensus without its first byte. One that is malformed is dropped.
+func (n *Node) Receive(from int, content []byte) {
+	e, err := decodeEnvelope(content)
+	if err != nil || from >= n.Replicas || from == int(n.Self.Index) {
+		return
+	}
+	n.meet(from, e.standing)
+	m := e.message
+	if m == nil {
+		return
+	}
+	if e.toLife != 0 && e.toLife != n.trust.life && m.GetType() != pb.MsgPreVote && m.GetType() != pb.MsgVote {
+		n.transmit(from, nil) // it was meant for a life that knew more than we do
+		return
+	}
+	m.From, m.To = new(voterID(from)), new(n.id())
+	switch p := &n.peers[from]; m.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		n.onVoteRequest(from, m)
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+		n.onVote(from, m)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if n.Leading() {
+			m.From = new(p.id)
+			p.flowing = m.GetType() == pb.MsgAppResp && !m.GetReject() || m.GetType() == pb.MsgHeartbeatResp && p.flowing
+		}
+		n.step(m)
+		n.admit()
+	default:
+		if m.GetTerm() >= n.term {
+			n.heardLeader()
+			n.floor = e.floor
+			n.trust.admitted = n.trust.admitted || e.admitted && e.toLife == n.trust.life
+		}
+		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && n.trust.fit {
+			n.step(m)
+		}
+	}
+}

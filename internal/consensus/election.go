@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/grid"
+)
+
+// Raft draws its election timeouts from a source that can't be seeded, so only leaders are ticked, and
+// the timers are here. Time only decides when to try: no timeout makes a wrong answer possible.
+const (
+	electionTimeout = 300 * time.Millisecond // of silence from the leader; also how long its lease on our vote lasts
+	electionSpread  = 150 * time.Millisecond
+	rankGap         = 15 * time.Millisecond  // between replicas that learn at the same moment that the leader is gone
+	vetoTime        = 150 * time.Millisecond // for a replica with a newer log to object, if we rely on OldDisks
+	quorumTimeout   = 2 * electionTimeout    // of silence from its followers, after which a leader steps down
+)
+
+type election struct {
+	at           time.Duration // when to campaign next
+	ledAt        time.Duration // when a leader was last heard
+	leased       bool
+	tookOfficeAt time.Duration
+	waited       bool // the last round that we won relied on OldDisks
+
+	// The votes of the round in progress. Raft sees none until there are enough by our count.
+	round   round
+	begunAt time.Duration
+	grants  [grid.MaxReplicas]grant
+	vetoed  bool
+}
+
+type round struct {
+	kind pb.MessageType
+	term uint64
+}
+
+type grant struct {
+	message *pb.Message
+	voter   standing
+}
+
+func (n *Node) heardLeader() {
+	n.vote.ledAt, n.vote.leased = n.World.Elapsed(), true
+	n.postpone(electionTimeout)
+}
+
+func (n *Node) postpone(least time.Duration) {
+	n.vote.at = n.World.Elapsed() + least + time.Duration(n.World.Random()%uint64(electionSpread))
+}
+
+// Lost takes the hint that a peer's connection broke. If it led, there is no need to wait out the timeout.
+func (n *Node) Lost(index int) {
+	if index >= n.Replicas {
+		return
+	}
+	n.peers[index].heardAt -= electionTimeout
+	if n.lead != voterID(index) || n.Leading() {
+		return
+	}
+	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * rankGap
+	n.vote.leased, n.vote.at = false, n.World.Elapsed()+wait
+	n.Lane.After(wait, func() {
+		n.maybeCampaign()
+		n.Changed()
+	})
+}
+
+func (n *Node) maybeCampaign() {
+	now := n.World.Elapsed()
+	if n.Leading() || now < n.vote.at {
+		return
+	}
+	// One that would be slow to serve lets the others go first. It still tries: its log may be the newest.
+	if slow := !n.trust.fit || n.trust.lag > caughtUpEntries; slow && now < n.vote.ledAt+2*electionTimeout+electionSpread {
+		return
+	}
+	n.postpone(electionTimeout)
+	n.vote.round = round{}
+	if n.Log.Last() == 0 { // an empty disk never founds a group
+		_ = n.raft.ForgetLeader()
+		n.greet()
+		return
+	}
+	_ = n.raft.Campaign()
+}
+
+func (n *Node) onVoteRequest(from int, m *pb.Message) {
+	handOver := len(m.Context) > 0
+	if !handOver && (n.Leading() || n.vote.leased && n.World.Elapsed()-n.vote.ledAt < electionTimeout) {
+		n.transmit(from, nil)
+		return
+	}
+	status := n.raft.BasicStatus()
+	if m.GetTerm() == status.GetTerm() && status.GetVote() == m.GetFrom() {
+		// Raft would repeat its vote, but the asker may have forgotten that it has already led this term.
+		if m.GetType() == pb.MsgPreVote {
+			n.transmit(from, &pb.Message{Type: pb.MsgPreVoteResp.Enum(), Term: status.Term, Reject: new(true)})
+		}
+		return
+	}
+	last := n.Log.Last()
+	lastTerm, _ := n.Log.Term(last)
+	if m.GetTerm() > status.GetTerm() && (m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last) {
+		n.vote.at = max(n.vote.at, n.World.Elapsed()+electionSpread) // don't split the vote that we are about to give
+	}
+	n.step(m)
+}
+
+func (n *Node) onVote(from int, m *pb.Message) {
+	v := &n.vote
+	current, ok := n.currentRound()
+	if ok && v.round != current {
+		v.round, v.begunAt, v.grants, v.vetoed = current, n.World.Elapsed(), [grid.MaxReplicas]grant{}, false
+	}
+	switch {
+	case m.GetReject():
+		v.vetoed = true
+		n.step(m)
+	case ok && current == (round{m.GetType(), m.GetTerm()}):
+		v.grants[from] = grant{m, n.peers[from].standing}
+		n.countVotes()
+	}
+}
+
+func (n *Node) currentRound() (round, bool) {
+	switch status := n.raft.BasicStatus(); status.RaftState {
+	case raft.StatePreCandidate:
+		return round{pb.MsgPreVoteResp, status.GetTerm() + 1}, true
+	case raft.StateCandidate:
+		return round{pb.MsgVoteResp, status.GetTerm()}, true
+	}
+	return round{}, false
+}
+
+func (n *Node) countVotes() {
+	v := &n.vote
+	if current, ok := n.currentRound(); !ok || v.round != current {
+		return
+	}
+	var voters quorum
+	voters.add(n.trust.standing)
+	for _, g := range v.grants {
+		if g.message != nil {
+			voters.add(g.voter)
+		}
+	}
+	now := n.World.Elapsed()
+	waited := now-v.ledAt >= patience && !v.vetoed && (v.round.kind == pb.MsgVoteResp || now-v.begunAt >= vetoTime)
+	if !n.enough(voters, waited) {
+		return
+	}
+	if v.waited = !n.enough(voters, false); v.waited {
+		n.Event("relied on old disks being few")
+	}
+	v.round = round{}
+	n.postpone(electionTimeout)
+	for _, g := range v.grants {
+		if g.message != nil {
+			n.step(g.message)
+		}
+	}
+}
+
+// checkQuorum steps down if a majority has gone silent, so that those who can still hear us are free to vote.
+func (n *Node) checkQuorum() {
+	now, heard := n.World.Elapsed(), 1
+	for _, p := range n.others {
+		if now-max(p.heardAt, n.vote.tookOfficeAt) < quorumTimeout {
+			heard++
+		}
+	}
+	n.vote.ledAt, n.vote.leased = now, false
+	n.postpone(electionTimeout)
+	if heard >= grid.Majority(n.Replicas) {
+		return
+	}
+	n.Event("leader stepped down")
+	for range 2 { // the first clears raft's own record of who is active
+		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
+
+// HandOver asks a peer to take over as leader.
+func (n *Node) HandOver(index int) { n.raft.TransferLeader(voterID(index)) }

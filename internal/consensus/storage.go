@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// storage shows raft the log.
+type storage struct{ *Node }
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	state := s.Log.State()
+	base, _ := s.Log.Base()
+	commit := max(base, min(state.Commit, s.Log.Last())) // a damaged log may have lost what was committed
+	return &pb.HardState{Term: new(state.Term), Vote: new(state.Vote), Commit: new(commit)}, s.members(), nil
+}
+
+// members never change: a machine that replaces another takes its index.
+func (s storage) members() *pb.ConfState {
+	members := &pb.ConfState{AutoLeave: new(false)}
+	for i := range s.Replicas {
+		members.Voters = append(members.Voters, voterID(i))
+	}
+	return members
+}
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	if base, _ := s.Log.Base(); lo <= base {
+		return nil, raft.ErrCompacted
+	}
+	stored, err := s.Log.Entries(lo, hi, int(min(maxSize, maxInflightBytes)))
+	if err != nil {
+		s.Failed(err)
+		return nil, raft.ErrCompacted // the one error that raft survives
+	}
+	entries := make([]*pb.Entry, len(stored))
+	for i := range stored {
+		entries[i] = &pb.Entry{Index: &stored[i].Index, Term: &stored[i].Term, Data: stored[i].Data}
+	}
+	return entries, nil
+}
+
+func (s storage) Term(i uint64) (uint64, error) {
+	if term, ok := s.Log.Term(i); ok {
+		return term, nil
+	}
+	if i > s.Log.Last() {
+		return 0, raft.ErrUnavailable
+	}
+	return 0, raft.ErrCompacted
+}
+
+func (s storage) LastIndex() (uint64, error) { return s.Log.Last(), nil }
+
+func (s storage) FirstIndex() (uint64, error) {
+	base, _ := s.Log.Base()
+	return base + 1, nil
+}
+
+// Snapshot holds no state, only a committed position from which a follower's log can go on.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	term, ok := s.Log.Term(s.commit)
+	if !ok {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.commit), Term: new(term), ConfState: s.members()}}, nil
+}
+
+// quiet is raft's logger. The replica logs what an operator needs; a broken invariant still panics.
+type quiet struct{}
+
+func (quiet) Debug(...any)                   {}
+func (quiet) Debugf(string, ...any)          {}
+func (quiet) Info(...any)                    {}
+func (quiet) Infof(string, ...any)           {}
+func (quiet) Warning(...any)                 {}
+func (quiet) Warningf(string, ...any)        {}
+func (quiet) Error(...any)                   {}
+func (quiet) Errorf(string, ...any)          {}
+func (quiet) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quiet) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (quiet) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quiet) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

@@ -1,0 +1,291 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"meridian/internal/grid"
+)
+
+// A replica can't tell that its disk is old: checksums and marks roll back with it. So every start is a
+// new life, with a random name, that begins by recovering: it takes the log as a learner, and its votes
+// and acknowledgements don't count.
+//
+// When a leader first hears of a life, it appends an entry: that life's fence. The life is admitted once
+// it holds its fence, and so do enough others. Then nothing that it has forgotten can matter:
+//
+//   - What it once acknowledged, if that was committed, is in the leader's log before the fence.
+//   - A vote that it once gave went to a candidate that was campaigning before the fence existed. Any
+//     quorum for that candidate shares an honest replica with those that hold the fence. If that replica
+//     voted first, it refused the fence; if it took the fence first, it refused the candidate's older log.
+//
+// Enough, for a fence and for an election alike, is one of these:
+//
+//   - A majority that counts. This needs no assumption about any disk.
+//   - Every replica, a majority of them with a disk that isn't known to be bad. The newest log then wins.
+//   - After a short wait for either of those, a majority plus OldDisks, none known to be bad. Whichever
+//     OldDisks of them have forgotten, an honest majority is left.
+//
+// The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
+// argument for a cold start, and adds membership changes that can themselves be forgotten.
+
+const (
+	// patience is how long a group waits for more replicas before it relies on OldDisks.
+	patience  = 2 * time.Second
+	vouchTime = 30 * time.Second
+	// caughtUpEntries is how far a replica's state may trail its log for it to count as caught up.
+	caughtUpEntries = 256
+)
+
+// A standing is what a replica says of itself in every message.
+type standing struct {
+	life       uint64
+	recovering bool
+	blank      bool // it knows that its disk was empty or damaged
+}
+
+type trust struct {
+	standing
+	admitted     bool
+	fit          bool // its state is usable
+	lag          uint64
+	vouchedUntil time.Duration // by the operator, for all disks
+
+	// While we lead:
+	fence  uint64 // our own first entry
+	proven uint64 // the highest fence that enough replicas hold
+	match  [grid.MaxReplicas]uint64
+}
+
+// A quorum counts replicas by how far they can be believed.
+type quorum struct{ counted, restarted, blank int }
+
+func (q *quorum) add(s standing) {
+	switch {
+	case !s.recovering:
+		q.counted++
+	case !s.blank:
+		q.restarted++
+	default:
+		q.blank++
+	}
+}
+
+func (n *Node) enough(q quorum, waited bool) bool {
+	majority, disks := grid.Majority(n.Replicas), q.counted+q.restarted
+	return q.counted >= majority ||
+		disks >= majority && disks+q.blank == n.Replicas ||
+		waited && disks >= majority+n.oldDisks()
+}
+
+func (n *Node) oldDisks() int {
+	if n.World.Elapsed() < n.trust.vouchedUntil {
+		return 0
+	}
+	return n.OldDisks
+}
+
+// Trusted reports whether this replica has caught up, and counts.
+func (n *Node) Trusted() bool { return !n.trust.recovering }
+
+// Vouch takes the operator's word that no disk is old, for long enough to get the group going.
+func (n *Node) Vouch() { n.trust.vouchedUntil = n.World.Elapsed() + vouchTime }
+
+// Distrust begins a new life. It is for a replica that has lost its state.
+func (n *Node) Distrust() {
+	n.trust.life = n.World.Random() | 1
+	n.trust.recovering, n.trust.admitted, n.trust.fit = true, false, false
+	n.greet()
+}
+
+func (n *Node) greet() {
+	for i := range n.others {
+		n.transmit(i, nil)
+	}
+}
+
+// SetState tells the node how far its owner has applied the log, and whether that state is fit for use.
+func (n *Node) SetState(applied uint64, fit bool) {
+	t := &n.trust
+	t.fit, t.lag = fit, n.commit-min(n.commit, applied)
+	if n.Leading() && t.proven >= t.fence {
+		t.admitted = true
+	}
+	if t.recovering && t.admitted && fit && t.lag <= caughtUpEntries {
+		n.Event("admitted")
+		t.recovering, t.blank = false, false
+		if n.Log.Damaged() {
+			n.Log.Healed()
+		}
+		n.greet()
+	}
+}
+
+// meet notes what a peer says of itself. Messages may be reordered, but a life never stops counting.
+func (n *Node) meet(index int, s standing) {
+	p := &n.peers[index]
+	p.heardAt = n.World.Elapsed()
+	reborn := s.life != p.life
+	if !reborn && (s.recovering || !p.recovering) {
+		return
+	}
+	p.standing = s
+	if !n.Leading() {
+		return
+	}
+	if reborn {
+		p.fence = 0
+	}
+	n.track(index)
+	n.fence()
+}
+
+// takeOffice starts a term as leader.
+func (n *Node) takeOffice() {
+	t := &n.trust
+	t.fence, t.proven = n.Log.Last(), 0
+	if n.Trusted() {
+		t.fence = 0
+	}
+	now := n.World.Elapsed()
+	n.vote.tookOfficeAt = now
+	for i, p := range n.others {
+		p.fence, p.fencedAt, p.flowing = n.Log.Last(), now, false
+		if p.id = voterID(i); n.idFor(i) != p.id {
+			n.track(i)
+		}
+	}
+}
+
+// idFor says whether a peer's acknowledgements may commit entries. None may while our own don't count,
+// since raft would add ours to them.
+func (n *Node) idFor(index int) uint64 {
+	if n.peers[index].recovering || n.trust.proven < n.trust.fence {
+		return voterID(index) + learnerIDs
+	}
+	return voterID(index)
+}
+
+// track has raft forget all that a peer has acknowledged, and start afresh with it. The change is this
+// leader's own and not in the log: the voters stay the same, so no quorum changes.
+func (n *Node) track(index int) {
+	p := &n.peers[index]
+	p.id, p.flowing, p.held = n.idFor(index), false, nil
+	change := func(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
+		return &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(id)}
+	}
+	voter, learner := voterID(index), voterID(index)+learnerIDs
+	changes := []*pb.ConfChangeSingle{
+		change(pb.ConfChangeRemoveNode, voter), change(pb.ConfChangeAddNode, voter), change(pb.ConfChangeRemoveNode, learner),
+	}
+	if p.id == learner {
+		changes = append(changes, change(pb.ConfChangeAddLearnerNode, learner))
+	}
+	n.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: changes})
+	n.trust.match[index] = 0
+}
+
+// fence gives a fence to each recovering peer that has none.
+func (n *Node) fence() {
+	for _, p := range n.others {
+		if p.recovering && p.fence == 0 && n.Propose(nil) {
+			p.fencedAt = n.World.Elapsed()
+			n.Drive()
+			p.fence = n.Log.Last()
+		}
+	}
+}
+
+// matches returns how far each replica's present life has acknowledged our log.
+func (n *Node) matches() *[grid.MaxReplicas]uint64 {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if i := indexOf(id); id == n.id() || id == n.peers[i].id {
+			n.trust.match[i] = progress.Match
+		}
+	})
+	return &n.trust.match
+}
+
+// admit finds out which fences enough replicas hold.
+func (n *Node) admit() {
+	t := &n.trust
+	recovering := t.proven < t.fence
+	for _, p := range n.others {
+		recovering = recovering || p.recovering
+	}
+	if !n.Leading() || !recovering {
+		return
+	}
+	n.fence()
+	if status := n.raft.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != n.term {
+		return
+	}
+	n.matches()
+	alone := t.proven < t.fence
+	n.prove(t.fence, n.vote.tookOfficeAt)
+	for _, p := range n.others {
+		if p.recovering {
+			n.prove(p.fence, p.fencedAt)
+		}
+	}
+	if alone && t.proven >= t.fence {
+		for i, p := range n.others {
+			if p.id != n.idFor(i) {
+				n.track(i)
+			}
+		}
+	}
+}
+
+func (n *Node) prove(fence uint64, since time.Duration) {
+	t := &n.trust
+	if fence <= t.proven {
+		return
+	}
+	var holders quorum
+	if t.match[n.Self.Index] >= fence {
+		holders.add(t.standing)
+	}
+	for i, p := range n.others {
+		if t.match[i] >= fence {
+			holders.add(p.standing)
+		}
+	}
+	if n.enough(holders, n.vote.waited || n.World.Elapsed()-since >= patience) {
+		t.proven = fence
+	}
+}
+
+// admits reports whether we, as leader, admit a peer's present life.
+func (n *Node) admits(index int) bool {
+	p, t := &n.peers[index], &n.trust
+	return p.recovering && p.fence != 0 && p.fence <= t.proven && t.match[index] >= p.fence
+}
+
+// WaitingFor says in words why this replica isn't serving, or nothing if it is.
+func (n *Node) WaitingFor() string {
+	var present quorum
+	present.add(n.trust.standing)
+	for _, p := range n.others {
+		if p.life != 0 && n.World.Elapsed()-p.heardAt < 4*electionTimeout {
+			present.add(p.standing)
+		}
+	}
+	majority, disks := grid.Majority(n.Replicas), present.counted+present.restarted
+	switch stranded := n.lead == raft.None || n.Leading(); {
+	case stranded && disks < majority:
+		return fmt.Sprintf("a majority: %d of %d replicas are in touch and have their data", disks, n.Replicas)
+	case stranded && !n.enough(present, true):
+		return fmt.Sprintf("more replicas: %d of %d are in touch, but %d have restarted and a disk may be old. "+
+			"Start another, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)
+	case n.lead == raft.None:
+		return "an election"
+	case !n.Trusted():
+		return "catching up with the leader"
+	}
+	return ""
+}
