@@ -68,6 +68,8 @@ type Env struct {
 	Now     grid.Time // its stamp
 	Store   *store.Store
 	Streams stream.Set
+	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
+	Event func(name string)
 
 	leading bool
 	answers []Frame
@@ -77,7 +79,10 @@ type Env struct {
 }
 
 // Tell sends a control message to a group.
-func (e *Env) Tell(to grid.GroupID, m *control.Message) { e.Streams.Send(to, m.Encode()) }
+func (e *Env) Tell(to grid.GroupID, m *control.Message) {
+	e.Streams.Send(to, m.Encode())
+	e.Streams.Hurry(to)
+}
 
 // Respond answers a Request, whose Body it doesn't need. The response may be lost.
 func (e *Env) Respond(to Request, body []byte) {
@@ -106,6 +111,13 @@ func (e *Env) Answer(gateway uint16, a *grid.Answer) {
 // Trace mixes a digest of changed state into the figure that replicas compare.
 func (e *Env) Trace(digest uint64) {
 	e.trace = bits.RotateLeft64((e.trace^digest)*0x9e3779b97f4a7c15, 31)
+}
+
+// Note reports an event.
+func (e *Env) Note(name string) {
+	if e.Event != nil {
+		e.Event(name)
+	}
 }
 
 // Fail says that this replica can't go on from the state that it has. The entry's output is dropped.

@@ -9,6 +9,7 @@ package stream
 
 import (
 	"slices"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/wire"
@@ -29,6 +30,7 @@ type Update struct {
 	Slices   []Slice // new ones
 	Acked    uint64  // the peer has taken this many of ours
 	Received uint64  // we have taken this many of the peer's
+	Urgent   bool    // the slices should not wait for more to share their frame
 }
 
 type ends struct {
@@ -40,6 +42,7 @@ type ends struct {
 	acked    uint64
 	received uint64
 	touched  bool
+	urgent   bool
 }
 
 // A Set is all the streams of one group.
@@ -75,6 +78,9 @@ func (s *Set) Send(to grid.GroupID, message []byte) {
 	e.open = wire.Bytes(e.open, message)
 	e.bytes += len(e.open) - before
 }
+
+// Hurry marks what this entry sends to a group as urgent.
+func (s *Set) Hurry(to grid.GroupID) { s.touch(to).urgent = true }
 
 func (s *Set) closeSlice(e *ends) {
 	if len(e.open) == 0 {
@@ -114,14 +120,14 @@ func (s *Set) End() []Update {
 	for i, e := range s.touched {
 		s.closeSlice(e)
 		updates[i] = e.update(e.fresh)
-		e.fresh, e.touched = 0, false
+		e.fresh, e.touched, e.urgent = 0, false, false
 	}
 	s.touched = s.touched[:0]
 	return updates
 }
 
 func (e *ends) update(newest int) Update {
-	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received}
+	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received, Urgent: e.urgent}
 }
 
 // All describes every stream, between entries, with every slice that has not been acknowledged.
@@ -139,6 +145,14 @@ func (s *Set) All() []Update {
 func (s *Set) Backlog(to grid.GroupID) int {
 	if e := s.peers[to]; e != nil {
 		return e.bytes
+	}
+	return 0
+}
+
+// Waited returns how long the oldest slice for a group has gone unacknowledged.
+func (s *Set) Waited(to grid.GroupID) time.Duration {
+	if e := s.peers[to]; e != nil && len(e.unacked) > 0 {
+		return s.now.Sub(e.unacked[0].At)
 	}
 	return 0
 }

@@ -79,7 +79,8 @@ func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
 //	source -> registry       Begun
 //	registry -> destination  Expect     each replica copies the state, outside the logs
 //	destination -> source    Ready      all live replicas, and a majority, have their copy
-//	source -> destination    Changes    the journal, until little is left
+//	source -> destination    Changes    the journal; when it first runs dry, with a digest to check
+//	destination -> source    Ready      checked: its replicas' copies match that digest
 //	source -> destination    Changes    with a seal: the FREEZE
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
@@ -917,6 +918,7 @@ func (x *Pace) GetPaused() bool {
 type Ready struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Checked       bool                   `protobuf:"varint,2,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,11 +960,19 @@ func (x *Ready) GetMove() uint64 {
 	return 0
 }
 
+func (x *Ready) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
 type Changes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Pairs         []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"` // key, whether it is present, value; repeated
 	Seal          *Seal                  `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`   // if set, these are the last
+	Check         *Seal                  `protobuf:"bytes,4,opt,name=check,proto3" json:"check,omitempty"` // if set, the copy must now match it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1018,6 +1028,13 @@ func (x *Changes) GetSeal() *Seal {
 	return nil
 }
 
+func (x *Changes) GetCheck() *Seal {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
 // A Seal describes the source's final state.
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1025,7 +1042,6 @@ type Seal struct {
 	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys          int64                  `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
-	Clock         int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"` // the service's time, which must not go back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,13 +1100,6 @@ func (x *Seal) GetBytes() int64 {
 func (x *Seal) GetKeys() int64 {
 	if x != nil {
 		return x.Keys
-	}
-	return 0
-}
-
-func (x *Seal) GetClock() int64 {
-	if x != nil {
-		return x.Clock
 	}
 	return 0
 }
@@ -1502,7 +1511,9 @@ type Facts struct {
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	// The disk space that a majority has free.
-	FreeBytes     *int64 `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	FreeBytes *int64 `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	// How long this entry's handlers may run, if entries are far apart.
+	WorkMicros    uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1597,123 @@ func (x *Facts) GetFreeBytes() int64 {
 	return 0
 }
 
+func (x *Facts) GetWorkMicros() uint32 {
+	if x != nil {
+		return x.WorkMicros
+	}
+	return 0
+}
+
+// A Standing is what a replica tells its leader, which sums them up in Facts.
+type Standing struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Applied   uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Trace     uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
+	Sound     bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and lacks no copy
+	Compiled  [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
+	Copied    []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
+	Copying   []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
+	FreeBytes int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Clock     int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`
+	// From the leader instead: a majority has another trace than the receiver had at this index.
+	Diverged      bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Standing) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Standing) GetTrace() uint64 {
+	if x != nil {
+		return x.Trace
+	}
+	return 0
+}
+
+func (x *Standing) GetSound() bool {
+	if x != nil {
+		return x.Sound
+	}
+	return false
+}
+
+func (x *Standing) GetCompiled() [][]byte {
+	if x != nil {
+		return x.Compiled
+	}
+	return nil
+}
+
+func (x *Standing) GetCopied() []uint64 {
+	if x != nil {
+		return x.Copied
+	}
+	return nil
+}
+
+func (x *Standing) GetCopying() []*Progress {
+	if x != nil {
+		return x.Copying
+	}
+	return nil
+}
+
+func (x *Standing) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Standing) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Standing) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 // A Question is answered by one replica from what it has, outside the log.
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1604,7 +1732,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1744,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1757,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -1745,7 +1873,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1885,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1898,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -1791,7 +1919,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1931,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1944,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -1852,7 +1980,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1992,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2005,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -1916,7 +2044,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2056,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2069,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Report) GetError() string {
@@ -2006,7 +2134,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2146,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2159,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Health) GetRole() string {
@@ -2129,7 +2257,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2269,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2282,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -2202,7 +2330,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2342,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2355,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -2342,7 +2470,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2482,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2495,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -2425,7 +2553,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2565,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2578,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -2547,19 +2675,20 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04Pace\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x03R\x0ebytesPerSecond\x12\x16\n" +
-	"\x06paused\x18\x03 \x01(\bR\x06paused\"\x1b\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\"5\n" +
 	"\x05Ready\x12\x12\n" +
-	"\x04move\x18\x01 \x01(\x04R\x04move\"_\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
+	"\achecked\x18\x02 \x01(\bR\achecked\"\x8d\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12*\n" +
-	"\x04seal\x18\x03 \x01(\v2\x16.meridian.control.SealR\x04seal\"\x81\x01\n" +
+	"\x04seal\x18\x03 \x01(\v2\x16.meridian.control.SealR\x04seal\x12,\n" +
+	"\x05check\x18\x04 \x01(\v2\x16.meridian.control.SealR\x05check\"k\n" +
 	"\x04Seal\x12!\n" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\x03R\x04keys\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\"w\n" +
+	"\x04keys\x18\x04 \x01(\x03R\x04keys\"w\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.meridian.control.SealR\x04seal\x12+\n" +
@@ -2588,7 +2717,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\aCOPYING\x10\x00\x12\r\n" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
-	"\x06FROZEN\x10\x02\"\xf8\x01\n" +
+	"\x06FROZEN\x10\x02\"\x99\x02\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -2597,8 +2726,21 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x12\"\n" +
 	"\n" +
-	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\x98\x02\n" +
+	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
+	"\vwork_micros\x18\b \x01(\rR\n" +
+	"workMicrosB\r\n" +
+	"\v_free_bytes\"\x8b\x02\n" +
+	"\bStanding\x12\x18\n" +
+	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
+	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
+	"\x05sound\x18\x03 \x01(\bR\x05sound\x12\x1a\n" +
+	"\bcompiled\x18\x04 \x03(\fR\bcompiled\x12\x16\n" +
+	"\x06copied\x18\x05 \x03(\x04R\x06copied\x124\n" +
+	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\a \x01(\x03R\tfreeBytes\x12\x14\n" +
+	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1a\n" +
+	"\bdiverged\x18\t \x01(\bR\bdiverged\"\x98\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -2693,7 +2835,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Progress_Stage)(0),    // 0: meridian.control.Progress.Stage
 	(*Message)(nil),        // 1: meridian.control.Message
@@ -2716,16 +2858,17 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Failed)(nil),         // 18: meridian.control.Failed
 	(*Progress)(nil),       // 19: meridian.control.Progress
 	(*Facts)(nil),          // 20: meridian.control.Facts
-	(*Question)(nil),       // 21: meridian.control.Question
-	(*Addresses)(nil),      // 22: meridian.control.Addresses
-	(*LoadQuestion)(nil),   // 23: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil), // 24: meridian.control.ExportQuestion
-	(*Report)(nil),         // 25: meridian.control.Report
-	(*Health)(nil),         // 26: meridian.control.Health
-	(*Backlog)(nil),        // 27: meridian.control.Backlog
-	(*Load)(nil),           // 28: meridian.control.Load
-	(*ServiceLoad)(nil),    // 29: meridian.control.ServiceLoad
-	(*ExportPage)(nil),     // 30: meridian.control.ExportPage
+	(*Standing)(nil),       // 21: meridian.control.Standing
+	(*Question)(nil),       // 22: meridian.control.Question
+	(*Addresses)(nil),      // 23: meridian.control.Addresses
+	(*LoadQuestion)(nil),   // 24: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil), // 25: meridian.control.ExportQuestion
+	(*Report)(nil),         // 26: meridian.control.Report
+	(*Health)(nil),         // 27: meridian.control.Health
+	(*Backlog)(nil),        // 28: meridian.control.Backlog
+	(*Load)(nil),           // 29: meridian.control.Load
+	(*ServiceLoad)(nil),    // 30: meridian.control.ServiceLoad
+	(*ExportPage)(nil),     // 31: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	2,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -2746,23 +2889,25 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	9,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	3,  // 16: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	12, // 17: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	12, // 18: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	0,  // 19: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	19, // 20: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	22, // 21: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	23, // 22: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	24, // 23: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	2,  // 24: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	26, // 25: meridian.control.Report.health:type_name -> meridian.control.Health
-	28, // 26: meridian.control.Report.load:type_name -> meridian.control.Load
-	30, // 27: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	27, // 28: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	29, // 29: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	12, // 18: meridian.control.Changes.check:type_name -> meridian.control.Seal
+	12, // 19: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	0,  // 20: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	19, // 21: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	19, // 22: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	23, // 23: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	24, // 24: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	25, // 25: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	2,  // 26: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	27, // 27: meridian.control.Report.health:type_name -> meridian.control.Health
+	29, // 28: meridian.control.Report.load:type_name -> meridian.control.Load
+	31, // 29: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	28, // 30: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	30, // 31: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -2789,7 +2934,7 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Pace)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[19].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -2803,7 +2948,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,215 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// Clients resend, so a service keeps the outcome of each client's call until the client says that it has
+// it, or until a resend would be refused for its age anyway.
+
+// An outcome is saved as its status, the route at which the call ran, its expiry, and its body.
+type outcome struct {
+	status  grid.Status
+	route   grid.Route
+	expires grid.Time
+	body    []byte // while deferred, the ticket
+}
+
+// deferred is the status of a call that has run, and whose reply has been put off.
+const deferred grid.Status = 15
+
+// heldOutcomeBytes is the size up to which an outcome waits in memory for a checkpoint, which it will
+// usually not live to see.
+const heldOutcomeBytes = 1024
+
+// A hold is the attempts at one call that came before a lower number.
+type hold struct {
+	until    grid.Time
+	attempts [][]byte
+}
+
+const maxHeldAttempts = 8
+
+func (a clientCallID) compare(b clientCallID) int {
+	return cmp.Or(a.session.compare(b.session), cmp.Compare(a.number, b.number))
+}
+
+// refuse answers one attempt at a client's call, and leaves no record.
+func (h *Host) refuse(message []byte, status grid.Status) {
+	var c grid.ClientCall
+	if c.Decode(message) != nil {
+		return
+	}
+	a := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: status}
+	if h.knows(c.To) {
+		a.Route = h.rows[c.To].Route
+	}
+	h.env.Answer(c.Gateway, &a)
+}
+
+func (h *Host) onClientCall(s *service, message []byte) int64 {
+	var c grid.ClientCall
+	if c.Decode(message) != nil {
+		return 0
+	}
+	id := clientCallID{sessionID(c.Session), c.Number}
+	known, exists := s.sessions.get(id.session)
+	switch {
+	case c.Number <= known.dropped:
+		h.refuse(message, grid.Expired)
+	case c.Number <= known.ran:
+		h.answerAgain(s, id, c.Gateway)
+	case c.FirstSent < s.clock.Add(-grid.OutcomeLife):
+		h.env.Note("expired resend")
+		h.refuse(message, grid.Expired)
+	case c.FirstSent > s.clock.Add(grid.MaxStampLead):
+		h.refuse(message, grid.BadStamp)
+	case c.Number > known.ran+1:
+		h.env.Note("early client call")
+		h.holdEarly(s, id, slices.Clone(message), s.clock.Add(grid.MaxGapWait))
+		s.sweepBy(s.earlyClients[id].until)
+	default:
+		if exists {
+			h.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
+		}
+		if s.savedBytes < maxSavedBytes && (exists || s.sessions.len() < maxSessions) {
+			return h.runClientCall(s, &c, known)
+		}
+		if exists {
+			s.sessions.put(s, id.session, known)
+		}
+		h.refuse(message, grid.Busy)
+	}
+	return 0
+}
+
+func (h *Host) runClientCall(s *service, c *grid.ClientCall, known session) int64 {
+	id := sessionID(c.Session)
+	known.latest = max(known.latest, c.FirstSent, s.clock)
+	if known.ran == known.dropped {
+		known.checkAt = known.latest.Add(grid.OutcomeLife)
+		s.sweepBy(known.checkAt)
+	}
+	known.ran++
+	s.sessions.put(s, id, known)
+	if next := (clientCallID{id, c.Number + 1}); s.earlyClients[next] != nil {
+		for _, attempt := range s.earlyClients[next].attempts {
+			s.mail.pushFront(attempt)
+		}
+		delete(s.earlyClients, next)
+	}
+	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
+	return h.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
+}
+
+func (h *Host) holdEarly(s *service, id clientCallID, message []byte, until grid.Time) {
+	if s.earlyClients == nil {
+		s.earlyClients = map[clientCallID]*hold{}
+	}
+	held := s.earlyClients[id]
+	if held == nil {
+		held = &hold{until: until}
+		s.earlyClients[id] = held
+	}
+	if len(held.attempts) == maxHeldAttempts {
+		h.refuse(message, grid.Busy)
+		return
+	}
+	held.attempts = append(held.attempts, message)
+	h.countMail(s, len(message))
+}
+
+// answerAgain answers a resend. If the reply is still to come, it will go to the resend's gateway.
+func (h *Host) answerAgain(s *service, id clientCallID, gateway uint16) {
+	h.env.Note("resend answered from its record")
+	o := readOutcome(s.savedOutcome(id))
+	if o.status != deferred {
+		h.answer(s, gateway, id, o)
+		return
+	}
+	r := wire.Read(o.body)
+	key := ticketID(r.Uint())
+	if t, ok := s.tickets.get(key); ok && t.gateway != gateway {
+		t.gateway = gateway
+		s.tickets.put(s, key, t)
+	}
+}
+
+func (h *Host) answer(s *service, gateway uint16, id clientCallID, o outcome) {
+	h.env.Answer(gateway, &grid.Answer{
+		Service: s.id, Session: grid.SessionID(id.session), Number: id.number, Status: o.status, Route: o.route, Body: o.body,
+	})
+}
+
+// concludeClient saves a call's outcome and answers it, or saves that it is deferred.
+func (h *Host) concludeClient(s *service, to *asker, status grid.Status, body []byte) {
+	id := clientCallID{to.session, to.number}
+	o := outcome{status: status, route: h.rows[s.id].Route, body: body}
+	if known, ok := s.sessions.get(id.session); ok && id.number > known.dropped {
+		o.expires = max(known.latest, s.clock).Add(grid.OutcomeLife)
+		s.saveOutcome(id, o)
+	}
+	if status != deferred {
+		h.answer(s, to.gateway, id, o)
+	}
+}
+
+// dropOutcomes drops a session's outcomes up to a number, stopping at one that expires after a time.
+func (h *Host) dropOutcomes(s *service, id sessionID, known *session, upTo uint64, expiredBy grid.Time) {
+	for known.dropped < upTo {
+		next := clientCallID{id, known.dropped + 1}
+		if expiredBy != grid.Never {
+			if known.checkAt = readOutcome(s.savedOutcome(next)).expires; known.checkAt > expiredBy {
+				return
+			}
+		}
+		s.dropOutcome(next)
+		known.dropped++
+	}
+}
+
+func readOutcome(value []byte) outcome {
+	r := wire.Read(value)
+	return outcome{grid.Status(r.Uint()), grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, grid.Time(r.Uint()), r.Rest()}
+}
+
+func (s *service) savedOutcome(id clientCallID) []byte {
+	if value, ok := s.outcomes[id]; ok {
+		return value
+	}
+	s.host.key = id.appendKey(s.host.key[:0])
+	value, _ := s.host.env.Store.Get(s.space, s.host.key)
+	return value
+}
+
+// saveOutcome needs the call to have none.
+func (s *service) saveOutcome(id clientCallID, o outcome) {
+	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
+	value = append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
+	s.savedBytes += int64(len(value))
+	if s.leaving != nil || len(value) > heldOutcomeBytes {
+		s.host.key = id.appendKey(s.host.key[:0])
+		s.write(s.host.key, value, store.Sum{})
+		return
+	}
+	if s.outcomes == nil {
+		s.outcomes = map[clientCallID][]byte{}
+	}
+	s.outcomes[id] = value
+}
+
+func (s *service) dropOutcome(id clientCallID) {
+	value, held := s.outcomes[id]
+	if held {
+		delete(s.outcomes, id)
+	} else if value = s.savedOutcome(id); value != nil {
+		s.erase(s.host.key, store.SumOf(s.host.key, value))
+	}
+	s.savedBytes -= int64(len(value))
+}

@@ -1,0 +1,355 @@
+package host
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// Why a handler is stopped. Each becomes the text of a reject.
+var (
+	errDeleted    = errors.New("the service has been deleted")
+	errImporting  = errors.New("the service is still being imported")
+	errTooMuch    = errors.New("the handler wrote or sent too much")
+	errStoreFull  = errors.New("the service has reached its limit of stored bytes")
+	errDiskFull   = errors.New("the group's disks are nearly full: no service may grow")
+	errNoRoom     = errors.New("no room for a large reply toward the caller's group")
+	errTickets    = errors.New("too many replies have been put off")
+	errTimers     = errors.New("too many timers, or too large a timer")
+	errBadImport  = errors.New("not a page of an exported service, or the service is not being imported")
+	errImportHash = errors.New("what was imported doesn't match the digest")
+)
+
+// A handler is the sandbox.Host of one run, and makes it atomic. Writes go straight to the store, so that
+// reads and scans see them for free, and are undone if the run fails. All else waits for it to succeed.
+type handler struct {
+	service *service
+	asker   *asker
+	message sandbox.Message
+	caller  asker
+
+	arena   []byte // holds every slice below
+	key     []byte
+	undo    []undo
+	grown   store.Sum
+	spent   int // toward maxEffectBytes
+	calls   []stagedCall
+	sent    tally
+	replies []stagedReply
+	timers  []stagedTimer
+	reply   []byte
+	ticket  ticketID // if the reply is put off
+}
+
+type undo struct {
+	key, value []byte
+	existed    bool
+}
+
+type stagedCall struct {
+	pendingCall
+	method, body []byte
+}
+
+type stagedReply struct {
+	ticket ticketID
+	body   []byte
+}
+
+type stagedTimer struct {
+	name timerName
+	timer
+	cancel bool
+}
+
+// run runs one handler, gives a call its outcome, and returns the fuel used.
+func (h *Host) run(s *service, m sandbox.Message, from *asker) int64 {
+	t := &h.handler
+	t.begin(s, from)
+	m.Self, m.Now = h.rows[s.id].address, int64(s.clock)
+	m.Seed = (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.clock)
+	t.message = m
+	used, err := t.invoke()
+	if from != nil {
+		s.meter.calls++
+	}
+	if err == nil {
+		t.commit()
+		return used
+	}
+	t.rollBack()
+	if from != nil {
+		h.meters.rejects++
+		h.conclude(s, t.asker, grid.Rejected, []byte(err.Error()))
+	}
+	return used
+}
+
+func (t *handler) begin(s *service, from *asker) {
+	if cap(t.arena) > 1<<20 {
+		*t = handler{}
+	}
+	t.service, t.asker = s, nil
+	if from != nil {
+		t.caller = *from
+		t.asker = &t.caller
+	}
+	t.arena, t.undo, t.calls, t.replies, t.timers = t.arena[:0], t.undo[:0], t.calls[:0], t.replies[:0], t.timers[:0]
+	t.grown, t.spent, t.sent, t.reply, t.ticket = store.Sum{}, 0, tally{}, nil, 0
+}
+
+func (t *handler) invoke() (used int64, err error) {
+	s, m := t.service, &t.message
+	fromClient := t.asker != nil && t.asker.service == 0
+	switch {
+	case s.deleted:
+		return 0, errDeleted
+	case fromClient && string(m.Method) == grid.MethodImport:
+		err := t.importPage(m.Body)
+		return int64(len(t.undo)) * stepWork, err
+	case fromClient && string(m.Method) == grid.MethodOpen:
+		return 0, t.endImport(m.Body)
+	case s.importing:
+		return 0, errImporting
+	}
+	if s.program == nil {
+		if s.program, err = s.host.program(s.module); err != nil {
+			return 0, err
+		}
+	}
+	return s.program.Run(t, m, sandbox.MaxFuel)
+}
+
+func (t *handler) commit() {
+	s, h := t.service, t.service.host
+	if len(t.undo) > 0 {
+		s.data, s.sum = s.data.Plus(t.grown), s.sum.Plus(t.grown)
+		h.env.Trace(t.grown.Digest)
+		if s.leaving != nil {
+			for i := range t.undo {
+				s.leaving.note(t.undo[i].key)
+			}
+		}
+	}
+	for i := range t.calls {
+		h.call(s, t.calls[i].pendingCall, t.calls[i].method, t.calls[i].body)
+	}
+	for _, staged := range t.timers {
+		if staged.cancel {
+			s.cancelTimer(staged.name)
+		} else {
+			s.setTimer(staged.name, staged.timer)
+		}
+	}
+	if t.ticket != 0 {
+		t.commitTicket()
+	} else if t.asker != nil {
+		h.conclude(s, t.asker, grid.Replied, t.reply)
+	}
+	for _, staged := range t.replies {
+		h.redeem(s, staged.ticket, grid.Replied, staged.body)
+	}
+}
+
+func (t *handler) commitTicket() {
+	s := t.service
+	s.lastTicket++
+	deadline := s.clock.Add(grid.MaxReplyWait)
+	s.tickets.put(s, t.ticket, ticket{*t.asker, deadline})
+	s.sweepBy(deadline)
+	if t.asker.service == 0 {
+		t.key = wire.Uint(t.key[:0], t.ticket)
+		s.host.concludeClient(s, t.asker, deferred, t.key)
+	}
+}
+
+func (t *handler) rollBack() {
+	s := t.service
+	for _, u := range slices.Backward(t.undo) {
+		if u.existed {
+			s.host.env.Store.Set(s.space, u.key, u.value)
+		} else {
+			s.host.env.Store.Unset(s.space, u.key)
+		}
+	}
+}
+
+// keep copies b out of the guest's memory, until the next run.
+func (t *handler) keep(b []byte) []byte {
+	t.spent += len(b)
+	start := len(t.arena)
+	t.arena = append(t.arena, b...)
+	return t.arena[start:len(t.arena):len(t.arena)]
+}
+
+func (t *handler) dataKey(key []byte) []byte {
+	t.key = append(append(t.key[:0], tagData), key...)
+	return t.key
+}
+
+func (t *handler) Get(key []byte) ([]byte, bool) {
+	return t.service.host.env.Store.Get(t.service.space, t.dataKey(key))
+}
+
+func (t *handler) Put(key, value []byte) error { return t.change(t.dataKey(key), value, true) }
+func (t *handler) Delete(key []byte) error     { return t.change(t.dataKey(key), nil, false) }
+
+func (t *handler) change(key, value []byte, present bool) error {
+	s, h := t.service, t.service.host
+	old, existed := h.env.Store.Get(s.space, key)
+	if !existed && !present {
+		return nil
+	}
+	var delta store.Sum
+	if present {
+		delta = store.SumOf(key, value)
+	}
+	if existed {
+		delta = delta.Minus(store.SumOf(key, old))
+	}
+	grown := t.grown.Plus(delta)
+	switch t.spent += len(value); {
+	case t.spent > maxEffectBytes:
+		return errTooMuch
+	case grown.Bytes > 0 && s.data.Bytes+grown.Bytes > h.limits.StoredBytes:
+		return errStoreFull
+	case grown.Bytes > 0 && h.freeBytes < minFreeBytes:
+		h.env.Note("disk full")
+		return errDiskFull
+	}
+	t.grown = grown
+	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
+	if present {
+		h.env.Store.Set(s.space, key, value)
+	} else {
+		h.env.Store.Unset(s.space, key)
+	}
+	return nil
+}
+
+func (t *handler) Next(from, to []byte) (key, value []byte, ok bool) {
+	s, h := t.service, t.service.host
+	h.key = append(h.key[:0], tagData+1)
+	if len(to) > 0 {
+		h.key = append(append(h.key[:0], tagData), to...)
+	}
+	if slices.Compare(t.dataKey(from), h.key) >= 0 {
+		return nil, nil, false
+	}
+	h.env.Store.Scan(s.space, t.key, h.key, func(k, v []byte) bool {
+		h.value = append(append(h.value[:0], k[1:]...), v...)
+		key, value, ok = h.value[:len(k)-1], h.value[len(k)-1:], true
+		return false
+	})
+	return key, value, ok
+}
+
+func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
+	h := t.service.host
+	to, known := h.ids[string(address)]
+	switch {
+	case !known:
+		return sandbox.ErrUnknownAddress
+	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || len(onOutcome)+len(context) > maxNoteBytes:
+		return sandbox.ErrTooLarge
+	case len(t.calls) == maxEffects || t.spent+len(body) > maxEffectBytes || !h.hasRoom(t.service, to, t.sent):
+		h.env.Note("no room for a call")
+		return sandbox.ErrNoRoom
+	}
+	p := pendingCall{callee: to, bytes: int32(len(method) + len(body) + len(onOutcome) + len(context))}
+	if len(onOutcome) > 0 {
+		p.handler, p.note = int32(len(onOutcome)), slices.Concat(onOutcome, context)
+	}
+	t.sent = tally{t.sent.calls + 1, t.sent.bytes + int(p.bytes)}
+	t.calls = append(t.calls, stagedCall{p, t.keep(method), t.keep(body)})
+	return nil
+}
+
+// roomForReply keeps large replies from piling up toward a group that is down.
+func (t *handler) roomForReply(to *asker, body []byte) bool {
+	h := t.service.host
+	return len(body) <= smallReplyBytes || to.service == 0 || h.env.Streams.Backlog(h.rows[to.service].Owner) < 2*h.limits.BacklogBytes
+}
+
+func (t *handler) Reply(body []byte) error {
+	if t.asker != nil && !t.roomForReply(t.asker, body) {
+		return errNoRoom
+	}
+	t.reply = t.keep(body)
+	return nil
+}
+
+func (t *handler) Defer() (uint64, error) {
+	if t.asker == nil || t.service.tickets.len() >= maxTickets {
+		return 0, errTickets
+	}
+	t.ticket = ticketID(t.service.lastTicket + 1)
+	return uint64(t.ticket), nil
+}
+
+func (t *handler) ReplyTo(number uint64, body []byte) error {
+	id := ticketID(number)
+	waiting, ok := t.service.tickets.get(id)
+	if id != 0 && id == t.ticket {
+		waiting.asker, ok = *t.asker, true
+	}
+	switch {
+	case !ok || slices.ContainsFunc(t.replies, func(r stagedReply) bool { return r.ticket == id }):
+		return sandbox.ErrNoTicket
+	case len(t.replies) == maxEffects || t.spent+len(body) > maxEffectBytes || !t.roomForReply(&waiting.asker, body):
+		return sandbox.ErrNoRoom
+	}
+	t.replies = append(t.replies, stagedReply{id, t.keep(body)})
+	return nil
+}
+
+func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
+	_, replaces := t.service.timers.get(timerName(name))
+	if len(name)+len(method)+len(body) > maxTimerBytes || !replaces && t.service.timers.len()+len(t.timers) >= maxTimers {
+		return errTimers
+	}
+	// A timer fires in a later entry at the earliest, so one that sets itself again can't use up this one.
+	when := max(grid.Time(at), t.service.clock+1)
+	return t.stageTimer(stagedTimer{name: timerName(name), timer: timer{when, slices.Clone(method), slices.Clone(body)}})
+}
+
+func (t *handler) CancelTimer(name []byte) error {
+	return t.stageTimer(stagedTimer{name: timerName(name), cancel: true})
+}
+
+func (t *handler) stageTimer(staged stagedTimer) error {
+	if len(t.timers) == maxEffects {
+		return errTooMuch
+	}
+	t.timers = append(t.timers, staged)
+	return nil
+}
+
+func (t *handler) importPage(page []byte) error {
+	if !t.service.importing {
+		return errBadImport
+	}
+	return store.EachPair(page, func(key, value []byte) error {
+		if len(key) == 0 || key[0] != tagData || len(key) > 1+sandbox.MaxKey || len(value) > sandbox.MaxValue {
+			return errBadImport
+		}
+		return t.change(key, value, true)
+	})
+}
+
+func (t *handler) endImport(digest []byte) error {
+	s := t.service
+	switch {
+	case !s.importing || len(digest) != 8:
+		return errBadImport
+	case binary.LittleEndian.Uint64(digest) != s.data.Digest:
+		return errImportHash
+	}
+	s.importing = false
+	return nil
+}

@@ -1,0 +1,130 @@
+// Package host is the state machine of a group that runs services.
+//
+// A message for a service is routed (routes.go) into its mailbox. At the end of each entry the services
+// take turns (turns.go): a call from a service (calls.go) or a client (clients.go) is put in order, and
+// its handler runs as one transaction (handler.go). Control messages don't wait for a turn, so an
+// overloaded group can still give a service away (departure.go) or take one in (arrival.go).
+//
+// All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that
+// have not run are not part of it: they are in the group's custody, and follow by the streams.
+package host
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/machine"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+)
+
+// The spaces of the store. A service's is named for what brought it, so that neither A → B → A nor a
+// second attempt at a move meets old keys, or their cleanup.
+const (
+	tableSpace  store.SpaceID = 1
+	moduleSpace store.SpaceID = 2
+)
+
+func bornSpace(id grid.ServiceID) store.SpaceID    { return 1<<56 | store.SpaceID(id) }
+func arrivedSpace(move grid.MoveID) store.SpaceID  { return 2<<56 | store.SpaceID(move) }
+func deletedSpace(id grid.ServiceID) store.SpaceID { return 3<<56 | store.SpaceID(id) }
+
+// A Host is a machine.Logic.
+type Host struct {
+	env    *machine.Env
+	limits Limits
+
+	version uint64
+	rows    []row // by ServiceID
+	ids     map[string]grid.ServiceID
+	parked  map[grid.ServiceID][][]byte // by the row that they wait for
+
+	turns        queue[*service]
+	alarms       *btree.BTreeG[alarm]
+	waitingBytes int
+
+	departures map[grid.MoveID]*departure
+	oldCopies  map[grid.MoveID]*oldCopy
+	arrivals   map[grid.MoveID]*arrival
+	settling   map[grid.MoveID]uint64 // the index of the commit
+	pumpedAt   grid.Time
+	freeBytes  int64
+	compiling  map[moduleHash]struct{}
+
+	// The rest is this replica's own, and has no effect on the above.
+	load          func(code []byte) (sandbox.Program, error)
+	programs      map[moduleHash]sandbox.Program
+	choresChanged bool
+	tidied        int
+	meters        meters
+	handler       handler
+	key, value    []byte // scratch for records
+	message       []byte // scratch for sending
+}
+
+// Control implements machine.Logic.
+func (h *Host) Control(from grid.GroupID, m *control.Message) {
+	// A certificate speaks for one group, so only the registry can give the registry's orders.
+	if from == grid.Registry {
+		h.obey(m)
+		return
+	}
+	switch m := m.Kind.(type) {
+	case *control.Message_Ready:
+		h.onReady(from, m.Ready)
+	case *control.Message_Changes:
+		h.onChanges(from, m.Changes)
+	}
+}
+
+func (h *Host) obey(m *control.Message) {
+	switch m := m.Kind.(type) {
+	case *control.Message_Rows:
+		h.onRows(m.Rows)
+	case *control.Message_Module:
+		h.onModule(m.Module)
+	case *control.Message_Begin:
+		h.onBegin(m.Begin)
+	case *control.Message_Expect:
+		h.onExpect(m.Expect)
+	case *control.Message_Pace:
+		h.paceDeparture(m.Pace)
+		h.paceArrival(m.Pace)
+	case *control.Message_Abort:
+		h.abortDeparture(grid.MoveID(m.Abort.Move))
+		h.abortArrival(grid.MoveID(m.Abort.Move))
+	case *control.Message_Release:
+		h.onRelease(m.Release)
+	}
+}
+
+// Request implements machine.Logic. Commands are for the registry.
+func (h *Host) Request(machine.Request) {}
+
+// Advance implements machine.Logic: it is the round that ends every entry.
+func (h *Host) Advance(facts *control.Facts) grid.Time {
+	if facts != nil {
+		h.noteCompiled(facts)
+		h.advanceArrivals(facts)
+		if facts.FreeBytes != nil {
+			h.freeBytes = *facts.FreeBytes
+		}
+	}
+	h.ringAlarms()
+	wake := h.takeTurns(max(defaultWork, int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
+	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm())
+}
+
+func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }
+
+// inOrder returns the moves of a map in an order that all replicas share.
+func inOrder[V any](moves map[grid.MoveID]V) []grid.MoveID {
+	if len(moves) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(moves))
+}

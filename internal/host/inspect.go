@@ -1,0 +1,165 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// A meter is one service's load as this replica has seen it.
+type meter struct {
+	fuel, calls          int64 // since the last sample
+	busy, callsPerSecond float64
+	demand               float64 // busy, with the growth of its backlog added
+	waiting              int     // at the last sample
+}
+
+type meters struct {
+	calls, rejects, forwarded uint64
+	busy                      float64
+}
+
+// smoothing is the weight of the newest sample.
+const smoothing = 0.5
+
+// Sample turns what has been counted over a period into rates. The replica was applying entries for a
+// share busy of it, which is split among the services by their fuel.
+func (h *Host) Sample(period time.Duration, busy float64) {
+	blend := func(rate *float64, sample float64) { *rate += smoothing * (sample - *rate) }
+	blend(&h.meters.busy, busy)
+	fuel := int64(1)
+	for s := range h.services {
+		fuel += s.meter.fuel
+	}
+	for s := range h.services {
+		m := &s.meter
+		share := busy * float64(m.fuel) / float64(fuel)
+		blend(&m.busy, share)
+		blend(&m.demand, share*(1+float64(max(0, s.mail.len()-m.waiting))/float64(max(1, m.calls))))
+		blend(&m.callsPerSecond, float64(m.calls)/period.Seconds())
+		h.meters.calls += uint64(m.calls)
+		m.fuel, m.calls, m.waiting = 0, 0, s.mail.len()
+	}
+}
+
+// Answer implements machine.Logic.
+func (h *Host) Answer(q *control.Question) *control.Report {
+	switch q := q.Kind.(type) {
+	case *control.Question_Resolve:
+		rows := &control.Rows{Version: h.version}
+		for _, address := range q.Resolve.Addresses {
+			if id, ok := h.ids[address]; ok {
+				r := &h.rows[id]
+				rows.Rows = append(rows.Rows, &control.Row{
+					Service: uint32(id), Address: address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted,
+				})
+			}
+		}
+		return &control.Report{Rows: rows}
+	case *control.Question_Load:
+		return &control.Report{Load: h.describeLoad(q.Load)}
+	}
+	return &control.Report{Error: "a group that runs services can't answer that"}
+}
+
+func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
+	load := &control.Load{
+		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(),
+		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
+		Calls: h.meters.calls, Rejects: h.meters.rejects, Forwarded: h.meters.forwarded,
+	}
+	for _, parked := range h.parked {
+		load.Waiting += int64(len(parked))
+	}
+	var listed []*service
+	for s := range h.services {
+		load.Waiting += s.waiting()
+		if !s.deleted {
+			load.Services++
+			load.Bytes += s.data.Bytes
+			load.CallsPerSecond += s.meter.callsPerSecond
+			if q.All || q.Busiest > 0 {
+				listed = append(listed, s)
+			}
+		}
+	}
+	if len(listed) == 0 {
+		for _, id := range q.Services {
+			if h.knows(grid.ServiceID(id)) && h.rows[id].service != nil {
+				listed = append(listed, h.rows[id].service)
+			}
+		}
+	}
+	slices.SortStableFunc(listed, func(a, b *service) int { return cmp.Compare(b.meter.demand, a.meter.demand) })
+	if !q.All && q.Busiest > 0 {
+		listed = listed[:min(len(listed), int(q.Busiest))]
+	}
+	for _, s := range listed {
+		load.Top = append(load.Top, &control.ServiceLoad{
+			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand,
+			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
+		})
+	}
+	return load
+}
+
+func (s *service) waiting() int64 { return int64(s.mail.len() + len(s.early) + len(s.earlyClients)) }
+
+func (h *Host) stuck() (reasons []string) {
+	for _, move := range inOrder(h.departures) {
+		d := h.departures[move]
+		name := fmt.Sprintf("move %d of %s", move, h.rows[d.service.id].address)
+		switch {
+		case d.stage == frozen && h.env.Now.Sub(d.frozenAt) > time.Second:
+			reasons = append(reasons, name+" is frozen, and waits for the registry's decision")
+		case d.stage != copying && h.env.Streams.Waited(d.destination) > time.Second:
+			reasons = append(reasons, fmt.Sprintf("%s waits for group %v to take its changes", name, d.destination))
+		case d.stage == level && h.env.Streams.Waited(grid.Registry) > time.Second:
+			reasons = append(reasons, name+" won't freeze until the registry answers")
+		}
+	}
+	if h.freeBytes < minFreeBytes {
+		reasons = append(reasons, errDiskFull.Error())
+	}
+	return reasons
+}
+
+// SpaceOf returns the space of a service that runs here, for an export.
+func (h *Host) SpaceOf(id grid.ServiceID) (store.SpaceID, bool) {
+	if !h.knows(id) || h.rows[id].service == nil || h.rows[id].deleted {
+		return 0, false
+	}
+	return h.rows[id].service.space, true
+}
+
+// Export reads a page of a service's own keys from a snapshot, on any lane. They keep their tag, so that
+// they add up to the digest that the service has kept.
+func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes int) (*control.ExportPage, error) {
+	value, ok, err := image.Get(space, headKey)
+	if err != nil || !ok {
+		return nil, errors.Join(errors.New("the service is not in this replica's checkpoint"), err)
+	}
+	r := wire.Read(value)
+	head := readHead(&r)
+	page, next, err := image.ReadSpace(space, from, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	export := &control.ExportPage{Digest: head.data.Digest, Module: head.module[:]}
+	if len(next) > 0 && next[0] <= tagData {
+		export.Next = next
+	}
+	return export, store.EachPair(page, func(key, value []byte) error {
+		if key[0] == tagData {
+			export.Pairs = store.AppendPair(export.Pairs, key, value)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,260 @@
+package host
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// The first byte of a key in a service's space. Those from tagCallee on are resident.
+const (
+	tagData    = 'd' // the service's own keys
+	tagOutcome = 'e' // of a client's call
+	tagCallee  = 'f'
+	tagHead    = 'h'
+	tagCaller  = 'l'
+	tagPending = 'p'
+	tagSession = 's'
+	tagTimer   = 't'
+	tagTicket  = 'w'
+)
+
+// records is a table that lives in memory and is written back to its service's space.
+//
+// Every call changes four records, and most are gone or changed again within milliseconds. So they reach
+// the store only at a checkpoint, or while the service is leaving, when each change is written at once
+// for the journal to see. Replicas checkpoint at different moments, so a service's Sum is the same on all
+// of them only just after save.
+type records[K recordKey, V recordValue] struct {
+	rows map[K]record[V]
+}
+
+type recordKey interface {
+	comparable
+	appendKey(b []byte) []byte
+}
+
+type recordValue interface{ appendValue(b []byte) []byte }
+
+type record[V any] struct {
+	value   V
+	digest  uint64 // of the version in the store, so that replacing that needs no read
+	size    int32  // 0 if there is none
+	unsaved bool
+}
+
+func (r *record[V]) stored() store.Sum {
+	return store.Sum{Digest: r.digest, Bytes: int64(r.size), Keys: min(1, int64(r.size))}
+}
+
+func (r *record[V]) setStored(sum store.Sum) {
+	r.digest, r.size, r.unsaved = sum.Digest, int32(sum.Bytes), false
+}
+
+func (t *records[K, V]) len() int { return len(t.rows) }
+
+func (t *records[K, V]) get(key K) (V, bool) {
+	r, ok := t.rows[key]
+	return r.value, ok
+}
+
+func (t *records[K, V]) put(s *service, key K, value V) {
+	if t.rows == nil {
+		t.rows = map[K]record[V]{}
+	}
+	r := t.rows[key]
+	r.value, r.unsaved = value, true
+	if s.leaving != nil {
+		t.write(s, key, &r)
+	}
+	t.rows[key] = r
+}
+
+func (t *records[K, V]) remove(s *service, key K) {
+	if r := t.rows[key]; r.size != 0 {
+		s.host.key = key.appendKey(s.host.key[:0])
+		s.erase(s.host.key, r.stored())
+	}
+	delete(t.rows, key)
+}
+
+func (t *records[K, V]) write(s *service, key K, r *record[V]) {
+	h := s.host
+	h.key, h.value = key.appendKey(h.key[:0]), r.value.appendValue(h.value[:0])
+	r.setStored(s.write(h.key, h.value, r.stored()))
+}
+
+// save writes the records that have changed. With anew it writes all, to an empty space.
+func (t *records[K, V]) save(s *service, anew bool) {
+	for key, r := range t.rows {
+		if anew {
+			r.setStored(store.Sum{})
+		}
+		if anew || r.unsaved {
+			t.write(s, key, &r)
+			t.rows[key] = r
+		}
+	}
+}
+
+// restore takes a record that is in the store with this sum, or drops one whose sum is empty.
+func (t *records[K, V]) restore(key K, value V, sum store.Sum) {
+	if sum.Keys == 0 {
+		delete(t.rows, key)
+		return
+	}
+	if t.rows == nil {
+		t.rows = map[K]record[V]{}
+	}
+	r := record[V]{value: value}
+	r.setStored(sum)
+	t.rows[key] = r
+}
+
+// due returns, in order, the keys of the records whose time has come, and the next time after that.
+func (t *records[K, V]) due(now grid.Time, at func(V) grid.Time, compare func(a, b K) int) (keys []K, next grid.Time) {
+	next = grid.Never
+	for key, r := range t.rows {
+		if when := at(r.value); when <= now {
+			keys = append(keys, key)
+		} else {
+			next = min(next, when)
+		}
+	}
+	slices.SortFunc(keys, compare)
+	return keys, next
+}
+
+// A pendingCall is one that this service has made, and that has no outcome yet.
+type (
+	callNumber  uint64
+	pendingCall struct {
+		callee  grid.ServiceID
+		bytes   int32
+		handler int32  // the length of the handler's name
+		note    []byte // that name, then the context
+	}
+)
+
+func (n callNumber) appendKey(b []byte) []byte { return wire.Uint(append(b, tagPending), n) }
+
+func (p pendingCall) appendValue(b []byte) []byte {
+	return append(wire.Uint(wire.Uint(wire.Uint(b, p.callee), int(p.bytes)), int(p.handler)), p.note...)
+}
+
+func readPendingCall(r *wire.Reader) pendingCall {
+	return pendingCall{grid.ServiceID(r.Uint()), int32(r.Uint()), int32(r.Uint()), slices.Clone(r.Rest())}
+}
+
+// A callee is a service to which this one has unanswered calls.
+type (
+	calleeID grid.ServiceID
+	callee   struct {
+		last uint64 // the number of the latest call, which the next one names
+		tally
+	}
+)
+
+func (id calleeID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCallee), id) }
+
+func (c callee) appendValue(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, c.last), c.calls), c.bytes)
+}
+
+func readCallee(r *wire.Reader) callee { return callee{r.Uint(), tally{int(r.Uint()), int(r.Uint())}} }
+
+// A caller is the ordering record of a service that has called this one.
+type (
+	callerID grid.ServiceID
+	caller   struct {
+		lastRun uint64
+		askAt   grid.Time // when to ask whether it may be forgotten
+	}
+)
+
+func (id callerID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCaller), id) }
+func (c caller) appendValue(b []byte) []byte  { return wire.Uint(wire.Uint(b, c.lastRun), c.askAt) }
+func readCaller(r *wire.Reader) caller        { return caller{r.Uint(), grid.Time(r.Uint())} }
+
+// An asker is whoever waits for the outcome of a call: a service, or if that is 0 a client.
+type asker struct {
+	service grid.ServiceID
+	gateway uint16
+	session sessionID
+	number  uint64
+}
+
+// A ticket is a reply that has been put off.
+type (
+	ticketID uint64
+	ticket   struct {
+		asker
+		deadline grid.Time
+	}
+)
+
+func (id ticketID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagTicket), id) }
+
+func (t ticket) appendValue(b []byte) []byte {
+	b = t.session.append(wire.Uint(wire.Uint(b, t.service), t.gateway))
+	return wire.Uint(wire.Uint(b, t.number), t.deadline)
+}
+
+func readTicket(r *wire.Reader) ticket {
+	return ticket{asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint()}, grid.Time(r.Uint())}
+}
+
+// A session is one client's numbered calls. Those above dropped and up to ran have a saved outcome.
+type (
+	sessionID grid.SessionID
+	session   struct {
+		ran, dropped uint64
+		checkAt      grid.Time // its oldest outcome doesn't expire before this
+		latest       grid.Time // of its calls' stamps and the times at which they ran
+	}
+)
+
+func (id sessionID) append(b []byte) []byte    { return wire.Fixed(wire.Fixed(b, id[0]), id[1]) }
+func (id sessionID) appendKey(b []byte) []byte { return id.append(append(b, tagSession)) }
+func (id sessionID) compare(o sessionID) int   { return slices.Compare(id[:], o[:]) }
+func readSessionID(r *wire.Reader) sessionID   { return sessionID{r.Fixed(), r.Fixed()} }
+
+func (s session) appendValue(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.ran), s.dropped), s.checkAt), s.latest)
+}
+
+func readSession(r *wire.Reader) session {
+	return session{r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint())}
+}
+
+// A clientCallID names a client's call within its service.
+type clientCallID struct {
+	session sessionID
+	number  uint64
+}
+
+func (id clientCallID) appendKey(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(id.session.append(append(b, tagOutcome)), id.number)
+}
+
+// A timer is a message that a service has left for itself.
+type (
+	timerName string
+	timer     struct {
+		at           grid.Time
+		method, body []byte
+	}
+)
+
+func (n timerName) appendKey(b []byte) []byte { return append(append(b, tagTimer), n...) }
+
+func (t timer) appendValue(b []byte) []byte {
+	return append(wire.Bytes(wire.Uint(b, t.at), t.method), t.body...)
+}
+
+func readTimer(r *wire.Reader) timer {
+	return timer{grid.Time(r.Uint()), slices.Clone(r.Bytes()), slices.Clone(r.Rest())}
+}

@@ -1,0 +1,172 @@
+package host
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/wire"
+)
+
+// A row is what this group knows of one service, wherever it runs.
+type row struct {
+	grid.Route // Epoch is 0 until the registry has told us
+	deleted    bool
+	address    string
+	service    *service // if this group is the owner
+	owed       tally    // unanswered calls to it from the services here
+}
+
+type tally struct{ calls, bytes int }
+
+func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h.rows[id].Epoch != 0 }
+
+// Deliver implements machine.Logic. It is the one way into a mailbox: calls to self come through it too.
+func (h *Host) Deliver(message []byte) {
+	kind, to, epoch, rest := grid.Header(message)
+	if !h.knows(to) || epoch > h.rows[to].Epoch {
+		h.park(to, message)
+		return
+	}
+	r := &h.rows[to]
+	if r.service == nil {
+		h.forward(r, message)
+		return
+	}
+	if kind == grid.KindClientCall {
+		if h.crowded(r.service.mail.len()+len(r.service.earlyClients), r.service.mailBytes) {
+			h.refuse(message, grid.Busy)
+			return
+		}
+	} else if sender := wire.Read(rest); !h.knowsSender(grid.ServiceID(sender.Uint()), message) {
+		return
+	}
+	h.post(r.service, message)
+}
+
+// knowsSender parks a message whose sender is so new that we couldn't route an answer to it.
+func (h *Host) knowsSender(from grid.ServiceID, message []byte) bool {
+	known := h.knows(from)
+	if !known {
+		h.park(from, message)
+	}
+	return known
+}
+
+func (h *Host) crowded(messages, bytes int) bool {
+	return messages >= maxMailboxMessages || bytes >= maxMailboxBytes || h.waitingBytes >= maxWaitingBytes
+}
+
+// park keeps a message from a sender that has heard from the registry sooner than we have.
+func (h *Host) park(awaited grid.ServiceID, message []byte) {
+	if grid.Kind(message[0]) == grid.KindClientCall && h.crowded(len(h.parked[awaited]), 0) {
+		h.refuse(message, grid.Busy)
+		return
+	}
+	h.env.Note("parked")
+	h.parked[awaited] = append(h.parked[awaited], slices.Clone(message))
+	h.waitingBytes += len(message)
+}
+
+// forward sends a message on with our higher epoch. Epochs only rise, so nothing loops. A client's call
+// is in nobody's custody, so it is simply turned back with the new route.
+func (h *Host) forward(r *row, message []byte) {
+	if grid.Kind(message[0]) == grid.KindClientCall {
+		h.refuse(message, grid.Moved)
+		return
+	}
+	h.env.Note("forwarded")
+	h.meters.forwarded++
+	h.message = grid.Restamp(h.message[:0], message, r.Epoch)
+	h.env.Streams.Send(r.Owner, h.message)
+	h.env.Streams.Hurry(r.Owner)
+}
+
+// send routes a new message toward the owner that we know of.
+func (h *Host) send(m *grid.Message) {
+	r := &h.rows[m.To]
+	m.Epoch = r.Epoch
+	h.message = m.Append(h.message[:0])
+	if r.service != nil {
+		h.Deliver(slices.Clone(h.message))
+	} else {
+		h.env.Streams.Send(r.Owner, h.message)
+	}
+}
+
+func (h *Host) onRows(m *control.Rows) {
+	h.version = max(h.version, m.Version)
+	for _, change := range m.Rows {
+		h.onRow(change)
+	}
+}
+
+func (h *Host) onRow(change *control.Row) {
+	id := grid.ServiceID(change.Service)
+	route := grid.Route{Owner: grid.GroupID(change.Owner), Epoch: grid.Epoch(change.Epoch)}
+	if h.knows(id) && route.Epoch < h.rows[id].Epoch {
+		return
+	}
+	r := h.setRow(id, route, change.Address, change.Deleted)
+	h.saveRow(id, r)
+	switch mine := r.Owner == h.env.Group; {
+	case !mine && r.service != nil:
+		h.depart(r.service)
+	case mine && r.service == nil && r.Epoch == 1:
+		h.create(id, change)
+	case mine && r.service == nil:
+		h.takeOver(grid.MoveID(change.Move))
+	}
+	if s := r.service; s != nil {
+		if len(change.Module) == len(s.module) {
+			s.module, s.program, s.unsaved = moduleHash(change.Module), nil, true
+		}
+		if r.deleted && !s.deleted {
+			h.bury(s)
+		}
+	}
+	parked := h.parked[id]
+	delete(h.parked, id)
+	for _, message := range parked {
+		h.waitingBytes -= len(message)
+		h.Deliver(message)
+	}
+}
+
+func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, deleted bool) *row {
+	if missing := int(id) + 1 - len(h.rows); missing > 0 {
+		h.rows = append(h.rows, make([]row, missing)...)
+	}
+	r := &h.rows[id]
+	if r.Epoch == 0 {
+		r.address = address
+		h.ids[address] = id
+	}
+	r.Route, r.deleted = route, deleted
+	return r
+}
+
+func (h *Host) saveRow(id grid.ServiceID, r *row) {
+	h.key = binary.BigEndian.AppendUint32(h.key[:0], uint32(id))
+	h.value = append(wire.Bool(wire.Uint(wire.Uint(h.value[:0], r.Owner), r.Epoch), r.deleted), r.address...)
+	h.env.Store.Set(tableSpace, h.key, h.value)
+}
+
+func (h *Host) loadRows() {
+	h.env.Store.Scan(tableSpace, nil, nil, func(key, value []byte) bool {
+		r := wire.Read(value)
+		route, deleted := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool()
+		h.setRow(grid.ServiceID(binary.BigEndian.Uint32(key)), route, string(r.Rest()), deleted)
+		return true
+	})
+}
+
+// services yields those that this group owns, in order.
+func (h *Host) services(yield func(*service) bool) {
+	for i := range h.rows {
+		if s := h.rows[i].service; s != nil && !yield(s) {
+			return
+		}
+	}
+}

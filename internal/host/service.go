@@ -1,0 +1,205 @@
+package host
+
+import (
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// A service is one copy of a service: the one that runs here, or one that is arriving.
+type service struct {
+	host  *Host
+	id    grid.ServiceID
+	space store.SpaceID
+	sum   store.Sum // of the whole space
+
+	// These are in the space, and move with it.
+	head
+	pending  records[callNumber, pendingCall]
+	callees  records[calleeID, callee]
+	callers  records[callerID, caller]
+	tickets  records[ticketID, ticket]
+	sessions records[sessionID, session]
+	timers   records[timerName, timer]
+	outcomes map[clientCallID][]byte // those not yet written
+
+	// These stay with the group.
+	mail         queue[[]byte]
+	mailBytes    int                    // early calls included
+	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
+	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
+	debt         int64                  // fuel used beyond its turns
+	inTurns      bool
+	leaving      *departure
+
+	// These are derived, or this replica's own.
+	timerOrder timerOrder
+	alarm      grid.Time // at which it is in Host.alarms, or 0
+	storedHead store.Sum
+	unsaved    bool
+	program    sandbox.Program
+	meter      meter
+}
+
+// A head is a service's own counters.
+type head struct {
+	module     moduleHash
+	clock      grid.Time // never goes back, also across a move
+	sweepAt    grid.Time // no record expires before this
+	handled    uint64    // messages, which seeds its randomness
+	lastCall   uint64
+	lastTicket uint64
+	data       store.Sum // of its own keys
+	savedBytes int64     // of clients' outcomes
+	importing  bool
+	deleted    bool
+}
+
+func appendSum(b []byte, s store.Sum) []byte {
+	return wire.Uint(wire.Uint(wire.Fixed(b, s.Digest), s.Bytes), s.Keys)
+}
+
+func readSum(r *wire.Reader) store.Sum {
+	return store.Sum{Digest: r.Fixed(), Bytes: int64(r.Uint()), Keys: int64(r.Uint())}
+}
+
+func (d *head) appendValue(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt)
+	b = wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.lastCall), d.lastTicket)
+	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
+}
+
+func readHead(r *wire.Reader) head {
+	return head{
+		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()),
+		handled: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
+		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
+	}
+}
+
+var headKey = []byte{tagHead}
+
+func (h *Host) create(id grid.ServiceID, row *control.Row) {
+	h.adopt(&service{host: h, id: id, space: bornSpace(id), unsaved: true, head: head{sweepAt: grid.Never, importing: row.Importing}})
+}
+
+// adopt makes s the copy that runs here.
+func (h *Host) adopt(s *service) {
+	h.rows[s.id].service = s
+	h.countOwed(s, +1)
+	h.arm(s)
+}
+
+// countOwed keeps the group's totals, which are derived from its services' records.
+func (h *Host) countOwed(s *service, sign int) {
+	for id, c := range s.callees.rows {
+		owed := &h.rows[id].owed
+		owed.calls += sign * c.value.calls
+		owed.bytes += sign * c.value.bytes
+	}
+}
+
+// write replaces a pair whose sum the caller knows, and returns the new sum.
+func (s *service) write(key, value []byte, old store.Sum) store.Sum {
+	s.host.env.Store.Set(s.space, key, value)
+	sum := store.SumOf(key, value)
+	s.changed(key, sum.Minus(old))
+	return sum
+}
+
+func (s *service) erase(key []byte, old store.Sum) {
+	s.host.env.Store.Unset(s.space, key)
+	s.changed(key, store.Sum{}.Minus(old))
+}
+
+// changed accounts for every change to the space. The head is left out of the journal, because a
+// checkpoint writes it at a moment of this replica's choosing; the departure sends it by name.
+func (s *service) changed(key []byte, delta store.Sum) {
+	s.sum = s.sum.Plus(delta)
+	if s.leaving != nil && key[0] != tagHead {
+		s.leaving.note(key)
+	}
+}
+
+// save writes all that is held back, after which the space is complete.
+func (s *service) save() {
+	if s.unsaved {
+		s.saveRecords(false)
+		s.saveHead()
+		s.unsaved = false
+	}
+}
+
+func (s *service) saveRecords(anew bool) {
+	s.pending.save(s, anew)
+	s.callees.save(s, anew)
+	s.callers.save(s, anew)
+	s.tickets.save(s, anew)
+	s.sessions.save(s, anew)
+	s.timers.save(s, anew)
+	for id, value := range s.outcomes {
+		s.host.key = id.appendKey(s.host.key[:0])
+		s.write(s.host.key, value, store.Sum{})
+	}
+	s.outcomes = nil
+}
+
+func (s *service) saveHead() {
+	s.host.value = s.head.appendValue(s.host.value[:0])
+	s.storedHead = s.write(headKey, s.host.value, s.storedHead)
+}
+
+// loadRecords reads the resident part of the space.
+func (s *service) loadRecords() {
+	s.host.env.Store.Scan(s.space, []byte{tagCallee}, nil, func(key, value []byte) bool {
+		s.restore(key, value, store.SumOf(key, value))
+		return true
+	})
+}
+
+// restore brings memory in line with a pair of the space. An empty sum means that the key is gone.
+func (s *service) restore(key, value []byte, sum store.Sum) {
+	k, v := wire.Read(key[1:]), wire.Read(value)
+	switch key[0] {
+	case tagHead:
+		s.head, s.storedHead = readHead(&v), sum
+	case tagPending:
+		s.pending.restore(callNumber(k.Uint()), readPendingCall(&v), sum)
+	case tagCallee:
+		s.callees.restore(calleeID(k.Uint()), readCallee(&v), sum)
+	case tagCaller:
+		s.callers.restore(callerID(k.Uint()), readCaller(&v), sum)
+	case tagTicket:
+		s.tickets.restore(ticketID(k.Uint()), readTicket(&v), sum)
+	case tagSession:
+		s.sessions.restore(readSessionID(&k), readSession(&v), sum)
+	case tagTimer:
+		s.timers.restore(timerName(key[1:]), readTimer(&v), sum)
+		s.timerOrder.known = false
+	}
+}
+
+// bury frees a deleted service's data. What is left goes on as a service whose every handler rejects: it
+// still keeps calls in order, absorbs outcomes, and tells a client that resends what its call did.
+func (h *Host) bury(s *service) {
+	h.env.Note("deleted")
+	s.deleted, s.unsaved = true, true
+	s.clock = max(s.clock, h.env.Now)
+	h.expireTickets(s, grid.Never)
+	s.timers, s.timerOrder = records[timerName, timer]{}, timerOrder{}
+
+	var outcomes []byte
+	h.env.Store.Scan(s.space, []byte{tagOutcome}, []byte{tagOutcome + 1}, func(key, value []byte) bool {
+		outcomes = wire.Bytes(wire.Bytes(outcomes, key), value)
+		return true
+	})
+	h.env.Store.Drop(s.space)
+	s.space, s.sum, s.data, s.storedHead = deletedSpace(s.id), store.Sum{}, store.Sum{}, store.Sum{}
+	for r := wire.Read(outcomes); r.More(); {
+		s.write(r.Bytes(), r.Bytes(), store.Sum{})
+	}
+	s.saveRecords(true)
+	h.arm(s)
+}

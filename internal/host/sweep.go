@@ -1,0 +1,124 @@
+package host
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+)
+
+const (
+	sweepGrain = 100 * time.Millisecond // sweeps share entries, so an idle group makes few
+	sweepRest  = 2 * time.Second        // between the sweeps of one service, each of which reads all its records
+	sweepItems = 1024                   // of one kind that a sweep deals with, before it lets calls run
+)
+
+// sweepBy has the service swept at about this time, if not sooner.
+func (s *service) sweepBy(at grid.Time) {
+	if at < s.sweepAt {
+		s.sweepAt = min(s.sweepAt, at-at%grid.Time(sweepGrain)+grid.Time(sweepGrain))
+	}
+}
+
+// sweep ends whatever has waited too long in one service, and returns the fuel to charge.
+func (h *Host) sweep(s *service) int64 {
+	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
+	next := min(h.expireTickets(s, s.clock), h.expireHolds(s), h.askToForget(s), h.expireSessions(s))
+	s.sweepAt = grid.Never
+	if next > s.clock {
+		next = max(next, s.clock.Add(sweepRest))
+	}
+	s.sweepBy(max(next, s.clock))
+	return int64(read) * sandbox.FuelPerMicrosecond / 16
+}
+
+// some bounds a sweep's work. If any is left over, the next sweep is due at once.
+func some[K any](keys []K, next grid.Time) ([]K, grid.Time) {
+	if len(keys) > sweepItems {
+		return keys[:sweepItems], 0
+	}
+	return keys, next
+}
+
+// Each of the following returns when it next has something to do.
+
+func (h *Host) expireTickets(s *service, by grid.Time) grid.Time {
+	ids, next := s.tickets.due(by, func(t ticket) grid.Time { return t.deadline }, cmp.Compare)
+	for _, id := range ids {
+		h.env.Note("no reply")
+		h.redeem(s, id, grid.NoReply, nil)
+	}
+	return next
+}
+
+// redeem gives the outcome that was put off.
+func (h *Host) redeem(s *service, id ticketID, status grid.Status, body []byte) {
+	t, _ := s.tickets.get(id)
+	s.tickets.remove(s, id)
+	if t.service == 0 {
+		s.dropOutcome(clientCallID{t.session, t.number})
+	}
+	h.conclude(s, &t.asker, status, body)
+}
+
+func (h *Host) expireHolds(s *service) grid.Time {
+	next := grid.Never
+	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
+		held := s.earlyClients[id]
+		if held.until > s.clock {
+			next = min(next, held.until)
+			continue
+		}
+		status := grid.UnknownSession
+		if _, ok := s.sessions.get(id.session); ok {
+			status = grid.Gap
+		}
+		for _, attempt := range held.attempts {
+			h.countMail(s, -len(attempt))
+			h.refuse(attempt, status)
+		}
+		delete(s.earlyClients, id)
+	}
+	return next
+}
+
+// askToForget asks idle callers for their consent. Without it a record can't go: a call on its way may
+// name the last one that ran.
+func (h *Host) askToForget(s *service) grid.Time {
+	ids, next := some(s.callers.due(s.clock, func(c caller) grid.Time { return c.askAt }, cmp.Compare))
+	for _, id := range ids {
+		c, _ := s.callers.get(id)
+		c.askAt = s.clock.Add(h.limits.ForgetAfter)
+		s.callers.put(s, id, c)
+		next = min(next, c.askAt)
+		// Questions must not pile up toward a group that is down.
+		if to := grid.ServiceID(id); h.env.Streams.Waited(h.rows[to].Owner) < stalled {
+			h.send(&grid.Message{Kind: grid.KindMayForget, To: to, From: s.id, Number: c.lastRun})
+		}
+	}
+	return next
+}
+
+func (h *Host) expireSessions(s *service) grid.Time {
+	ids, next := some(s.sessions.due(s.clock, func(k session) grid.Time { return k.checkAt }, sessionID.compare))
+	room := uint64(sweepItems)
+	for _, id := range ids {
+		known, _ := s.sessions.get(id)
+		before := known.dropped
+		h.dropOutcomes(s, id, &known, min(known.ran, before+room), s.clock)
+		room -= known.dropped - before
+		if known.dropped == known.ran {
+			if known.checkAt = known.latest.Add(grid.SessionLife); known.checkAt <= s.clock {
+				h.env.Note("session expired")
+				s.sessions.remove(s, id)
+				continue
+			}
+		}
+		s.sessions.put(s, id, known)
+		next = min(next, known.checkAt)
+	}
+	return next
+}

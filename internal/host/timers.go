@@ -1,0 +1,66 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+)
+
+// A timerOrder is a service's timers by time. It is derived, and rebuilt after records were restored.
+type timerOrder struct {
+	known  bool
+	sorted []timerSlot
+}
+
+type timerSlot struct {
+	at   grid.Time
+	name timerName
+}
+
+func (a timerSlot) compare(b timerSlot) int {
+	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.name, b.name))
+}
+
+func (s *service) sortedTimers() []timerSlot {
+	if o := &s.timerOrder; !o.known {
+		o.known, o.sorted = true, o.sorted[:0]
+		for name, r := range s.timers.rows {
+			o.sorted = append(o.sorted, timerSlot{r.value.at, name})
+		}
+		slices.SortFunc(o.sorted, timerSlot.compare)
+	}
+	return s.timerOrder.sorted
+}
+
+func (s *service) nextTimer() timerSlot {
+	if sorted := s.sortedTimers(); len(sorted) > 0 {
+		return sorted[0]
+	}
+	return timerSlot{at: grid.Never}
+}
+
+func (s *service) setTimer(name timerName, t timer) {
+	s.cancelTimer(name)
+	slot := timerSlot{t.at, name}
+	i, _ := slices.BinarySearchFunc(s.sortedTimers(), slot, timerSlot.compare)
+	s.timerOrder.sorted = slices.Insert(s.timerOrder.sorted, i, slot)
+	s.timers.put(s, name, t)
+}
+
+func (s *service) cancelTimer(name timerName) {
+	if t, ok := s.timers.get(name); ok {
+		i, _ := slices.BinarySearchFunc(s.sortedTimers(), timerSlot{t.at, name}, timerSlot.compare)
+		s.timerOrder.sorted = slices.Delete(s.timerOrder.sorted, i, i+1)
+		s.timers.remove(s, name)
+	}
+}
+
+// fireTimer runs the earliest timer. It fires once, whether or not its handler succeeds.
+func (h *Host) fireTimer(s *service) int64 {
+	name := s.nextTimer().name
+	t, _ := s.timers.get(name)
+	s.cancelTimer(name)
+	return h.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
+}
