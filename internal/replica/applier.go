@@ -1,0 +1,307 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/host"
+	"meridian/internal/machine"
+	"meridian/internal/registry"
+	"meridian/internal/sandbox"
+	"meridian/internal/transfer"
+	"meridian/internal/wal"
+	"meridian/internal/world"
+)
+
+// An applier owns the state machine, and with it the machine lane.
+type applier struct {
+	r        *Replica
+	lane     world.Lane
+	compiler world.Lane
+
+	generation int
+	machine    *machine.Machine // nil while the state is being restored
+	host       *host.Host       // nil in the registry
+	queue      []wal.Entry
+	leader     *leader // to whom output goes; only compared and handed back here
+	blocked    bool
+
+	chores    host.Chores
+	copies    []transfer.Status
+	compiling map[[sha256.Size]byte]bool // true when done
+
+	checkpoints
+	busy      time.Duration
+	sampledAt time.Duration
+}
+
+// progress is what the machine lane tells the control lane.
+type progress struct {
+	generation int
+	applied    uint64
+	trace      uint64
+	checkpoint uint64
+	blocked    bool
+	chores     *host.Chores // if they have changed
+	leader     *leader
+	output     *machine.Output
+}
+
+func newApplier(r *Replica) *applier {
+	a := &applier{
+		r: r, lane: r.world.NewLane("machine", world.Compute), compiler: r.world.NewLane("compile", world.Background),
+		compiling: map[[sha256.Size]byte]bool{}, sampledAt: r.world.Elapsed(),
+	}
+	a.writer = r.world.NewLane("checkpoint", world.Background)
+	return a
+}
+
+// open loads the machine from the store, and returns its index, or 0 if a restore has yet to finish.
+func (a *applier) open() (index uint64, err error) {
+	if _, unfinished := a.r.store.Restoring(); unfinished {
+		return 0, nil
+	}
+	cfg := &a.r.cfg
+	a.machine, err = machine.Open(cfg.Self.Group, a.r.store, func(env *machine.Env, saved []byte) (machine.Logic, error) {
+		if env.Event = cfg.Event; cfg.Self.Group == grid.Registry {
+			return registry.Load(env, saved)
+		}
+		h, err := host.Load(env, saved, cfg.Limits, cfg.Load)
+		a.host = h
+		return h, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return a.machine.Index(), nil
+}
+
+// start tells the other lanes of a machine that has just been opened.
+func (a *applier) start(generation int) {
+	a.generation = generation
+	chores := a.takeChores()
+	if a.saved, a.sound = a.machine.Index(), !a.chores.Hollow; a.saved == machine.FirstIndex {
+		a.saved = 0 // a new group's state is not on disk
+	}
+	a.schedule()
+	a.stock()
+	a.report(chores, nil)
+	a.lead(a.leader)
+}
+
+// lead starts or stops sending output to a leader, which begins with all that is unacknowledged.
+func (a *applier) lead(l *leader) {
+	if a.leader = l; a.machine == nil {
+		return
+	}
+	a.machine.Lead(l != nil)
+	a.stock()
+	if l != nil {
+		streams := a.machine.Streams()
+		a.r.control.Do(func() {
+			if a.r.leader == l {
+				l.begin(streams)
+				a.r.settle()
+			}
+		})
+	}
+}
+
+func (a *applier) take(generation int, entries []wal.Entry) {
+	if generation == a.generation && a.machine != nil {
+		a.queue = append(a.queue, entries...)
+		a.run()
+	}
+}
+
+// run applies the entries in the queue, until one has to wait.
+func (a *applier) run() {
+	for len(a.queue) > 0 && a.machine != nil && !a.overfull() {
+		data := a.queue[0].Data
+		entry, err := machine.OpenEntry(data)
+		if err != nil {
+			a.r.fail(err)
+			return
+		}
+		if a.waitsForCopy(entry) {
+			return
+		}
+		a.queue[0] = wal.Entry{}
+		a.queue = a.queue[1:]
+		began := a.r.world.Elapsed()
+		output, err := a.machine.Apply(entry)
+		a.busy += a.r.world.Elapsed() - began
+		if err != nil {
+			a.abandon(err)
+			return
+		}
+		index := a.machine.Index()
+		if a.r.cfg.Applied != nil {
+			a.r.cfg.Applied(index, a.machine.Trace())
+		}
+		if chores := a.takeChores(); chores != nil || a.leader != nil || len(a.queue) == 0 || index%auditEntries == 0 {
+			a.report(chores, &output)
+		}
+		a.applied(len(data))
+	}
+}
+
+func (a *applier) report(chores *host.Chores, output *machine.Output) {
+	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, chores, a.leader, output}
+	a.r.control.Do(func() { a.r.onProgress(p) })
+}
+
+// waitsForCopy holds back an entry that counts on a copy which this replica is still fetching.
+func (a *applier) waitsForCopy(entry machine.Opened) bool {
+	was := a.blocked
+	a.blocked = false
+	for _, id := range entry.Facts.GetCopied() {
+		move := grid.MoveID(id)
+		wanted := slices.ContainsFunc(a.chores.Copies, func(c host.Copy) bool { return c.Move == move })
+		ended := slices.ContainsFunc(a.copies, func(s transfer.Status) bool { return s.Move == move && (s.Done || s.Hopeless) })
+		if wanted && !ended {
+			a.blocked = true
+			if !was {
+				a.r.puller.Lane.Do(func() { a.r.puller.Need(move) })
+			}
+		}
+	}
+	if a.blocked && !was {
+		a.r.cfg.Event("waited for a copy")
+		a.report(nil, nil)
+	}
+	return a.blocked
+}
+
+func (a *applier) onCopies(copies []transfer.Status) {
+	a.copies = copies
+	a.run()
+}
+
+// takeChores passes new chores to those who do them, and returns them.
+func (a *applier) takeChores() *host.Chores {
+	if a.host == nil {
+		return nil
+	}
+	chores := a.host.Chores()
+	if chores == nil {
+		return nil
+	}
+	if !slices.Equal(chores.Copies, a.chores.Copies) {
+		a.r.puller.Lane.Do(func() { a.r.puller.Want(chores.Copies) })
+	}
+	a.chores = *chores
+	a.stock()
+	for hash := range a.compiling {
+		if !slices.Contains(chores.Compile, hash) {
+			delete(a.compiling, hash)
+		}
+	}
+	for _, hash := range chores.Compile {
+		if _, begun := a.compiling[hash]; !begun {
+			a.compile(hash)
+		}
+	}
+	return chores
+}
+
+func (a *applier) stock() {
+	a.r.server.Stock(transfer.Shelf{Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Leading: a.leader != nil})
+}
+
+func (a *applier) compile(hash [sha256.Size]byte) {
+	a.compiling[hash] = false
+	h, code := a.host, a.host.Code(hash)
+	a.compiler.Do(func() {
+		program, err := a.r.cfg.Load(code)
+		if err != nil && !errors.Is(err, sandbox.ErrInvalidModule) {
+			a.r.fail(err)
+			return
+		}
+		a.lane.Do(func() {
+			if _, wanted := a.compiling[hash]; !wanted || a.host != h {
+				return
+			}
+			if a.compiling[hash] = true; err == nil {
+				h.Warm(hash, program)
+			}
+			var compiled [][]byte
+			for _, hash := range a.chores.Compile {
+				if a.compiling[hash] {
+					compiled = append(compiled, hash[:])
+				}
+			}
+			a.r.control.Do(func() {
+				a.r.state.compiled = compiled
+				a.r.stand()
+				a.r.settle()
+			})
+		})
+	})
+}
+
+// abandon drops a machine that has failed halfway through an entry.
+func (a *applier) abandon(err error) {
+	index, generation := a.machine.Index(), a.generation
+	a.drop()
+	if !errors.Is(err, host.ErrMissedCopy) || a.r.store.Err() != nil {
+		a.r.fail(err)
+		return
+	}
+	a.r.control.Do(func() {
+		if a.r.state.generation == generation {
+			a.r.restore(index, host.ErrMissedCopy.Error())
+			a.r.settle()
+		}
+	})
+}
+
+func (a *applier) drop() {
+	a.machine, a.host, a.queue, a.blocked, a.chores, a.copies = nil, nil, nil, false, host.Chores{}, nil
+	a.saved, a.sound = 0, false
+	clear(a.compiling)
+	a.stock()
+}
+
+// restore has a peer's state fetched, once nothing else uses the store.
+func (a *applier) restore(generation int, atLeast uint64) {
+	a.drop()
+	r := a.r
+	through([]world.Lane{a.writer, a.lane, r.server.Lane}, func() {
+		r.server.Close()
+		r.discardDamaged()
+		r.puller.Lane.Do(func() {
+			r.puller.Restore(atLeast, func() {
+				a.lane.Do(func() {
+					if _, err := a.open(); err != nil {
+						r.fail(err)
+						return
+					}
+					r.cfg.Event("catch-up done")
+					a.start(generation)
+				})
+			})
+		})
+	})
+}
+
+// through calls f on the last of the lanes, after each in turn has finished what it had been given.
+func through(lanes []world.Lane, f func()) {
+	if len(lanes) == 0 {
+		f()
+		return
+	}
+	lanes[0].Do(func() { through(lanes[1:], f) })
+}
+
+func (a *applier) everySecond() {
+	now := a.r.world.Elapsed()
+	if period := now - a.sampledAt; a.host != nil && period > time.Second/2 {
+		a.host.Sample(period, min(1, float64(a.busy)/float64(period)))
+		a.busy, a.sampledAt = 0, now
+	}
+	a.maybeCheckpoint()
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"time"
+
+	"meridian/internal/world"
+)
+
+const (
+	// entryOverheadBytes is what an entry takes on disk beyond its data, on average, by its padding.
+	entryOverheadBytes = 2048
+	tidyInterval       = 500 * time.Microsecond
+)
+
+// checkpoints is the applier's record of what is on disk. A checkpoint is cut between two entries, and
+// written by another lane while the machine goes on.
+type checkpoints struct {
+	writer  world.Lane
+	saved   uint64 // the index of the last one written
+	sound   bool   // it lacks no copy
+	needed  uint64 // an index that someone is waiting to see saved
+	tidying bool
+	writing bool
+
+	bytesLeft int64 // of log, until the next is due
+	dueAt     time.Duration
+}
+
+// schedule sets when the next checkpoint is due. The replicas of a group apply the same entries, so
+// without the chance element they would all load their disks at the same moment.
+func (a *applier) schedule() {
+	share := 0.6 + 0.4*float64(a.r.world.Random()%1024)/1024
+	a.bytesLeft = int64(share * float64(a.r.cfg.CheckpointBytes))
+	a.dueAt = a.r.world.Elapsed() + time.Duration(share*float64(a.r.cfg.CheckpointAge))
+}
+
+// needCheckpoint may be called from any lane.
+func (a *applier) needCheckpoint(index uint64) {
+	a.lane.Do(func() {
+		a.needed = max(a.needed, index)
+		a.maybeCheckpoint()
+	})
+}
+
+func (a *applier) applied(bytes int) {
+	a.bytesLeft -= int64(bytes + entryOverheadBytes)
+	a.maybeCheckpoint()
+}
+
+// overfull reports whether entries must wait for the disk to take some of the cache.
+func (a *applier) overfull() bool { return a.writing && a.r.store.Dirty() > a.r.cfg.CacheBytes*2/3 }
+
+func (a *applier) maybeCheckpoint() {
+	if a.machine == nil || a.writing {
+		return
+	}
+	index, dirty := a.machine.Index(), a.r.store.Dirty()
+	if index == a.saved {
+		a.needed = min(a.needed, index)
+		return
+	}
+	switch wanted := a.saved < a.needed && a.needed <= index; {
+	case dirty > a.r.cfg.CacheBytes/2:
+		a.cut()
+	case !a.tidying && (wanted || dirty > a.r.cfg.CacheBytes/3 || a.bytesLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
+		a.tidying = true
+		a.tidy()
+	}
+}
+
+// tidy has the host write back its records a few at a time, between entries, and then cuts.
+func (a *applier) tidy() {
+	switch {
+	case !a.tidying || a.machine == nil:
+		a.tidying = false
+	case a.host == nil || a.host.Tidy():
+		a.cut()
+	default:
+		a.lane.After(tidyInterval, a.tidy)
+	}
+}
+
+func (a *applier) cut() {
+	m, index, sound := a.machine, a.machine.Index(), !a.chores.Hollow
+	checkpoint := m.Cut()
+	a.tidying, a.writing = false, true
+	a.schedule()
+	a.writer.Do(func() {
+		if err := checkpoint.Write(); err != nil {
+			a.r.fail(err)
+			return
+		}
+		a.lane.Do(func() {
+			a.r.store.Finish(checkpoint)
+			if a.writing = false; a.machine != m {
+				return
+			}
+			a.r.cfg.Event("checkpoint")
+			a.saved, a.sound = index, sound
+			a.stock()
+			a.report(nil, nil)
+			a.maybeCheckpoint()
+			a.run()
+		})
+	})
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/grid"
+	"meridian/internal/host"
+	"meridian/internal/sandbox"
+)
+
+// Config is all that a replica is told at its start. It learns the rest from its disk and its log.
+type Config struct {
+	Self     grid.NodeID
+	Replicas int // in every group
+	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
+	OldDisks int
+
+	FS  vfs.FS
+	Dir string
+	// Load compiles a module. It is called from more than one lane.
+	Load func(code []byte) (sandbox.Program, error)
+	Log  *slog.Logger
+	// Stopped is called once, from any goroutine, when the replica can't go on: a write has failed, a
+	// checksum is wrong, or its state has to be rebuilt. The owner then ends its world, calls Close, and
+	// unless errors.Is(err, ErrFormat) opens it again, which heals it from its peers.
+	Stopped func(err error)
+
+	Limits host.Limits
+	Tuning
+
+	// Applied, if set, is told each entry's index and the trace after it, on which replicas must agree.
+	Applied func(index, trace uint64)
+	// Event, if set, is told the name of each rare thing that happens, from any lane.
+	Event func(name string)
+}
+
+// Tuning holds the sizes that change a replica's speed and footprint, and never its answers.
+type Tuning struct {
+	CacheBytes      int  // of the write-back cache
+	BlockCacheBytes int  // of the store's cache of disk blocks
+	SegmentBytes    int  // of one file of the log
+	Direct          bool // write the log past the page cache
+
+	CheckpointBytes int64         // of log, after which a checkpoint is due
+	CheckpointAge   time.Duration // after which any change is due for one
+	KeepLogBytes    int64         // kept behind the checkpoint for replicas that lag
+
+	PageBytes          int   // of one page of a copy
+	CopyBytesPerSecond int64 // that a replica takes in, for moves that name no rate
+}
+
+// DefaultTuning suits a replica with a core or two and 1 GiB of memory.
+func DefaultTuning() Tuning {
+	return Tuning{
+		CacheBytes:         96 << 20,
+		BlockCacheBytes:    32 << 20,
+		SegmentBytes:       4 << 20,
+		Direct:             true,
+		CheckpointBytes:    64 << 20,
+		CheckpointAge:      20 * time.Second,
+		KeepLogBytes:       256 << 20,
+		PageBytes:          256 << 10,
+		CopyBytesPerSecond: 80 << 20,
+	}
+}

@@ -1,0 +1,311 @@
+package replica
+
+import (
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/machine"
+	"meridian/internal/stream"
+	"meridian/internal/wire"
+)
+
+const (
+	frameBytes  = 512 << 10
+	flightBytes = 4 << 20 // sent to one group and not acknowledged
+	// frameCost spaces the rounds of sending by the number of frames in the last, so that a leader with
+	// 47 peers batches more instead of spending its core on packets.
+	frameCost   = 150 * time.Microsecond
+	minPause    = time.Millisecond // a shorter one isn't worth a timer
+	resendAfter = 250 * time.Millisecond
+	probeAfter  = 120 * time.Millisecond // of silence from a group that owes us an answer
+	heardLately = 300 * time.Millisecond
+)
+
+// A courier carries the group's streams while this replica leads. All that it knows is a hint or a copy:
+// the machines at both ends decide, in their logs, what has been delivered.
+type courier struct {
+	l     *leader
+	r     *Replica
+	begun bool
+	links [grid.Registry + 1]*link
+	all   []*link
+
+	dirty     []*link // with slices to send
+	sendAt    time.Duration
+	sendTimer bool
+	ackTimer  bool
+	unlogged  []*link // with an acknowledgement that isn't in the log yet
+	acksSince time.Duration
+}
+
+// A link is the two streams shared with one group.
+type link struct {
+	group    grid.GroupID
+	leader   grid.Leadership
+	heardAt  time.Duration // from that leader
+	pingedAt time.Duration
+	probed   int // the replica last asked who leads
+
+	slices   []stream.Slice // numbered from acked+1
+	acked    uint64
+	sent     uint64
+	flying   int           // bytes sent and not acknowledged
+	waitedAt time.Duration // since when we have waited for the next acknowledgement
+	resends  int
+
+	queued   uint64 // the peer's slices that are in our log, or about to be
+	received uint64 // and applied
+	told     uint64 // what we last acknowledged
+	askedFor uint64 // after a gap
+
+	dirty, unlogged bool
+}
+
+func (c *courier) link(group grid.GroupID) *link {
+	if c.links[group] == nil {
+		c.links[group] = &link{group: group, probed: int(c.r.cfg.Self.Index), heardAt: -time.Hour}
+		c.all = append(c.all, c.links[group])
+		c.probe(c.links[group])
+	}
+	return c.links[group]
+}
+
+func (c *courier) begin(streams []stream.Update) {
+	c.begun, c.links, c.all, c.dirty, c.unlogged = true, [grid.Registry + 1]*link{}, nil, nil, nil
+	for _, u := range streams {
+		k := c.link(u.Peer)
+		k.slices, k.acked, k.sent, k.queued, k.received = u.Slices, u.Acked, u.Acked, u.Received, u.Received
+	}
+}
+
+// update takes what an entry did to the streams.
+func (c *courier) update(updates []stream.Update) {
+	for _, u := range updates {
+		k := c.link(u.Peer)
+		k.slices = append(k.slices, u.Slices...)
+		c.drop(k, u.Acked)
+		k.received, k.queued = u.Received, max(k.queued, u.Received)
+		if u.Urgent {
+			c.send(k, 0)
+		} else if len(u.Slices) > 0 && !k.dirty {
+			k.dirty, c.dirty = true, append(c.dirty, k)
+		}
+		if k.received > k.told && !c.ackTimer {
+			c.ackTimer = true
+			c.r.control.After(ackDelay, c.sendAcks)
+		}
+	}
+	c.sendDirty()
+}
+
+func (c *courier) sendDirty() {
+	now := c.r.world.Elapsed()
+	if len(c.dirty) == 0 || c.sendTimer {
+		return
+	}
+	if pause := c.sendAt - now; pause >= minPause {
+		c.sendTimer = true
+		c.r.control.After(pause, func() {
+			if c.sendTimer, c.sendAt = false, 0; c.r.leader == c.l {
+				c.sendDirty()
+			}
+		})
+		return
+	}
+	c.sendAt = now + time.Duration(len(c.dirty))*frameCost
+	for _, k := range c.dirty {
+		k.dirty = false
+		c.send(k, 0)
+	}
+	c.dirty = c.dirty[:0]
+}
+
+// sendAcks sends the acknowledgements that no slice has carried or is about to.
+func (c *courier) sendAcks() {
+	if c.ackTimer = false; c.r.leader != c.l {
+		return
+	}
+	for _, k := range c.all {
+		if k.received > k.told && !k.dirty {
+			c.send(k, 0)
+		}
+	}
+}
+
+// drop forgets the slices that the peer has taken.
+func (c *courier) drop(k *link, acked uint64) {
+	for ; k.acked < acked && len(k.slices) > 0; k.acked++ {
+		if k.sent > k.acked {
+			k.flying -= len(k.slices[0].Data)
+		}
+		k.slices[0] = stream.Slice{}
+		k.slices, k.waitedAt, k.resends = k.slices[1:], c.r.world.Elapsed(), 0
+	}
+	k.sent = max(k.sent, k.acked)
+}
+
+// rewind makes the slices from a number on unsent again.
+func (k *link) rewind(from uint64) {
+	for ; k.sent > k.acked && k.sent >= from; k.sent-- {
+		k.flying -= len(k.slices[k.sent-k.acked-1].Data)
+	}
+}
+
+func (k *link) unsent() []stream.Slice {
+	if k.flying >= flightBytes {
+		return nil
+	}
+	return k.slices[k.sent-k.acked:]
+}
+
+// send sends what a link has. A frame is our term, our acknowledgement, a number from which we want the
+// peer's slices again or 0, and then slices from a number on.
+func (c *courier) send(k *link, want uint64) {
+	for k.leader.Known && (want != 0 || k.received > k.told || len(k.unsent()) > 0) {
+		slices, size := k.unsent(), 0
+		for i, slice := range slices {
+			if size += len(slice.Data) + 4; size >= frameBytes {
+				slices = slices[:i+1]
+				break
+			}
+		}
+		frame := wire.Uint(append(make([]byte, 0, 48+size), byte(grid.FrameSlices)), c.r.known.Term)
+		frame = wire.Uint(wire.Uint(wire.Uint(frame, k.received), want), k.sent+1)
+		if k.sent == k.acked {
+			k.waitedAt = c.r.world.Elapsed()
+		}
+		for _, slice := range slices {
+			frame = wire.Bytes(frame, slice.Data)
+			k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
+		}
+		k.told, want = k.received, 0
+		c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
+	}
+}
+
+func (c *courier) onSlices(from grid.NodeID, content []byte) {
+	r := wire.Read(content)
+	term, acked, want, number := r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	if r.Err() != nil || !c.begun {
+		return // when we have begun, we ask for it all again
+	}
+	k := c.link(from.Group)
+	var ask uint64
+	if c.learn(k, from, grid.Leadership{Term: term, Index: from.Index, Known: true}) {
+		ask = k.queued + 1
+	}
+	if acked > k.acked {
+		c.drop(k, acked)
+		if !k.unlogged {
+			if k.unlogged, c.unlogged = true, append(c.unlogged, k); len(c.unlogged) == 1 {
+				c.acksSince = c.r.world.Elapsed()
+			}
+		}
+	}
+	if want != 0 {
+		k.rewind(want)
+	}
+	for ; r.More(); number++ {
+		switch data := r.Bytes(); {
+		case r.Err() != nil:
+		case number <= k.received:
+			k.told = 0 // our acknowledgement was lost
+		case number == k.queued+1:
+			if c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }) {
+				k.queued++
+			}
+		case number > k.queued && k.askedFor != k.queued+1 && c.l.queuedBytes < maxQueuedBytes:
+			k.askedFor, ask = k.queued+1, k.queued+1
+		}
+	}
+	if ask != 0 || k.told == 0 || !k.dirty && len(k.unsent()) > 0 {
+		c.send(k, ask)
+	}
+}
+
+func (c *courier) onHint(from grid.NodeID, content []byte) {
+	hint, err := grid.DecodeLeadership(content)
+	if k := c.links[from.Group]; err == nil && k != nil && int(hint.Index) < c.r.cfg.Replicas && c.learn(k, from, hint) {
+		c.send(k, k.queued+1)
+	}
+}
+
+// learn takes a hint, and reports whether it names a new leader, to whom all is then to be sent again.
+func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
+	news := k.leader.Learn(hint)
+	if news {
+		k.rewind(0)
+		k.resends = 0
+	}
+	if hint == k.leader && from.Index == hint.Index {
+		k.heardAt = c.r.world.Elapsed()
+	}
+	return news
+}
+
+func (c *courier) onLost(peer grid.NodeID) {
+	if k := c.links[peer.Group]; k != nil && k.leader.Index == peer.Index {
+		k.heardAt, k.waitedAt, k.resends = -time.Hour, c.r.world.Elapsed()-resendAfter, 0
+	}
+}
+
+// probe asks the group's next replica who leads.
+func (c *courier) probe(k *link) {
+	k.probed = (k.probed + 1) % c.r.cfg.Replicas
+	c.r.world.Send(grid.NodeID{Group: k.group, Index: uint16(k.probed)}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+}
+
+func (c *courier) tick() {
+	now := c.r.world.Elapsed()
+	for _, k := range c.all {
+		waiting := k.sent > k.acked
+		if !k.leader.Known || waiting && now-max(k.heardAt, k.waitedAt) > probeAfter || waiting && k.resends > 0 && now-k.heardAt > probeAfter {
+			c.probe(k)
+		}
+		if waiting && now-k.waitedAt > resendAfter<<min(k.resends, 2) {
+			// Only the last slice: if others are missing too, the peer sees the gap and says so.
+			c.r.cfg.Event("slice resent")
+			k.rewind(k.sent)
+			k.resends, k.waitedAt = k.resends+1, now
+			c.send(k, 0)
+		}
+		k.askedFor = 0
+	}
+}
+
+// reachable returns those of the groups whose leaders have lately answered, and asks the others.
+func (c *courier) reachable(groups []grid.GroupID) (heard []uint32) {
+	if !c.begun {
+		return nil
+	}
+	now := c.r.world.Elapsed()
+	for _, group := range groups {
+		k := c.link(group)
+		if now-k.heardAt < heardLately {
+			heard = append(heard, uint32(group))
+		}
+		if now-max(k.heardAt, k.pingedAt) > heardLately/4 {
+			k.pingedAt = now
+			c.r.world.Send(grid.NodeID{Group: group, Index: k.leader.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+			if now-k.heardAt > heardLately {
+				c.probe(k)
+			}
+		}
+	}
+	return heard
+}
+
+// acks returns the acknowledgements for the next entry.
+func (c *courier) acks() (in machine.Inputs) {
+	for _, k := range c.unlogged {
+		in = in.Ack(k.group, k.acked)
+	}
+	return in
+}
+
+func (c *courier) acksProposed() {
+	for _, k := range c.unlogged {
+		k.unlogged = false
+	}
+	c.unlogged = c.unlogged[:0]
+}

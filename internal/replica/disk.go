@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/consensus"
+	"meridian/internal/machine"
+	"meridian/internal/store"
+	"meridian/internal/wal"
+)
+
+// ErrFormat means that the disk or the log holds something that only a newer Meridian can read.
+var ErrFormat = errors.New("this replica is too old for its data")
+
+// What a replica keeps in its folder.
+const (
+	logDir     = "log"
+	stateDir   = "state"
+	damagedDir = "state.damaged" // set aside until the replica has healed, in case it is the last copy
+	damageMark = "damage-found"
+)
+
+// tailBytes of the log stay in memory: enough for the entries that are on their way to followers.
+const tailBytes = 2 << 20
+
+func formatError(err error) error {
+	if errors.Is(err, wal.ErrFormat) || errors.Is(err, store.ErrFormat) || errors.Is(err, machine.ErrFormat) {
+		return fmt.Errorf("%w: %w", ErrFormat, err)
+	}
+	return err
+}
+
+func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
+
+func (c *Config) openLog() (*wal.Log, error) {
+	return wal.Open(c.FS, c.path(logDir), wal.Options{SegmentBytes: c.SegmentBytes, TailBytes: min(tailBytes, c.SegmentBytes), Direct: c.Direct})
+}
+
+// Format makes the disk of a founding member of a new group. Nothing else does: a replica that finds its
+// disk empty has lost it, and must learn from its peers what it held.
+func Format(cfg Config) error {
+	log, err := cfg.openLog()
+	if err != nil {
+		return err
+	}
+	if log.Last() != 0 || log.Damaged() {
+		return errors.Join(fmt.Errorf("%s already holds a replica's data", cfg.Dir), log.Close())
+	}
+	return errors.Join(consensus.Found(log, machine.FirstIndex), log.Close())
+}
+
+func (r *Replica) openDisk() (err error) {
+	if r.log, err = r.cfg.openLog(); err != nil {
+		return formatError(err)
+	}
+	if r.log.Damaged() {
+		r.lastRepair = "its log was damaged"
+	}
+	if _, err = r.cfg.FS.Stat(r.cfg.path(damageMark)); err == nil {
+		err = store.ErrDamaged
+	} else {
+		err = r.openStore()
+	}
+	if errors.Is(err, store.ErrDamaged) && r.cfg.Replicas > 1 {
+		r.cfg.Log.Error("the state on disk is damaged, and will be rebuilt", "error", err)
+		r.cfg.Event("damaged state set aside")
+		r.lastRepair = "its state was damaged"
+		if err = r.setStateAside(); err == nil {
+			err = r.openStore()
+		}
+	}
+	if err != nil {
+		return errors.Join(formatError(err), r.log.Close())
+	}
+	return nil
+}
+
+func (r *Replica) openStore() (err error) {
+	r.store, err = store.Open(r.cfg.FS, r.cfg.path(stateDir), store.Options{
+		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, Log: r.cfg.Log, OnDamage: r.fail,
+		IntakeBytes: 128 * r.cfg.PageBytes,
+	})
+	return err
+}
+
+// markDamage leaves word for the next start, which might not come upon the bad block by itself.
+func (r *Replica) markDamage(cause error) {
+	if !errors.Is(cause, store.ErrDamaged) || r.cfg.Replicas == 1 {
+		return
+	}
+	if mark, err := r.cfg.FS.Create(r.cfg.path(damageMark), vfs.WriteCategoryUnspecified); err == nil {
+		_ = mark.Close() // if the mark is lost, the damage is found again
+	}
+}
+
+func (r *Replica) setStateAside() error {
+	fs := r.cfg.FS
+	r.discardDamaged()
+	if _, err := fs.Stat(r.cfg.path(stateDir)); err == nil {
+		if err := fs.Rename(r.cfg.path(stateDir), r.cfg.path(damagedDir)); err != nil {
+			return err
+		}
+	}
+	if err := fs.RemoveAll(r.cfg.path(damageMark)); err != nil {
+		return err
+	}
+	dir, err := fs.OpenDir(r.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (r *Replica) discardDamaged() {
+	if err := r.cfg.FS.RemoveAll(r.cfg.path(damagedDir)); err != nil {
+		r.cfg.Log.Warn("could not remove the damaged state", "error", err)
+	}
+}
+
+func (r *Replica) measureDisk() {
+	free := int64(math.MaxInt64)
+	if usage, err := r.cfg.FS.GetDiskUsage(r.cfg.Dir); err == nil {
+		free = int64(min(usage.AvailBytes, math.MaxInt64))
+	}
+	r.control.Do(func() { r.freeBytes = max(1, free) })
+}

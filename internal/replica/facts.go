@@ -1,0 +1,302 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// What a replica does outside the log may differ from its peers', so the state machine must not see it.
+// Each replica tells the leader its standing, and the leader puts what enough of them agree on in the log.
+
+const (
+	// auditEntries is the distance between the indices at which replicas compare their traces.
+	auditEntries = 128
+	keptAudits   = 64
+
+	// How long a majority waits for the other live replicas. One that is left behind with a copy has more
+	// to make up for than one that is slow to apply.
+	copyGrace  = 10 * time.Second
+	applyGrace = 500 * time.Millisecond
+
+	progressInterval = 400 * time.Millisecond
+)
+
+func (r *Replica) standingInterval() time.Duration {
+	if c := &r.state.chores; len(c.Compile)+len(c.Copies)+len(c.Reached) > 0 {
+		return 100 * time.Millisecond
+	}
+	return time.Second
+}
+
+// stand tells the leader this replica's standing.
+func (r *Replica) stand() {
+	r.stoodAt = r.world.Elapsed()
+	if !r.known.Known {
+		return
+	}
+	s := &control.Standing{
+		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
+		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(r.world.Now()),
+	}
+	for _, c := range r.state.copies {
+		if c.Done {
+			s.Copied = append(s.Copied, uint64(c.Move))
+		} else {
+			s.Copying = append(s.Copying, &control.Progress{Move: uint64(c.Move), Bytes: c.Bytes})
+		}
+	}
+	if r.leader != nil {
+		r.leader.facts.take(int(r.cfg.Self.Index), s)
+	} else {
+		r.sendStanding(int(r.known.Index), s)
+	}
+}
+
+func (r *Replica) sendStanding(to int, s *control.Standing) {
+	r.world.Send(grid.NodeID{Group: r.cfg.Self.Group, Index: uint16(to)}, grid.Urgent, control.Append([]byte{byte(grid.FrameStanding)}, s))
+}
+
+func (r *Replica) onStanding(from int, content []byte) {
+	s := new(control.Standing)
+	switch {
+	case proto.Unmarshal(content, s) != nil:
+	case s.Diverged:
+		r.onDiverged(s.Applied)
+	case r.leader != nil:
+		r.leader.facts.take(from, s)
+	}
+}
+
+func (r *Replica) onDiverged(index uint64) {
+	if s := &r.state; !s.restoring && s.since < index && index <= s.applied {
+		r.cfg.Log.Error("this replica's state differs from the majority's", "index", index)
+		r.cfg.Event("diverged")
+		r.restore(s.applied, "its state had diverged from the majority's")
+	}
+}
+
+// facts is a leader's summary of its replicas' standings.
+type facts struct {
+	r         *Replica
+	standings []*control.Standing
+	offsets   []time.Duration // of each replica's wall clock from our Elapsed
+	offset    time.Duration   // their median, or 0 until a majority has spoken
+	traces    map[uint64][]uint64
+
+	news            *control.Facts // for the next entry
+	agreed          map[chore]agreement
+	reported        map[grid.MoveID]int64
+	reportedAt      time.Duration
+	freeBytes       int64
+	majorityApplied uint64
+}
+
+// A chore is a module to compile, a move to copy, or an index to reach.
+type chore struct {
+	module string
+	move   grid.MoveID
+	index  uint64
+}
+
+type agreement struct {
+	since  time.Duration // that a majority has done it
+	logged bool
+}
+
+func newFacts(r *Replica) facts {
+	n := r.cfg.Replicas
+	return facts{
+		r: r, standings: make([]*control.Standing, n), offsets: make([]time.Duration, n), traces: map[uint64][]uint64{},
+		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(),
+	}
+}
+
+func (f *facts) take(from int, s *control.Standing) {
+	f.standings[from] = s
+	f.offsets[from] = time.Duration(s.Clock) - f.r.world.Elapsed()
+	f.review()
+	f.audit(from, s)
+}
+
+// clock returns the stamp for an entry. Time never goes back in a state machine, so one wrong clock could
+// do lasting harm: the stamp is the median of the group's clocks.
+func (f *facts) clock() grid.Time {
+	if f.offset == 0 {
+		return f.r.world.Now()
+	}
+	return grid.Time(f.r.world.Elapsed() + f.offset)
+}
+
+// ofMajority returns the highest value that a majority of the replicas reach.
+func ofMajority[T cmp.Ordered](f *facts, value func(index int, s *control.Standing) T) (T, bool) {
+	values := make([]T, 0, grid.MaxReplicas)
+	for i, s := range f.standings {
+		if s != nil {
+			values = append(values, value(i, s))
+		}
+	}
+	slices.Sort(values)
+	if i := len(values) - grid.Majority(len(f.standings)); i >= 0 {
+		return values[i], true
+	}
+	var none T
+	return none, false
+}
+
+func (f *facts) note() *control.Facts {
+	if f.news == nil {
+		f.news = new(control.Facts)
+	}
+	return f.news
+}
+
+func (f *facts) proposed() { f.news = nil }
+
+// review looks for news.
+func (f *facts) review() {
+	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
+		f.majorityApplied = applied
+	}
+	f.offset, _ = ofMajority(f, func(i int, _ *control.Standing) time.Duration { return f.offsets[i] })
+	free, _ := ofMajority(f, func(_ int, s *control.Standing) int64 { return s.FreeBytes })
+	if free > 0 && math.Abs(float64(free-f.freeBytes)) > float64(f.freeBytes)/8 {
+		f.freeBytes, f.note().FreeBytes = free, &free
+	}
+	chores, before := &f.r.state.chores, f.agreed
+	f.agreed = nil
+	for _, hash := range chores.Compile {
+		has := func(s *control.Standing) bool {
+			return slices.ContainsFunc(s.Compiled, func(h []byte) bool { return bytes.Equal(h, hash[:]) })
+		}
+		if ok, _ := f.agree(before, chore{module: string(hash[:])}, copyGrace, has); ok {
+			f.note().Compiled = append(f.note().Compiled, hash[:])
+		}
+	}
+	for _, c := range chores.Copies {
+		has := func(s *control.Standing) bool { return slices.Contains(s.Copied, uint64(c.Move)) }
+		if ok, _ := f.agree(before, chore{move: c.Move}, copyGrace, has); ok {
+			f.note().Copied = append(f.note().Copied, uint64(c.Move))
+		}
+	}
+	for _, index := range chores.Reached {
+		has := func(s *control.Standing) bool { return s.Applied >= index }
+		if ok, everyone := f.agree(before, chore{index: index}, applyGrace, has); ok && index > f.note().Applied {
+			f.news.Everyone = everyone && (f.news.Applied == 0 || f.news.Everyone)
+			f.news.Applied = index
+		}
+	}
+	f.reportCopies()
+}
+
+// agree reports, once, that a majority has done a chore and that the other live replicas have too, or have
+// had their time.
+func (f *facts) agree(before map[chore]agreement, c chore, grace time.Duration, has func(*control.Standing) bool) (news, everyone bool) {
+	done, late := 0, 0
+	for i, s := range f.standings {
+		switch {
+		case s != nil && s.Sound && has(s) && f.r.node.Live(i):
+			done++
+		case f.r.node.Live(i) && (s == nil || s.Sound):
+			late++
+		}
+	}
+	a, known := before[c]
+	if !a.logged && done < grid.Majority(len(f.standings)) {
+		return false, false
+	}
+	now := f.r.world.Elapsed()
+	if !known {
+		a.since = now
+	}
+	news = !a.logged && (late == 0 || now-a.since >= grace)
+	if a.logged = a.logged || news; f.agreed == nil {
+		f.agreed = map[chore]agreement{}
+	}
+	f.agreed[c] = a
+	return news, done == len(f.standings)
+}
+
+// reportCopies tells the machine, and so the registry, how far a majority has got. While any copy gets
+// on, those that wait their turn behind it are reported too: they aren't stuck.
+func (f *facts) reportCopies() {
+	now, copies := f.r.world.Elapsed(), f.r.state.chores.Copies
+	if now-f.reportedAt < progressInterval || len(copies)+len(f.reported) == 0 {
+		return
+	}
+	f.reportedAt = now
+	before := f.reported
+	f.reported = map[grid.MoveID]int64{}
+	movingFrom := map[grid.GroupID]bool{}
+	for _, c := range copies {
+		f.reported[c.Move], _ = ofMajority(f, func(_ int, s *control.Standing) int64 {
+			if i := slices.IndexFunc(s.Copying, func(p *control.Progress) bool { return p.Move == uint64(c.Move) }); i >= 0 {
+				return s.Copying[i].Bytes
+			} else if slices.Contains(s.Copied, uint64(c.Move)) {
+				return c.Bytes
+			}
+			return 0
+		})
+		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
+	}
+	for _, c := range copies {
+		if movingFrom[c.Source] {
+			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
+		}
+	}
+}
+
+// audit compares the traces that replicas had at one index, and tells any that is outvoted.
+func (f *facts) audit(from int, s *control.Standing) {
+	if s.Trace == 0 {
+		return
+	}
+	traces := f.traces[s.Applied]
+	if traces == nil {
+		if len(f.traces) >= keptAudits {
+			delete(f.traces, slices.Min(slices.Collect(maps.Keys(f.traces))))
+		}
+		traces = make([]uint64, len(f.standings))
+		f.traces[s.Applied] = traces
+	}
+	traces[from] = s.Trace
+	for i, own := range traces {
+		outvoted := slices.ContainsFunc(traces, func(other uint64) bool {
+			return own != 0 && other != 0 && other != own && count(traces, other) >= grid.Majority(len(traces))
+		})
+		if !outvoted {
+			continue
+		}
+		if traces[i] = 0; i == int(f.r.cfg.Self.Index) {
+			f.r.control.Do(func() { f.r.onDiverged(s.Applied) })
+		} else {
+			f.r.sendStanding(i, &control.Standing{Applied: s.Applied, Diverged: true})
+		}
+	}
+}
+
+func count(values []uint64, v uint64) (n int) {
+	for _, other := range values {
+		if other == v {
+			n++
+		}
+	}
+	return n
+}
+
+func (f *facts) bestFollower() (best int, ok bool) {
+	for i, s := range f.standings {
+		if i != int(f.r.cfg.Self.Index) && s.GetSound() && f.r.node.Live(i) && (!ok || s.Applied > f.standings[best].Applied) {
+			best, ok = i, true
+		}
+	}
+	return best, ok
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/host"
+	"meridian/internal/store"
+)
+
+// exportPageBytes leaves a page room in the body of the call that imports it.
+const exportPageBytes = 256 << 10
+
+// Health says how the replica is. It may be called from any goroutine; the caller must not change it.
+func (r *Replica) Health() *control.Health { return r.health.Load() }
+
+func (r *Replica) publishHealth() {
+	base, _ := r.log.Base()
+	h := &control.Health{
+		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
+		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
+		FreeBytes: r.freeBytes, LastRepair: r.lastRepair,
+	}
+	switch {
+	case !r.node.Trusted():
+		h.Role = "recovering"
+	case r.node.Leading():
+		h.Role = "leader"
+		for i := range r.cfg.Replicas {
+			if r.node.Live(i) {
+				h.Live = append(h.Live, uint32(i))
+			}
+		}
+	case !r.known.Known:
+		h.Role = "candidate"
+	}
+	switch {
+	case r.state.restoring && r.known.Known:
+		h.WaitingFor = "the state of a peer, which it is fetching"
+	case r.state.blocked:
+		h.WaitingFor = "the copy of a service that is moving in"
+	}
+	h.Ready = r.node.Trusted() && r.known.Known && r.fit()
+	r.health.Store(h)
+}
+
+func (r *Replica) onAsk(from grid.NodeID, content []byte) {
+	id, body, err := grid.DecodeExchange(content)
+	q := new(control.Question)
+	if err != nil || proto.Unmarshal(body, q) != nil {
+		return
+	}
+	// Replicas look each other up, but only a gateway speaks for an operator.
+	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
+		return
+	}
+	r.ask(q, func(report *control.Report) {
+		r.world.Send(from, grid.Urgent, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
+	})
+}
+
+// Ask answers a question, and calls done on some lane. It may be called from any goroutine.
+func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
+	r.control.Do(func() { r.ask(q, done) })
+}
+
+func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
+	a := r.applier
+	switch {
+	case q.GetTrustDisks():
+		r.cfg.Log.Warn("an operator has vouched for the group's disks")
+		r.node.Vouch()
+		done(&control.Report{Health: r.Health()})
+	case q.GetHealth():
+		h := proto.CloneOf(r.Health())
+		if r.leader != nil {
+			h.Streams = r.leader.courier.backlogs()
+		}
+		done(&control.Report{Health: h})
+	case !r.node.Trusted():
+		done(catchingUp())
+	default:
+		a.lane.Do(func() {
+			switch {
+			case a.machine == nil:
+				done(catchingUp())
+			case q.GetExport() != nil:
+				a.export(q.GetExport(), done)
+			default:
+				done(a.machine.Answer(q))
+			}
+		})
+	}
+}
+
+func catchingUp() *control.Report { return &control.Report{Error: "this replica is catching up"} }
+
+func (c *courier) backlogs() (backlogs []*control.Backlog) {
+	for _, k := range c.all {
+		if len(k.slices) == 0 {
+			continue
+		}
+		b := &control.Backlog{Group: uint32(k.group), AgeNanos: int64(max(0, c.l.facts.clock().Sub(k.slices[0].At)))}
+		for _, slice := range k.slices {
+			b.Bytes += int64(len(slice.Data))
+		}
+		backlogs = append(backlogs, b)
+	}
+	return backlogs
+}
+
+// export reads a page of a service from a pinned checkpoint that is no older than the first question.
+func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) {
+	var space store.SpaceID
+	ok := a.host != nil
+	if ok {
+		space, ok = a.host.SpaceOf(grid.ServiceID(q.Service))
+	}
+	if !ok {
+		done(&control.Report{Error: "the service doesn't run here"})
+		return
+	}
+	server, index := a.r.server, a.machine.Index()
+	deadline := a.r.world.Elapsed() + 10*time.Second
+	var read func()
+	read = func() {
+		id, pinned := q.Image, q.Image != 0
+		if !pinned {
+			if id, pinned = server.Pin(index); !pinned && a.r.world.Elapsed() < deadline {
+				server.Lane.After(20*time.Millisecond, read)
+				return
+			}
+		}
+		image := server.Image(id)
+		if image == nil {
+			done(&control.Report{Error: "the image for this export is not to be had: begin again"})
+			return
+		}
+		page, err := host.Export(image, space, q.From, exportPageBytes)
+		if err != nil {
+			done(&control.Report{Error: err.Error()})
+			return
+		}
+		page.Image = id
+		done(&control.Report{Export: page})
+	}
+	server.Lane.Do(read)
+}

@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/machine"
+	"meridian/internal/stream"
+)
+
+// When a leader makes an entry. Consensus, fsync and packets are paid per entry, so an entry takes all
+// that arrived while the one before was being committed: the busier the group, the larger its batches.
+const (
+	entryBytes     = 1 << 20              // at which a batch is closed
+	maxQueuedBytes = 16 << 20             // past which inputs are dropped, to be sent again
+	maxUncommitted = 4                    // entries
+	pipelineGap    = 4 * time.Millisecond // after which an entry doesn't wait for the one before
+	// maxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog
+	// must wait in mailboxes, where control messages can pass it, and not in the log, where they can't.
+	maxUnapplied   = 2
+	maxFollowerLag = 1024 // entries by which a majority may trail in applying: a successor's first delay
+	ackDelay       = 10 * time.Millisecond
+	stuckAfter     = 2 * time.Second // without applying anything, after which another replica should lead
+)
+
+// A leader is a replica's extra duties for one term. It belongs to the control lane.
+type leader struct {
+	r       *Replica
+	courier courier
+	facts   facts
+
+	batches     []machine.Inputs // each for one entry
+	queuedBytes int
+	wake        grid.Time // when the machine wants an entry
+	proposedAt  time.Duration
+	timerAt     time.Duration
+
+	timed        uint64 // an entry whose commit is being timed
+	timedAt      time.Duration
+	commitTime   time.Duration // smoothed
+	handedOverAt time.Duration
+}
+
+func newLeader(r *Replica) *leader {
+	l := &leader{r: r, wake: grid.Never}
+	l.courier = courier{l: l, r: r}
+	l.facts = newFacts(r)
+	return l
+}
+
+// begin takes the streams as the machine has them.
+func (l *leader) begin(streams []stream.Update) {
+	l.courier.begin(streams)
+	l.wake = 0
+}
+
+func (l *leader) onOutput(out *machine.Output) {
+	if out == nil {
+		return
+	}
+	l.wake = out.Wake
+	l.courier.update(out.Streams)
+	for _, f := range out.Frames {
+		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
+	}
+}
+
+// add queues an input of about this size, and reports false if there is no room.
+func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool {
+	if l.queuedBytes >= maxQueuedBytes {
+		return false
+	}
+	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && len(l.batches[n-1])+size > entryBytes {
+		l.batches = append(l.batches, nil)
+	}
+	last := &l.batches[len(l.batches)-1]
+	before := len(*last)
+	*last = encode(*last)
+	l.queuedBytes += len(*last) - before
+	return true
+}
+
+func (l *leader) onCalls(calls []byte) {
+	// Clients get half of the room at most, so that they can't crowd out the streams.
+	if l.queuedBytes < maxQueuedBytes/2 {
+		l.add(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
+	}
+}
+
+func (l *leader) onSubmit(gateway uint16, content []byte) {
+	if id, body, err := grid.DecodeExchange(content); err == nil {
+		l.add(len(body), func(in machine.Inputs) machine.Inputs {
+			return in.Request(machine.Request{Gateway: gateway, ID: id, Body: body})
+		})
+	}
+}
+
+// propose makes an entry if one is due and there is room for it, and reports whether it did.
+func (l *leader) propose() bool {
+	r := l.r
+	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
+	if l.timed != 0 && commit >= l.timed {
+		l.commitTime += (now - l.timedAt - l.commitTime) / 4
+		l.timed = 0
+	}
+	if l.facts.offset == 0 || last-commit >= maxUncommitted || commit >= r.state.applied+maxUnapplied || commit > l.facts.majorityApplied+maxFollowerLag {
+		return false
+	}
+	at, due := l.due(now, last)
+	if !due {
+		return false
+	}
+	if last > commit {
+		at = max(at, l.proposedAt+pipelineGap)
+	}
+	if at > now {
+		l.wakeAt(at)
+		return false
+	}
+	var batch machine.Inputs
+	if len(l.batches) > 0 {
+		batch = l.batches[0]
+	}
+	if !r.node.Propose(machine.Entry(l.facts.clock(), l.gatherFacts(), l.courier.acks(), batch)) {
+		return false // leadership is being handed over
+	}
+	l.facts.proposed()
+	l.courier.acksProposed()
+	if l.queuedBytes -= len(batch); len(l.batches) == 1 && cap(batch) <= entryBytes {
+		l.batches[0] = batch[:0]
+	} else if len(l.batches) > 0 {
+		l.batches[0] = nil
+		l.batches = l.batches[1:]
+	}
+	if l.proposedAt = now; l.timed == 0 {
+		l.timed, l.timedAt = last+1, now
+	}
+	return true
+}
+
+// due says when the next entry is wanted, if at all.
+func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool) {
+	if l.queuedBytes > 0 || l.facts.news != nil {
+		return now, true
+	}
+	if at, due = l.courier.acksSince+ackDelay, len(l.courier.unlogged) > 0; l.wake == grid.Never {
+		return at, due
+	}
+	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
+	// next entry should be ready by the time it has finished this one.
+	wait := l.wake.Sub(l.facts.clock())
+	if last > l.r.state.applied && (wait > 0 || last > l.r.node.Commit()) {
+		return at, due
+	}
+	if wakeAt := now + min(max(wait, 0), time.Hour); !due || wakeAt < at {
+		at = wakeAt
+	}
+	return at, true
+}
+
+// wakeAt has the replica settle at a time that its tick would miss.
+func (l *leader) wakeAt(at time.Duration) {
+	now := l.r.world.Elapsed()
+	if at-now > time.Second/time.Duration(ticksPerSecond) || l.timerAt > now && l.timerAt <= at {
+		return
+	}
+	l.timerAt = at
+	l.r.control.After(at-now, l.r.settle)
+}
+
+func (l *leader) gatherFacts() *control.Facts {
+	f := l.facts.news
+	note := func() *control.Facts {
+		if f == nil {
+			f = new(control.Facts)
+		}
+		return f
+	}
+	if reach := l.r.state.chores.Reach; len(reach) > 0 {
+		note().Reachable = l.courier.reachable(reach)
+	}
+	// If entries are far apart, each must be allowed more work, or the group could not use its core.
+	if l.commitTime > 3*time.Millisecond {
+		note().WorkMicros = uint32(min(l.commitTime, 20*time.Millisecond).Microseconds())
+	}
+	return f
+}
+
+func (l *leader) tick() {
+	r := l.r
+	l.courier.tick()
+	l.facts.review()
+	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
+	if !r.fit() || stuck || r.leaving {
+		l.handOver()
+	}
+}
+
+// handOver asks the replica that has applied most to lead instead.
+func (l *leader) handOver() {
+	now := l.r.world.Elapsed()
+	if l.handedOverAt != 0 && now-l.handedOverAt < 300*time.Millisecond {
+		return
+	}
+	if successor, ok := l.facts.bestFollower(); ok {
+		l.r.cfg.Event("leadership handed over")
+		l.handedOverAt = now
+		l.r.node.HandOver(successor)
+	}
+}

@@ -1,0 +1,396 @@
+// Package replica joins the parts of one replica: consensus, the state machine, the streams and the copies.
+//
+// It is written against a world.World, as functions that run on lanes:
+//
+//	control   consensus; for a leader, batching inputs (leader.go, facts.go) and carrying streams (courier.go)
+//	log       flushes of the Raft log
+//	machine   applying entries (applier.go)
+//	and, in the background, checkpoints, compiling, and both directions of package transfer.
+//
+// Each piece of state belongs to one lane. Lanes share nothing else, and talk by handing over functions.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/consensus"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/host"
+	"meridian/internal/machine"
+	"meridian/internal/store"
+	"meridian/internal/transfer"
+	"meridian/internal/wal"
+	"meridian/internal/world"
+)
+
+const (
+	// The machine lane is given this much at a time, so that what else is asked of it waits little.
+	feedEntries = 16
+	feedBytes   = 1 << 20
+)
+
+// A Replica is a world.Node.
+type Replica struct {
+	cfg     Config
+	world   world.World
+	log     *wal.Log
+	store   *store.Store
+	control world.Lane
+	chore   world.Lane // for the log's spare files, and other small jobs on the disk
+	applier *applier
+	server  *transfer.Server
+	puller  *transfer.Puller
+	stop    sync.Once
+	stopped atomic.Bool
+	health  atomic.Pointer[control.Health]
+
+	// These belong to the control lane.
+	node       *consensus.Node
+	leader     *leader // while this replica leads
+	gateways   [maxGateways]bool
+	state      state
+	known      grid.Leadership
+	stoodAt    time.Duration // when it last told the leader its standing
+	preparing  bool
+	freeBytes  int64
+	lastRepair string
+	leaving    bool
+	ticks      int
+}
+
+const maxGateways = 1024
+
+// state is what the control lane knows of the machine lane.
+type state struct {
+	generation int // counts restores; reports from an earlier one are ignored
+	restoring  bool
+	since      uint64 // the index of the state that was last fetched from a peer
+	fed        uint64
+	applied    uint64
+	appliedAt  time.Duration
+	trace      uint64
+	checkpoint uint64
+	blocked    bool // waiting for a copy
+	chores     host.Chores
+	compiled   [][]byte
+	copies     []transfer.Status
+}
+
+// Open starts a replica from whatever its disk holds, which may be nothing.
+func Open(cfg Config, w world.World) (*Replica, error) {
+	if cfg.Replicas < 1 || cfg.Replicas > grid.MaxReplicas || int(cfg.Self.Index) >= cfg.Replicas {
+		return nil, fmt.Errorf("there is no replica %v in groups of %d", cfg.Self, cfg.Replicas)
+	}
+	if cfg.Event == nil {
+		cfg.Event = func(string) {}
+	}
+	r := &Replica{cfg: cfg, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
+	if err := r.openDisk(); err != nil {
+		return nil, err
+	}
+	r.applier = newApplier(r)
+	r.server = &transfer.Server{
+		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), NeedCheckpoint: r.applier.needCheckpoint,
+	}
+	r.puller = &transfer.Puller{
+		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
+		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Failed: r.fail, Event: cfg.Event,
+	}
+	index, err := r.applier.open()
+	if err == nil {
+		r.node, err = consensus.New(consensus.Config{
+			Self: cfg.Self, Replicas: cfg.Replicas, OldDisks: cfg.OldDisks, Log: r.log, World: w,
+			Lane: r.control, Disk: w.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: cfg.Event,
+		})
+	}
+	if err != nil {
+		r.markDamage(err)
+		return nil, errors.Join(formatError(err), r.Close())
+	}
+	r.state = state{fed: index, applied: index, checkpoint: index}
+	r.publishHealth()
+	r.control.Do(func() {
+		if index == 0 {
+			r.restore(machine.FirstIndex, "a catch-up was interrupted")
+		} else {
+			r.applier.lane.Do(func() { r.applier.start(0) })
+		}
+		r.tick()
+	})
+	return r, nil
+}
+
+// Close releases the disk, once the replica's world has stopped.
+func (r *Replica) Close() error {
+	r.puller.Close()
+	r.server.Close()
+	return errors.Join(r.store.Close(), r.log.Close())
+}
+
+// fail stops the replica, from any goroutine. It sends nothing more, and heals when it is opened again.
+func (r *Replica) fail(err error) {
+	r.stop.Do(func() {
+		r.stopped.Store(true)
+		r.markDamage(err)
+		r.cfg.Stopped(formatError(err))
+	})
+}
+
+// Receive implements world.Node.
+func (r *Replica) Receive(from grid.NodeID, frame []byte) {
+	if len(frame) == 0 || r.stopped.Load() {
+		return
+	}
+	kind, content := grid.FrameKind(frame[0]), frame[1:]
+	switch fromReplica := from.Group <= grid.Registry && int(from.Index) < r.cfg.Replicas; {
+	case kind >= grid.FrameSlices && !fromReplica:
+	case kind == grid.FrameFetch:
+		r.server.Lane.Do(func() { r.server.Receive(from, content) })
+	case kind == grid.FramePage:
+		r.puller.Lane.Do(func() { r.puller.Receive(from, content) })
+	default:
+		r.control.Do(func() {
+			r.dispatch(from, kind, content)
+			r.settle()
+		})
+	}
+}
+
+func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte) {
+	fromPeer, fromGateway := from.Group == r.cfg.Self.Group, from.Group == grid.Gateways && from.Index < maxGateways
+	if fromGateway {
+		r.gateways[from.Index] = true
+	}
+	switch l := r.leader; {
+	case kind == grid.FrameConsensus && fromPeer:
+		r.node.Receive(int(from.Index), content)
+	case kind == grid.FrameStanding && fromPeer:
+		r.onStanding(int(from.Index), content)
+	case kind == grid.FrameAsk:
+		r.onAsk(from, content)
+	case kind == grid.FrameLeader:
+		if l != nil && from.Group <= grid.Registry {
+			l.courier.onHint(from, content)
+		}
+	case kind == grid.FrameProbe || l == nil:
+		r.world.Send(from, grid.Urgent, r.node.Leadership().Frame())
+	case kind == grid.FrameSlices && !fromPeer:
+		l.courier.onSlices(from, content)
+	case kind == grid.FrameCalls && fromGateway:
+		l.onCalls(content)
+	case kind == grid.FrameSubmit && fromGateway:
+		l.onSubmit(from.Index, content)
+	}
+}
+
+// Lost implements world.Node.
+func (r *Replica) Lost(peer grid.NodeID) {
+	r.control.Do(func() {
+		if peer.Group == r.cfg.Self.Group {
+			r.node.Lost(int(peer.Index))
+		} else if r.leader != nil && peer.Group <= grid.Registry {
+			r.leader.courier.onLost(peer)
+		}
+	})
+}
+
+// settle follows everything that happens on the control lane, and does whatever has become possible.
+func (r *Replica) settle() {
+	if r.stopped.Load() {
+		return
+	}
+	r.node.Drive()
+	r.followLeadership()
+	r.feed()
+	if r.leader != nil && r.leader.propose() {
+		r.node.Drive()
+	}
+	if !r.preparing && r.log.NeedsSpare() {
+		r.preparing = true
+		r.chore.Do(func() {
+			if err := r.log.Prepare(); err != nil {
+				r.fail(err)
+				return
+			}
+			r.control.Do(func() { r.preparing = false })
+		})
+	}
+}
+
+func (r *Replica) followLeadership() {
+	now := r.node.Leadership()
+	if now == r.known {
+		return
+	}
+	r.known = now
+	if r.leader != nil {
+		r.leader = nil
+		r.applier.lane.Do(func() { r.applier.lead(nil) })
+	}
+	if now.Known {
+		r.cfg.Log.Info("following a new leader", "leader", now.Index, "term", now.Term)
+	}
+	if r.node.Leading() {
+		r.takeOffice()
+	}
+	r.stand()
+	r.publishHealth()
+}
+
+func (r *Replica) takeOffice() {
+	l := newLeader(r)
+	r.leader = l
+	r.applier.lane.Do(func() { r.applier.lead(l) })
+	for index, known := range r.gateways {
+		if known {
+			r.world.Send(grid.NodeID{Group: grid.Gateways, Index: uint16(index)}, grid.Urgent, r.known.Frame())
+		}
+	}
+}
+
+// feed hands committed entries to the machine lane.
+func (r *Replica) feed() {
+	s := &r.state
+	if s.restoring {
+		return
+	}
+	if base, _ := r.log.Base(); base > s.fed {
+		r.restore(base, "it was behind the leader's log")
+		return
+	}
+	for s.fed < r.node.Commit() && s.fed-s.applied < 2*feedEntries {
+		entries, err := r.log.Entries(s.fed+1, min(r.node.Commit(), s.fed+feedEntries)+1, feedBytes)
+		if err != nil {
+			r.fail(err)
+			return
+		}
+		if s.fed == s.applied {
+			s.appliedAt = r.world.Elapsed()
+		}
+		s.fed += uint64(len(entries))
+		generation := s.generation
+		r.applier.lane.Do(func() { r.applier.take(generation, entries) })
+	}
+}
+
+// restore drops this replica's state, and fetches a peer's as of an index or later. The log goes on.
+func (r *Replica) restore(atLeast uint64, why string) {
+	r.cfg.Log.Warn("rebuilding the state from a peer", "why", why, "index", atLeast)
+	r.cfg.Event("catch-up begun")
+	r.lastRepair = why
+	r.state = state{generation: r.state.generation + 1, restoring: true}
+	r.node.Distrust()
+	generation := r.state.generation
+	r.applier.lane.Do(func() { r.applier.restore(generation, atLeast) })
+}
+
+// onProgress takes the machine lane's report.
+func (r *Replica) onProgress(p progress) {
+	s := &r.state
+	if p.generation != s.generation {
+		return
+	}
+	if s.restoring {
+		s.restoring, s.fed, s.since = false, p.applied, p.applied
+	}
+	news := p.chores != nil || p.applied%auditEntries == 0 || s.blocked != p.blocked
+	for _, index := range s.chores.Reached {
+		news = news || s.applied < index && index <= p.applied
+	}
+	if p.applied != s.applied {
+		s.appliedAt = r.world.Elapsed()
+	}
+	s.applied, s.trace, s.checkpoint, s.blocked = p.applied, p.trace, p.checkpoint, p.blocked
+	if p.chores != nil {
+		s.chores = *p.chores
+		r.node.SetEager(len(s.chores.Reached)+len(s.chores.Copies)+len(s.chores.Compile) > 0)
+	}
+	r.noteFitness()
+	if r.leader != nil && p.leader == r.leader {
+		r.leader.onOutput(p.output)
+	}
+	if news {
+		r.stand()
+	}
+	r.settle()
+}
+
+func (r *Replica) fit() bool { return !r.state.restoring && !r.state.blocked && !r.state.chores.Hollow }
+
+func (r *Replica) noteFitness() {
+	before := r.node.Trusted()
+	if r.node.SetState(r.state.applied, r.fit()); before || !r.node.Trusted() {
+		return
+	}
+	r.cfg.Log.Info("caught up", "index", r.state.applied)
+	r.chore.Do(r.discardDamaged)
+	r.stand()
+	r.publishHealth()
+}
+
+func (r *Replica) onCopies(copies []transfer.Status) {
+	r.applier.lane.Do(func() { r.applier.onCopies(copies) })
+	r.control.Do(func() {
+		r.state.copies = copies
+		r.stand()
+		r.settle()
+	})
+}
+
+const ticksPerSecond = int(time.Second / consensus.TickInterval)
+
+func (r *Replica) tick() {
+	r.control.After(consensus.TickInterval, r.tick)
+	if r.stopped.Load() {
+		return
+	}
+	r.noteFitness()
+	r.node.Tick()
+	r.settle()
+	if r.leader != nil {
+		r.leader.tick()
+	}
+	if r.world.Elapsed()-r.stoodAt >= r.standingInterval() {
+		r.stand()
+	}
+	if r.ticks%ticksPerSecond == 0 {
+		r.truncateLog()
+		r.chore.Do(r.measureDisk)
+		r.applier.lane.Do(r.applier.everySecond)
+	}
+	r.ticks++
+	r.settle()
+	r.publishHealth()
+}
+
+// truncateLog cuts the log behind the checkpoint, but keeps what a lagging replica needs, within reason.
+func (r *Replica) truncateLog() {
+	spare := max(r.node.Floor(), r.log.IndexKeeping(r.cfg.KeepLogBytes)-1)
+	r.log.Truncate(min(r.state.checkpoint, r.node.Commit(), spare))
+}
+
+// HandOver gives up leadership for a planned stop, and calls done when it has, or has tried long enough.
+func (r *Replica) HandOver(done func()) {
+	deadline := r.world.Elapsed() + time.Second
+	var try func()
+	try = func() {
+		r.leaving = true
+		// The successor must have been heard from, or this process could end with its own vote unsent.
+		succeeded := r.leader == nil && r.known.Known
+		if succeeded || r.cfg.Replicas == 1 || r.world.Elapsed() > deadline {
+			done()
+			return
+		}
+		if r.leader != nil {
+			r.leader.handOver()
+			r.settle()
+		}
+		r.control.After(5*time.Millisecond, try)
+	}
+	r.control.Do(try)
+}

@@ -1,0 +1,185 @@
+package transfer
+
+import (
+	"sync"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/host"
+	"meridian/internal/store"
+	"meridian/internal/world"
+)
+
+const (
+	imageLease = 40 * time.Second // that an image stays pinned with nobody reading it
+	maxImages  = 16
+)
+
+// A Shelf is what a replica has to offer.
+type Shelf struct {
+	Offers     map[grid.MoveID]host.Offer
+	Checkpoint uint64 // the index of the last one that is on disk
+	Sound      bool   // it lacks no copy, so it is fit to be another replica's state
+	Leading    bool
+}
+
+// A Server answers fetches, from checkpoints only, so it never holds up the state machine.
+type Server struct {
+	Self  grid.NodeID
+	Store *store.Store
+	World world.World
+	Lane  world.Lane
+	// NeedCheckpoint asks for a checkpoint at an index or later.
+	NeedCheckpoint func(index uint64)
+
+	mu     sync.Mutex
+	shelf  Shelf
+	images map[uint64]*image // on Lane
+}
+
+type image struct {
+	*store.Snapshot
+	readAt time.Duration
+}
+
+// Stock replaces the shelf, from any lane. An offer must be withdrawn before a checkpoint can drop its
+// space, or take in changes that the journal has not seen.
+func (s *Server) Stock(shelf Shelf) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shelf = shelf
+}
+
+func (s *Server) stocked() Shelf {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shelf
+}
+
+// Receive takes a grid.FrameFetch without its first byte, on Lane.
+func (s *Server) Receive(from grid.NodeID, content []byte) {
+	f, err := decodeFetch(content)
+	if err != nil {
+		return
+	}
+	p := page{verdict: unknown}
+	switch {
+	case f.move != 0:
+		p = s.serveMove(&f)
+	case from.Group == s.Self.Group:
+		p = s.serveStore(&f)
+	}
+	p.nonce = f.nonce
+	s.World.Send(from, grid.Bulk, p.frame())
+}
+
+func (s *Server) serveMove(f *fetch) page {
+	shelf := s.stocked()
+	offer, ok := shelf.Offers[f.move]
+	switch {
+	case !ok:
+		return page{verdict: unknown}
+	case shelf.Leading && !f.insist:
+		return page{verdict: busy}
+	case shelf.Checkpoint < offer.Since: // it may lack changes from before the journal began
+		s.NeedCheckpoint(offer.Since)
+		return page{verdict: soon}
+	}
+	pairs, next, err := s.Store.ReadPage(offer.Space, f.from, f.maxBytes)
+	if _, still := s.stocked().Offers[f.move]; err != nil || !still {
+		return page{verdict: unknown}
+	}
+	return page{pairs: pairs, next: next}
+}
+
+func (s *Server) serveStore(f *fetch) page {
+	if f.image == 0 {
+		if s.stocked().Leading && !f.insist {
+			return page{verdict: busy}
+		}
+		var v verdict
+		if f.image, v = s.pin(f.atLeast); v != served {
+			return page{verdict: v}
+		}
+	}
+	snapshot := s.Image(f.image)
+	if snapshot == nil || snapshot.Index() < f.atLeast {
+		return page{verdict: unknown}
+	}
+	pairs, next, err := snapshot.ReadPage(f.from, f.maxBytes)
+	if err != nil {
+		return page{verdict: unknown}
+	}
+	return page{image: f.image, pairs: pairs, next: next}
+}
+
+// Pin pins the last checkpoint, on Lane, if that is at an index or later. Otherwise it asks for one.
+func (s *Server) Pin(atLeast uint64) (id uint64, ok bool) {
+	id, v := s.pin(atLeast)
+	return id, v == served
+}
+
+func (s *Server) pin(atLeast uint64) (uint64, verdict) {
+	shelf := s.stocked()
+	if shelf.Checkpoint < atLeast || !shelf.Sound {
+		s.NeedCheckpoint(max(atLeast, shelf.Checkpoint+1))
+		return 0, soon
+	}
+	for id, pinned := range s.images {
+		if pinned.Index() == shelf.Checkpoint {
+			return id, served
+		}
+	}
+	if len(s.images) >= maxImages {
+		return 0, busy
+	}
+	snapshot, err := s.Store.Pin()
+	if err != nil {
+		return 0, busy
+	}
+	if snapshot.Index() != shelf.Checkpoint { // a newer one has just landed, of which we know nothing
+		snapshot.Close()
+		return 0, soon
+	}
+	if s.images == nil {
+		s.images = map[uint64]*image{}
+	}
+	// The low byte says whose the image is, so that a receiver that restarts knows where to resume.
+	id := s.World.Random()<<8 | 1<<63 | uint64(s.Self.Index)
+	s.images[id] = &image{snapshot, s.World.Elapsed()}
+	s.expireLater(id)
+	return id, served
+}
+
+func ownerOf(image uint64) int { return int(image & 0xff) }
+
+// Image returns a pinned image and renews its lease, on Lane. It returns nil if the lease has run out.
+func (s *Server) Image(id uint64) *store.Snapshot {
+	pinned := s.images[id]
+	if pinned == nil {
+		return nil
+	}
+	pinned.readAt = s.World.Elapsed()
+	return pinned.Snapshot
+}
+
+func (s *Server) expireLater(id uint64) {
+	s.Lane.After(imageLease/4, func() {
+		switch pinned := s.images[id]; {
+		case pinned == nil:
+		case s.World.Elapsed()-pinned.readAt < imageLease:
+			s.expireLater(id)
+		default:
+			pinned.Close()
+			delete(s.images, id)
+		}
+	})
+}
+
+// Close unpins every image, on Lane or after that has stopped.
+func (s *Server) Close() {
+	for _, pinned := range s.images {
+		pinned.Close()
+	}
+	clear(s.images)
+}

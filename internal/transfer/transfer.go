@@ -1,0 +1,75 @@
+// Package transfer copies state from replica to replica, outside every log: one service's space for a
+// move, or a whole store for a replica that has to catch up.
+//
+// The receiver pulls, one page at a time, and keeps its place on its own disk. The sender keeps nothing
+// for a move, so either end may crash, and any other replica of the source can go on. A whole store has to
+// come from one moment, so for that the sender pins an image, for as long as it is being read.
+package transfer
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"meridian/internal/grid"
+	"meridian/internal/wire"
+)
+
+// A fetch asks for the page that starts at a key.
+type fetch struct {
+	nonce    uint64
+	move     grid.MoveID // or 0 for the whole store
+	image    uint64      // of the whole store; 0 for a new one
+	atLeast  uint64      // the lowest index of which an image is of any use
+	insist   bool        // even if the sender leads, and has better things to do
+	maxBytes int
+	from     []byte
+}
+
+const maxPageBytes = 4 << 20
+
+func (f *fetch) frame() []byte {
+	b := wire.Uint(wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce), f.move)
+	b = wire.Bool(wire.Uint(wire.Fixed(b, f.image), f.atLeast), f.insist)
+	return wire.Bytes(wire.Uint(b, f.maxBytes), f.from)
+}
+
+func decodeFetch(content []byte) (fetch, error) {
+	r := wire.Read(content)
+	return fetch{r.Fixed(), grid.MoveID(r.Uint()), r.Fixed(), r.Uint(), r.Bool(), int(min(r.Uint(), maxPageBytes)), r.Bytes()}, r.Err()
+}
+
+type verdict uint8
+
+const (
+	served  verdict = iota
+	soon            // a checkpoint is on its way
+	busy            // ask another replica
+	unknown         // no such move or image here
+)
+
+// A page answers a fetch.
+type page struct {
+	nonce   uint64
+	verdict verdict
+	image   uint64
+	next    []byte // nil at the end
+	pairs   []byte
+}
+
+func (p *page) frame() []byte {
+	b := append(make([]byte, 0, 48+len(p.next)+len(p.pairs)), byte(grid.FramePage))
+	b = wire.Fixed(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.image)
+	b = wire.Bytes(wire.Bytes(b, p.next), p.pairs)
+	return wire.Fixed(b, xxh3.Hash(b[1:]))
+}
+
+func decodePage(content []byte) (page, error) {
+	r := wire.Read(content)
+	p := page{r.Fixed(), verdict(r.Uint()), r.Fixed(), r.Bytes(), r.Bytes()}
+	if sum := r.Fixed(); r.Err() != nil || r.More() || sum != xxh3.Hash(content[:len(content)-8]) {
+		return page{}, wire.ErrMalformed
+	}
+	if len(p.next) == 0 {
+		p.next = nil
+	}
+	return p, nil
+}
