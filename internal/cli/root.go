@@ -47,7 +47,8 @@ func sections() []section {
 			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{
-			// bench, sim
+			simCommand(),
+			// bench
 		}},
 	}
 }

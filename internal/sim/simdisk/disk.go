@@ -139,7 +139,7 @@ func (d *Disk) Damage(r *rand.Rand) string {
 	}
 	name := logs[r.IntN(len(logs))]
 	data := read(d.files, name)
-	used := len(bytes.TrimRight(data, "\x00"))
+	used := writtenBytes(data)
 	switch {
 	case how == 3 || used == 0:
 		must(d.files.Remove(name))
@@ -213,4 +213,10 @@ func must(err error) {
 	if err != nil {
 		panic("simdisk: " + err.Error())
 	}
+}
+
+// writtenBytes returns the length of a file without the zeros at its end. It counts whole words, as the
+// log's checksums differ from run to run, and one may happen to end in a zero.
+func writtenBytes(data []byte) int {
+	return min((len(bytes.TrimRight(data, "\x00"))+7)&^7, len(data))
 }

@@ -106,9 +106,10 @@ func (l *Line) encode() []byte {
 
 // A Page is the reply to a call of MethodRead: the lines from the one asked for, and how things stand.
 type Page struct {
-	Lines []Line
-	Head  Mark // of the diary's last line
-	Open  int  // calls without an outcome, and timers that have not fired
+	Lines   []Line
+	Head    Mark  // of the diary's last line
+	Edition uint8 // of the module that runs
+	Open    int   // calls without an outcome, and timers that have not fired
 }
 
 // ReadRequest returns the body of a call of MethodRead for the lines after a mark.
@@ -117,7 +118,7 @@ func ReadRequest(after Mark) []byte { return after.append(nil) }
 // DecodePage reads the reply to ReadRequest(after).
 func DecodePage(after Mark, reply []byte) (Page, error) {
 	r := wire.Read(reply)
-	page := Page{Head: readMark(&r), Open: int(r.Uint())}
+	page := Page{Head: readMark(&r), Open: int(r.Uint()), Edition: uint8(r.Uint())}
 	for r.More() {
 		encoded := r.Bytes()
 		after = after.next(encoded)

@@ -276,7 +276,7 @@ func (r *run) answer(n note) {
 
 func (r *run) read() {
 	after, _ := DecodeMark(r.m.Body)
-	reply := wire.Uint(r.head.append(nil), r.head.open)
+	reply := wire.Uint(wire.Uint(r.head.append(nil), r.head.open), r.edition)
 	for n := after.Line + 1; n <= min(r.head.Line, after.Line+pageLines); n++ {
 		line, ok := r.host.Get(lineKey(n))
 		if !ok {

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian/internal/sim"
+)
+
+func simCommand() *cobra.Command {
+	var (
+		sweep         sim.Sweep
+		seed          uint64
+		log, coverage bool
+	)
+	cmd := &cobra.Command{
+		Use:   "sim",
+		Short: "Run the deterministic simulation",
+		Long: `Sim runs whole grids of real replicas on a simulated clock, network and disks,
+with calls, moves and faults, and checks every promise. A seed decides all that
+happens, so the same seed on the same build replays a failure exactly.`,
+		Example: `  meridian sim --seeds 1000 --coverage
+  meridian sim --seed 42 --log`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("seed") {
+				return sweepSeeds(cmd, sweep, coverage)
+			}
+			var story io.Writer
+			if log {
+				story = cmd.ErrOrStderr()
+			}
+			return printSeed(cmd, sim.Run(seed, story))
+		},
+	}
+	f := cmd.Flags()
+	f.IntVar(&sweep.Seeds, "seeds", 100, "run this many seeds")
+	f.Uint64Var(&sweep.First, "first", 1, "the first of them")
+	f.IntVar(&sweep.Workers, "workers", runtime.GOMAXPROCS(0), "run this many at once")
+	f.IntVar(&sweep.MaxFailures, "max-failures", 10, "stop when this many have failed; 0 never stops")
+	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
+	f.Uint64Var(&seed, "seed", 0, "replay this one seed")
+	f.BoolVar(&log, "log", false, "with --seed, tell its story on standard error")
+	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
+	return cmd
+}
+
+type seedJSON struct {
+	Seed      uint64  `json:"seed"`
+	Grid      string  `json:"grid"`
+	Violation string  `json:"violation,omitempty"`
+	Trace     string  `json:"trace"`
+	Events    uint64  `json:"events"`
+	Simulated float64 `json:"simulated_s"`
+}
+
+func describeSeed(r sim.Result) seedJSON {
+	j := seedJSON{Seed: r.Seed, Grid: r.Grid, Trace: fmt.Sprintf("%016x", r.Trace), Events: r.Events, Simulated: r.Simulated.Seconds()}
+	if r.Err != nil {
+		j.Violation = r.Err.Error()
+	}
+	return j
+}
+
+func printSeed(cmd *cobra.Command, r sim.Result) (err error) {
+	if j := describeSeed(r); wantsJSON(cmd) {
+		err = printJSON(cmd.OutOrStdout(), j)
+	} else {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "seed %d: %s; %d events in %.1f simulated seconds; trace %s\n", j.Seed, j.Grid, j.Events, j.Simulated, j.Trace)
+	}
+	if r.Err != nil {
+		return fmt.Errorf("seed %d failed %w\nadd --log to see its story", r.Seed, r.Err)
+	}
+	return err
+}
+
+func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
+	if sweep.Seeds < 1 {
+		return errors.New("--seeds must be at least 1")
+	}
+	began, told, done := time.Now(), time.Now(), 0
+	sweep.Done = func(r sim.Result) {
+		if done++; r.Err != nil {
+			cmd.PrintErrf("seed %d (%s) failed %v\n", r.Seed, r.Grid, r.Err)
+		} else if time.Since(told) > 10*time.Second {
+			told = time.Now()
+			cmd.PrintErrf("%d of %d seeds\n", done, sweep.Seeds)
+		}
+	}
+	summary := sweep.Run(cmd.Context())
+	if err := printSweep(cmd, summary, coverage, time.Since(began)); err != nil {
+		return err
+	}
+	if len(summary.Failures) > 0 {
+		return fmt.Errorf("%d seeds failed: replay one with meridian sim --seed %d --log", len(summary.Failures), summary.Failures[0].Seed)
+	}
+	return cmd.Context().Err()
+}
+
+func printSweep(cmd *cobra.Command, s sim.Summary, coverage bool, took time.Duration) error {
+	out := cmd.OutOrStdout()
+	if wantsJSON(cmd) {
+		failures := []seedJSON{}
+		for _, r := range s.Failures {
+			failures = append(failures, describeSeed(r))
+		}
+		return printJSON(out, map[string]any{
+			"seeds": s.Seeds, "failures": failures, "events": s.Events, "simulated_s": s.Simulated.Seconds(), "reached": s.Reached,
+		})
+	}
+	if coverage {
+		if err := s.WriteCoverage(out); err != nil {
+			return err
+		}
+	}
+	_, err := fmt.Fprintf(out, "%d of %d seeds passed in %v: %v simulated, %d calls checked, %d moves done, %d aborted\n",
+		s.Seeds-len(s.Failures), s.Seeds, took.Round(time.Second), s.Simulated.Round(time.Second),
+		s.Reached["calls checked"].Times, s.Reached["move done"].Times, s.Reached["move aborted"].Times)
+	return err
+}

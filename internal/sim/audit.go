@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/sim/witness"
+)
+
+// A service is what the outside knows of one.
+type service struct {
+	address string
+	edition uint8 // the last that was ordered
+	doomed  bool  // its deletion has been ordered
+	// diary is read through a gateway at the end. A deleted service takes its diary with it.
+	diary []witness.Line
+	route grid.Route // where it was read
+	// unwritten holds the outcomes and timers whose handlers a full disk stopped.
+	unwritten map[loose]bool
+}
+
+// loose names something that a service is waiting for.
+type loose struct {
+	kind   sandbox.Kind
+	number uint64
+}
+
+// A callID names a call at its callee.
+type callID struct {
+	caller string // a session, or a service's address
+	number uint64
+}
+
+// An outcome is what a caller, a client or a service, was told of a call.
+type outcome struct {
+	callID
+	callee *service
+	ending witness.Ending
+	status grid.Status
+	body   []byte
+	route  grid.Route // only clients are told
+	// mayExpire says that a client's call was, by some clock, older than its outcome is kept.
+	mayExpire bool
+	waited    time.Duration
+}
+
+func (o *outcome) String() string {
+	return fmt.Sprintf("call %d from %s to %s", o.number, o.caller, o.callee.address)
+}
+
+// An audit holds what callers saw against the services' diaries. It uses nothing that the grid says
+// about itself.
+type audit struct {
+	services map[string]*service
+	// excusable reports whether a reject has a cause that the run has brought about.
+	excusable func(reason string) bool
+
+	ran      map[*service]map[callID]witness.Mark
+	answered map[*service]map[callID]bool
+	outcomes []*outcome
+	problems []error
+}
+
+const maxProblems = 10
+
+func (a *audit) broken(promise int, format string, args ...any) {
+	if len(a.problems) < maxProblems {
+		a.problems = append(a.problems, fmt.Errorf("promise %d: %s", promise, fmt.Sprintf(format, args...)))
+	}
+}
+
+// check returns what is wrong with a history, given the outcomes that clients got.
+func (a *audit) check(services []*service, clients []*outcome) error {
+	a.services = map[string]*service{}
+	a.ran, a.answered = map[*service]map[callID]witness.Mark{}, map[*service]map[callID]bool{}
+	a.outcomes = append(a.outcomes, clients...)
+	for _, s := range services {
+		a.services[s.address] = s
+	}
+	for _, s := range services {
+		a.readRuns(s)
+		a.readCalls(s)
+	}
+	claimed := map[*service]map[callID]bool{}
+	for _, o := range a.outcomes {
+		a.checkOutcome(o)
+		if claimed[o.callee] == nil {
+			claimed[o.callee] = map[callID]bool{}
+		}
+		claimed[o.callee][o.callID] = true
+	}
+	for _, s := range services {
+		a.checkNothingInvented(s, claimed[s])
+	}
+	a.checkOwners(clients)
+	return errors.Join(a.problems...)
+}
+
+// readRuns checks that a service ran each caller's calls at most once, and in order.
+func (a *audit) readRuns(s *service) {
+	a.ran[s], a.answered[s] = map[callID]witness.Mark{}, map[callID]bool{}
+	last, edition := map[string]uint64{}, uint8(0)
+	for _, line := range s.diary {
+		id := callID{line.Peer, line.Number}
+		if line.Edition < edition {
+			a.broken(3, "%s went back to older code at line %d", s.address, line.Mark.Line)
+		}
+		edition = line.Edition
+		switch _, again := a.ran[s][id]; {
+		case line.Deed == witness.Answered:
+			if a.answered[s][id] {
+				a.broken(1, "%s answered call %d from %s twice", s.address, id.number, id.caller)
+			}
+			a.answered[s][id] = true
+		case line.Deed != witness.Ran:
+		case again:
+			a.broken(1, "%s ran call %d from %s twice", s.address, id.number, id.caller)
+		default:
+			if id.number < last[id.caller] {
+				a.broken(2, "%s ran call %d from %s after call %d", s.address, id.number, id.caller, last[id.caller])
+			}
+			a.ran[s][id], last[id.caller] = line.Mark, id.number
+		}
+	}
+}
+
+// readCalls checks that each call that a service made had one outcome, and each timer fired once.
+func (a *audit) readCalls(s *service) {
+	open := map[loose]witness.Line{}
+	for _, line := range s.diary {
+		key := loose{sandbox.KindOutcome, line.Number}
+		if line.Deed == witness.SetTimer || line.Deed == witness.Fired {
+			key.kind = sandbox.KindTimer
+		}
+		switch opened, ok := open[key]; {
+		case line.Deed == witness.Called || line.Deed == witness.SetTimer:
+			open[key] = line
+		case line.Deed != witness.Heard && line.Deed != witness.Fired:
+		case !ok || opened.Peer != line.Peer:
+			a.broken(1, "%s got an outcome or a timer that it wasn't waiting for, at line %d", s.address, line.Mark.Line)
+		default:
+			delete(open, key)
+			if line.Deed == witness.Heard {
+				a.outcomes = append(a.outcomes, &outcome{
+					callID: callID{s.address, line.Number}, callee: a.services[line.Peer],
+					ending: witness.Ending(opened.Detail), status: grid.Status(line.Detail), body: line.Body,
+				})
+			}
+		}
+	}
+	for _, line := range s.diary {
+		switch {
+		case line.Deed == witness.Called && a.stillOpen(s, open, loose{sandbox.KindOutcome, line.Number}):
+			a.broken(1, "call %d from %s to %s had no outcome", line.Number, s.address, line.Peer)
+		case line.Deed == witness.SetTimer && a.stillOpen(s, open, loose{sandbox.KindTimer, line.Number}):
+			a.broken(3, "timer %d of %s never fired", line.Number, s.address)
+		}
+	}
+}
+
+func (a *audit) stillOpen(s *service, open map[loose]witness.Line, key loose) bool {
+	_, ok := open[key]
+	return ok && !s.unwritten[key]
+}
+
+// checkOutcome holds what a caller was told against what the callee did.
+func (a *audit) checkOutcome(o *outcome) {
+	line, ran := a.ran[o.callee][o.callID]
+	known := o.callee.diary != nil
+	switch o.status {
+	case grid.Replied:
+		mark, err := witness.DecodeMark(o.body)
+		switch {
+		case err != nil || o.ending == witness.Reject || o.ending == witness.Never:
+			a.broken(1, "%v got a reply that the service never gave: %q", o, o.body)
+		case known && !ran:
+			a.broken(4, "%v was answered, and is not in the final state", o)
+		case known && mark != line:
+			a.broken(3, "%v was answered from line %d of a history that the final state doesn't continue", o, mark.Line)
+		}
+	case grid.Rejected:
+		asked := o.ending == witness.Reject && string(o.body) == witness.AsAsked
+		if ran {
+			a.broken(1, "%v was rejected (%s), and had an effect", o, o.body)
+		} else if !asked && !o.callee.doomed && !a.excusable(string(o.body)) {
+			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
+		}
+	case grid.NoReply:
+		if o.ending < witness.AfterCalls || known && (!ran || a.answered[o.callee][o.callID]) {
+			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
+		}
+	default:
+		if !o.mayExpire {
+			a.broken(1, "%v was told after only %v that its outcome can't be known (status %d)", o, o.waited, o.status)
+		}
+	}
+}
+
+// checkNothingInvented checks that every call that ran was made by someone.
+func (a *audit) checkNothingInvented(s *service, claimed map[callID]bool) {
+	for _, line := range s.diary {
+		if line.Deed != witness.Ran || claimed[callID{line.Peer, line.Number}] {
+			continue
+		}
+		caller := a.services[line.Peer]
+		if caller == nil || !caller.doomed && !caller.unwritten[loose{sandbox.KindOutcome, line.Number}] {
+			a.broken(1, "%s ran call %d from %s, whose caller has no outcome for it", s.address, line.Number, line.Peer)
+		}
+	}
+}
+
+// checkOwners checks, from where clients were told that their calls ran, that each epoch of a service had
+// one owner, and that no owner ran a call after a later one had.
+func (a *audit) checkOwners(clients []*outcome) {
+	type reign struct {
+		service *service
+		epoch   grid.Epoch
+	}
+	owners, firstLine := map[reign]grid.GroupID{}, map[reign]uint64{}
+	var plain []*outcome
+	for _, o := range clients {
+		if o.status != grid.Replied || o.ending != witness.Reply {
+			continue
+		}
+		plain = append(plain, o)
+		r := reign{o.callee, o.route.Epoch}
+		mark, _ := witness.DecodeMark(o.body)
+		if owner, ok := owners[r]; !ok || owner == o.route.Owner && mark.Line < firstLine[r] {
+			owners[r], firstLine[r] = o.route.Owner, mark.Line
+		} else if owner != o.route.Owner {
+			a.broken(3, "groups %v and %v both ran %s in epoch %d", owner, o.route.Owner, o.callee.address, r.epoch)
+		}
+	}
+	for _, o := range plain {
+		mark, _ := witness.DecodeMark(o.body)
+		if first, ok := firstLine[reign{o.callee, o.route.Epoch + 1}]; ok && mark.Line >= first {
+			a.broken(3, "%v ran in epoch %d, at line %d, after the next owner had begun", o, o.route.Epoch, mark.Line)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	code "meridian/internal/outcome"
+	"meridian/internal/router"
+	"meridian/internal/sim/witness"
+)
+
+// clients holds all that is called from outside the grid.
+type clients struct {
+	sessions []*session
+	open     int        // calls that have no outcome yet
+	outcomes []*outcome // of tasks
+	forgot   bool       // some task never replies
+}
+
+// A session is one client's calls to one service.
+type session struct {
+	name    string
+	id      grid.SessionID
+	service *service
+	gateway *gateway // that it tries first
+	began   grid.Time
+	numbers uint64
+	pending []*call // by number
+	over    bool    // it has been told that a record has expired, and makes no more calls
+}
+
+type call struct {
+	session   *session
+	number    uint64
+	method    string
+	body      []byte
+	firstSent grid.Time
+	sentAt    time.Duration
+	attempts  int
+	outcome   *outcome
+	done      func(*outcome)
+}
+
+func (s *simulation) newSession(to *service) *session {
+	n := len(s.clients.sessions) + 1
+	c := &session{
+		name: fmt.Sprint("client ", n), id: grid.SessionID{uint64(n), s.Rand.Uint64()},
+		service: to, gateway: pick(s.Rand, s.gateways...), began: s.trueTime(),
+	}
+	s.clients.sessions = append(s.clients.sessions, c)
+	return c
+}
+
+// received returns the number up to which the client has all outcomes.
+func (c *session) received() uint64 {
+	if len(c.pending) > 0 {
+		return c.pending[0].number - 1
+	}
+	return c.numbers
+}
+
+// perform has a session's service do a task. The outcome goes to the audit.
+func (s *simulation) perform(from *session, task witness.Task) *call {
+	task.Session, task.Number = from.name, from.numbers+1
+	s.clients.forgot = s.clients.forgot || task.Ending == witness.Never
+	return s.call(from, witness.Method, task.Encode(), func(o *outcome) {
+		o.ending = task.Ending
+		s.clients.outcomes = append(s.clients.outcomes, o)
+	})
+}
+
+// call resends a call, through any gateway, until it has an outcome.
+func (s *simulation) call(from *session, method string, body []byte, done func(*outcome)) *call {
+	from.numbers++
+	c := &call{session: from, number: from.numbers, method: method, body: body, firstSent: s.trueTime(), sentAt: s.Now(), done: done}
+	from.pending = append(from.pending, c)
+	s.clients.open++
+	s.attempt(c)
+	return c
+}
+
+func (s *simulation) attempt(c *call) {
+	c.attempts++
+	attempt, from := c.attempts, c.session
+	again := func() {
+		if c.outcome == nil && c.attempts == attempt {
+			s.count("client resent")
+			s.attempt(c)
+		}
+	}
+	if attempt > 1 || s.Chance(s.setup.wandering) {
+		from.gateway = pick(s.Rand, s.gateways...)
+	}
+	timeout := s.Between(500*time.Millisecond, 8*time.Second)
+	from.gateway.router.Call([]router.Call{{
+		Address: []byte(from.service.address), Method: []byte(c.method), Body: c.body, Timeout: timeout,
+		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
+	}}, func(o router.Outcome) {
+		if !s.take(c, o) {
+			s.After(s.Between(20*time.Millisecond, 500*time.Millisecond), again)
+		}
+	})
+	if s.Chance(s.setup.impatience) {
+		timeout = s.Between(100*time.Microsecond, timeout)
+	}
+	s.After(timeout, again) // the gateway may die with it
+}
+
+// take reports whether what a gateway has said ends the call.
+func (s *simulation) take(c *call, said router.Outcome) bool {
+	from := c.session
+	o := &outcome{
+		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
+		mayExpire: s.latestTime().Sub(c.firstSent) >= grid.OutcomeLife, waited: s.Now() - c.sentAt,
+	}
+	s.count("gateway said " + said.Code.String())
+	switch said.Code {
+	case code.Replied:
+		o.status = grid.Replied
+	case code.Rejected:
+		o.status = grid.Rejected
+	case code.NoReply:
+		o.status = grid.NoReply
+	case code.Expired:
+		o.status = grid.Expired
+	default:
+		if !s.hopeless(c) {
+			return c.outcome != nil
+		}
+		o.status, o.mayExpire = grid.UnknownSession, true
+	}
+	if c.outcome == nil {
+		s.finish(c, o)
+	} else if was := c.outcome; max(was.status, o.status) <= grid.NoReply && (was.status != o.status || !bytes.Equal(was.body, o.body)) {
+		s.fail("promise 1: %v has had two outcomes: %d %q and %d %q", o, was.status, was.body, o.status, o.body)
+	}
+	return true
+}
+
+// hopeless reports whether a call may be waiting for a number that has expired, and so will never come.
+func (s *simulation) hopeless(c *call) bool {
+	from := c.session
+	idle := s.latestTime().Sub(from.began) >= grid.SessionLife && s.Now()-c.sentAt > 2*grid.MaxGapWait
+	return c.outcome == nil && c.number > 1 && from.pending[0] == c && (from.over || idle)
+}
+
+func (s *simulation) finish(c *call, o *outcome) {
+	from := c.session
+	c.outcome = o
+	from.pending = slices.DeleteFunc(from.pending, func(other *call) bool { return other == c })
+	from.over = from.over || o.status > grid.NoReply
+	s.clients.open--
+	c.done(o)
+}
+
+func (c *clients) pending() string {
+	if c.open == 0 {
+		return ""
+	}
+	for _, from := range c.sessions {
+		if len(from.pending) > 0 {
+			first := from.pending[0]
+			return fmt.Sprintf("%d calls have no outcome, such as call %d from %s to %s, sent at %v",
+				c.open, first.number, from.name, from.service.address, first.sentAt)
+		}
+	}
+	return ""
+}
+
+// callAndWait makes one call in a session of its own, and returns the reply.
+func (s *simulation) callAndWait(to *service, method string, body []byte) *outcome {
+	c := s.call(s.newSession(to), method, body, func(*outcome) {})
+	s.await(patience, func() string { return unless(c.outcome != nil, "a call to "+to.address+" has no outcome") })
+	if c.outcome.status != grid.Replied {
+		s.fail("%s answered %s with status %d: %s", to.address, method, c.outcome.status, c.outcome.body)
+		s.pass(0)
+	}
+	return c.outcome
+}

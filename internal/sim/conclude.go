@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/request"
+	"meridian/internal/sim/witness"
+)
+
+const (
+	// patience is how long a healed grid may take over anything.
+	patience = time.Minute
+	// freedWithin is how long a copy may outlast its move.
+	freedWithin = time.Minute
+)
+
+// conclude heals the grid, sees it come to rest, and checks the promises.
+func (s *simulation) conclude() {
+	s.heal()
+	s.await(patience, s.unreadyReplicas)
+	s.await(patience, s.operator.pending)
+	s.resumeMoves()
+	s.awaitMoves(patience)
+	if s.clients.forgot {
+		s.await(patience+grid.MaxReplyWait, s.clients.pending)
+	}
+	s.await(patience, s.clients.pending)
+	s.readDiaries()
+	s.await(freedWithin, s.unfinishedBusiness)
+	s.await(patience, s.unreadyReplicas)
+	s.await(patience, s.laggingReplicas)
+
+	s.checkMoves()
+	a := audit{excusable: s.excusable}
+	if err := a.check(s.services, s.clients.outcomes); err != nil {
+		s.fail("%w", err)
+	}
+	s.reached["calls checked"] += len(a.outcomes)
+}
+
+// excusable reports whether the run has given the platform this reason to stop a handler.
+func (s *simulation) excusable(reason string) bool {
+	return s.diskShort && strings.Contains(reason, "disk")
+}
+
+func (s *simulation) unreadyReplicas() string {
+	for _, m := range s.members() {
+		if !m.running() || !m.replica.Health().Ready {
+			return m.String()
+		}
+		if !m.agrees() {
+			return fmt.Sprintf("replica %v has diverged, and is not rebuilt", m.id)
+		}
+	}
+	return ""
+}
+
+func (s *simulation) laggingReplicas() string {
+	for _, m := range s.members() {
+		leader := m.group.leader()
+		if leader == nil || !m.running() || m.replica.Health().Applied < leader.replica.Health().Commit {
+			return fmt.Sprintf("replica %v is behind", m.id)
+		}
+	}
+	return ""
+}
+
+func (s *simulation) listMoves(filter *apiv1.ListMovesRequest) []*apiv1.Move {
+	filter.Limit = 50_000
+	list := new(apiv1.ListMovesResponse)
+	s.query(&request.Query{Kind: &request.Query_Moves{Moves: filter}}, list)
+	return list.Moves
+}
+
+// resumeMoves undoes a pause that, being resent, has overtaken the command to resume.
+func (s *simulation) resumeMoves() {
+	for _, m := range s.listMoves(&apiv1.ListMovesRequest{Active: true}) {
+		if m.Paused {
+			steer := &apiv1.SteerRequest{Ids: []uint64{m.Id}, Paused: new(false)}
+			s.command(&request.Command{Kind: &request.Command_Steer{Steer: steer}}, nil, func(error) {})
+		}
+	}
+}
+
+func (s *simulation) awaitMoves(limit time.Duration) {
+	s.await(limit, func() string {
+		if pending := s.operator.pending(); pending != "" {
+			return pending
+		}
+		active := s.listMoves(&apiv1.ListMovesRequest{Active: true})
+		if len(active) == 0 {
+			return ""
+		}
+		m := active[0]
+		return fmt.Sprintf("%d moves have not ended; move %d, of %s from %d to %d, is %v and waits for %q",
+			len(active), m.Id, m.Address, m.Source, m.Destination, m.Phase, m.WaitingFor)
+	})
+}
+
+// readDiaries reads until every service waits for nothing, and none has written since it was last read.
+func (s *simulation) readDiaries() {
+	s.await(patience, func() (pending string) {
+		for _, c := range s.services {
+			if c.doomed {
+				continue
+			}
+			s.readPage(c, func(fresh, open int) {
+				if open > len(c.unwritten) {
+					pending = fmt.Sprintf("%s waits for %d outcomes and timers", c.address, open)
+				} else if fresh > 0 && pending == "" {
+					pending = c.address + " is still being called"
+				}
+			})
+		}
+		s.await(patience, s.clients.pending)
+		if pending != "" {
+			s.pass(100 * time.Millisecond)
+		}
+		return pending
+	})
+}
+
+func (s *simulation) readPage(c *service, done func(fresh, open int)) {
+	var after witness.Mark
+	if len(c.diary) > 0 {
+		after = c.diary[len(c.diary)-1].Mark
+	} else {
+		c.diary = []witness.Line{}
+	}
+	s.call(s.newSession(c), witness.MethodRead, witness.ReadRequest(after), func(o *outcome) {
+		page, err := witness.DecodePage(after, o.body)
+		if o.status != grid.Replied || err != nil {
+			s.fail("the diary of %s can't be read: status %d: %s", c.address, o.status, o.body)
+			return
+		}
+		if c.diary, c.route = append(c.diary, page.Lines...), o.route; len(page.Lines) > 0 {
+			after = page.Lines[len(page.Lines)-1].Mark
+		}
+		if after.Line >= page.Head.Line && after != page.Head {
+			s.fail("promise 3: the diary of %s doesn't add up to its head", c.address)
+		}
+		if c.edition != unsureEdition && page.Edition != c.edition {
+			s.fail("%s runs edition %d of its code, not %d", c.address, page.Edition, c.edition)
+		}
+		done(len(page.Lines), page.Open)
+	})
+}
+
+// unfinishedBusiness names something that a group still holds, though no call or move is under way.
+func (s *simulation) unfinishedBusiness() string {
+	for _, g := range s.allGroups() {
+		leader := g.leader()
+		if leader == nil {
+			return fmt.Sprintf("group %v has no leader", g.id)
+		}
+		if h := leader.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth(); h == nil || len(h.Streams) > 0 {
+			return fmt.Sprintf("the streams of group %v have not drained: %v", g.id, h.GetStreams())
+		}
+		if g == s.registry {
+			continue
+		}
+		if l := s.loadOf(g); l == nil || l.Waiting > 0 || l.Leaving > 0 || l.Arriving > 0 || l.OldCopies > 0 {
+			return fmt.Sprintf("group %v still holds messages or copies: %v", g.id, l)
+		}
+	}
+	return ""
+}
+
+func (s *simulation) loadOf(g *group) *control.Load {
+	leader := g.leader()
+	if leader == nil {
+		return nil
+	}
+	return leader.ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{}}}).GetLoad()
+}
+
+// checkMoves holds the registry's account of the moves against what the operator and the clients were told.
+func (s *simulation) checkMoves() {
+	final, routes := map[uint64]*apiv1.Move{}, map[string]grid.Route{}
+	for _, m := range s.listMoves(&apiv1.ListMovesRequest{}) {
+		final[m.Id] = m
+		if m.Phase != apiv1.Phase_PHASE_DONE {
+			s.count("move aborted")
+			s.say("move %d was aborted: %s", m.Id, m.AbortReason)
+			continue
+		}
+		s.count("move done")
+		route, moved := routes[m.Address]
+		if moved && route.Owner != grid.GroupID(m.Source) || m.Receipt.GetEpoch() != uint32(max(route.Epoch, 1)+1) {
+			s.fail("promise 3: move %d of %s doesn't continue from its last", m.Id, m.Address)
+		}
+		if s.operator.aborted[m.Id] {
+			s.fail("promise 5: move %d was done, though it was cancelled", m.Id)
+		}
+		routes[m.Address] = grid.Route{Owner: grid.GroupID(m.Destination), Epoch: grid.Epoch(m.Receipt.GetEpoch())}
+	}
+	for _, m := range s.operator.accepted {
+		if final[m.Id].GetAddress() != m.Address {
+			s.fail("promise 4: the registry has lost move %d", m.Id)
+		}
+	}
+	for _, c := range s.services {
+		if route, moved := routes[c.address]; !c.doomed && (moved && c.route != route || !moved && c.route.Epoch != 1) {
+			s.fail("promise 3: %s runs at %v, and its moves say %v", c.address, c.route, route)
+		}
+	}
+}

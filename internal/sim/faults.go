@@ -1,0 +1,387 @@
+package sim
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/simworld"
+	"meridian/internal/world"
+)
+
+// A fault harms a victim, or its group, and returns how to undo that. It returns nil, having done nothing,
+// if the group would not tolerate it now.
+type fault struct {
+	name   string
+	inject func(s *simulation, victim *member) (undo func())
+}
+
+func allFaults() []fault {
+	return []fault{
+		{"kill", (*simulation).killOne},
+		{"power cut", (*simulation).cutPowerOfOne},
+		{"power cut in a write", (*simulation).cutPowerInWrite},
+		{"planned stop", (*simulation).stopGently},
+		{"pause", (*simulation).pause},
+		{"cut off", (*simulation).cutOff},
+		{"one-way cut", (*simulation).cutOneWay},
+		{"split group", (*simulation).split},
+		{"group cut off", (*simulation).cutGroupOff},
+		{"cut between groups", (*simulation).cutBetweenGroups},
+		{"bad network", (*simulation).storm},
+		{"slow machine", (*simulation).slowDown},
+		{"clock jump", (*simulation).jumpClock},
+		{"time passes", (*simulation).passTime},
+		{"wiped disk", (*simulation).wipe},
+		{"rewound disk", (*simulation).rewind},
+		{"damaged disk", (*simulation).damage},
+		{"failed fsync", (*simulation).failSync},
+		{"full disks", (*simulation).fillDisks},
+		{"diverged replica", (*simulation).diverge},
+		{"majority killed", (*simulation).killMajority},
+		{"group power cut", (*simulation).cutPowerOfGroup},
+		{"grid power cut", (*simulation).cutPowerOfGrid},
+		{"gateway killed", (*simulation).killGateway},
+	}
+}
+
+// A repair undoes a fault, once.
+type repair struct{ undo func() }
+
+func (r *repair) make() {
+	if undo := r.undo; undo != nil {
+		r.undo = nil
+		undo()
+	}
+}
+
+// strike injects a fault into a group, more often than not at its leader, and has it undone later.
+func (s *simulation) strike(f fault, g *group) bool {
+	victim := g.leader()
+	if victim == nil || s.Chance(0.4) {
+		victim = pick(s.Rand, g.members...)
+	}
+	return s.strikeAt(f, victim)
+}
+
+func (s *simulation) strikeAt(f fault, victim *member) bool {
+	undo := f.inject(s, victim)
+	if undo == nil {
+		return false
+	}
+	lasts := s.Between(5*time.Millisecond, 4*time.Second)
+	if s.Chance(0.03) {
+		lasts = time.Hour // until the end of the faults
+	}
+	s.say("FAULT %s at %v, for %v", f.name, victim.id, lasts)
+	s.count("fault: " + f.name)
+	r := &repair{undo}
+	s.repairs = append(s.repairs, r)
+	s.After(lasts, r.make)
+	return true
+}
+
+// heal ends all faults. The clocks are set to the latest time that any has shown, because a group's time
+// never goes back: it would otherwise stand still until the world caught up.
+func (s *simulation) heal() {
+	s.say("HEALING")
+	s.hostile = false
+	for _, r := range s.repairs {
+		r.make()
+	}
+	s.MendAll()
+	s.Weather = simworld.Calm
+	s.leapt = s.maxSkew
+	for _, m := range s.members() {
+		m.hardware = simworld.Hardware{Skew: s.leapt}
+		m.start()
+	}
+}
+
+func (m *member) mayGoDown() bool { return m.running() && m.group.tolerates([]*member{m}, false) }
+
+func (s *simulation) killOne(m *member) func() {
+	if !m.mayGoDown() {
+		return nil
+	}
+	m.kill()
+	return m.start
+}
+
+func (s *simulation) cutPowerOfOne(m *member) func() { return s.cutPower([]*member{m}) }
+
+// cutPowerInWrite strikes between a write to the log and its sync, which is the moment that tears it.
+func (s *simulation) cutPowerInWrite(m *member) func() {
+	over := false
+	life := m.life
+	return s.atNextSync(m, func() { over = true }, func() error {
+		m.disk.PowerCut(s.Rand)
+		life.End()
+		s.count("write torn")
+		s.After(0, func() {
+			if m.life == life {
+				m.end()
+			}
+			if over {
+				m.start()
+			}
+		})
+		return nil
+	})
+}
+
+func (s *simulation) failSync(m *member) func() {
+	return s.atNextSync(m, func() {}, func() error {
+		m.excused = true
+		s.count("fsync failed")
+		return syscall.EIO
+	})
+}
+
+func (s *simulation) atNextSync(m *member, undo func(), do func() error) func() {
+	if !m.mayGoDown() || m.doomed {
+		return nil
+	}
+	life, sprung := m.life, false
+	m.doomed = true
+	m.disk.BeforeSync = func() error {
+		m.disk.BeforeSync, sprung = nil, true
+		return do()
+	}
+	return func() {
+		if m.life == life && !sprung {
+			m.disk.BeforeSync, m.doomed = nil, false
+		}
+		undo()
+		m.start()
+	}
+}
+
+func (s *simulation) stopGently(m *member) func() {
+	if !m.mayGoDown() || m.doomed {
+		return nil
+	}
+	life, over := m.life, false
+	m.doomed = true
+	m.replica.HandOver(func() {
+		s.After(0, func() {
+			if m.life == life {
+				m.kill()
+			}
+			if over {
+				m.start()
+			}
+		})
+	})
+	return func() { over = true; m.start() }
+}
+
+func (s *simulation) pause(m *member) func() {
+	if !m.running() || m.life.Paused() {
+		return nil
+	}
+	m.life.Pause()
+	return m.life.Resume
+}
+
+func (s *simulation) sever(loses func(from, to grid.NodeID) bool) (mend func()) {
+	cut := s.Cut(loses)
+	return func() { s.Mend(cut) }
+}
+
+func (s *simulation) cutOff(m *member) func() {
+	return s.sever(func(from, to grid.NodeID) bool { return from == m.id || to == m.id })
+}
+
+// cutOneWay makes a replica deaf or mute: to all, to its own group, or to all others.
+func (s *simulation) cutOneWay(m *member) func() {
+	deaf, whom := s.Chance(0.5), s.Rand.IntN(3)
+	return s.sever(func(from, to grid.NodeID) bool {
+		if deaf {
+			from, to = to, from
+		}
+		return from == m.id && (whom == 0 || (whom == 1) == (to.Group == m.id.Group))
+	})
+}
+
+// split parts a group in two, or cuts each of its links at random. The outside still reaches all of it.
+func (s *simulation) split(m *member) func() {
+	sides, tangled := s.Rand.Uint64(), s.Chance(0.3)
+	return s.sever(func(from, to grid.NodeID) bool {
+		if from.Group != m.id.Group || to.Group != m.id.Group {
+			return false
+		}
+		if tangled {
+			return sides>>(from.Index*8+to.Index)&1 == 1
+		}
+		return (sides>>from.Index^sides>>to.Index)&1 == 1
+	})
+}
+
+func (s *simulation) cutGroupOff(m *member) func() {
+	return s.sever(func(from, to grid.NodeID) bool { return (from.Group == m.id.Group) != (to.Group == m.id.Group) })
+}
+
+func (s *simulation) cutBetweenGroups(m *member) func() {
+	other := pick(s.Rand, s.registry, pick(s.Rand, s.groups...))
+	if other == m.group {
+		return nil
+	}
+	ways := 1 + s.Rand.IntN(3)
+	return s.sever(func(from, to grid.NodeID) bool {
+		return ways&1 != 0 && from.Group == m.id.Group && to.Group == other.id ||
+			ways&2 != 0 && from.Group == other.id && to.Group == m.id.Group
+	})
+}
+
+func (s *simulation) storm(m *member) func() {
+	s.Weather = simworld.Weather{
+		Delay: s.Between(500*time.Microsecond, 100*time.Millisecond),
+		Loss:  pick(s.Rand, 0, 0.02, 0.3), Repeat: pick(s.Rand, 0, 0.02, 0.3), Stray: pick(s.Rand, 0, 0.02, 0.3),
+	}
+	s.hangUp(m.id)
+	return func() { s.Weather = s.setup.weather }
+}
+
+// slowDown drags one kind of work, on one replica or all of a group.
+func (s *simulation) slowDown(m *member) func() {
+	work, drag := pick(s.Rand, world.Compute, world.Sync, world.Background), s.Between(10*time.Millisecond, 2*time.Second)
+	victims := pick(s.Rand, []*member{m}, []*member{m}, m.group.members)
+	set := func(drag time.Duration) {
+		for _, v := range victims {
+			v.hardware.Drag[work] = drag
+		}
+	}
+	set(drag)
+	return func() { set(0) }
+}
+
+func (s *simulation) jumpClock(m *member) func() {
+	m.hardware.Skew = s.leapt + pick[time.Duration](s.Rand, -1, 1)*s.Between(100*time.Millisecond, 30*time.Minute)
+	s.maxSkew = max(s.maxSkew, m.hardware.Skew)
+	return func() { m.hardware.Skew = s.leapt }
+}
+
+// passTime puts all clocks forward, the clients' too, so that deadlines pass and records expire.
+func (s *simulation) passTime(*member) func() {
+	s.leap(pick(s.Rand, 20*time.Second, grid.MaxReplyWait, grid.OutcomeLife, grid.SessionLife))
+	return func() {}
+}
+
+func (s *simulation) leap(d time.Duration) {
+	s.leapt += d
+	s.maxSkew += d
+	for _, m := range s.members() {
+		m.hardware.Skew += d
+	}
+}
+
+// spoil takes a replica down and changes its disk.
+func (s *simulation) spoil(m *member, change func()) func() {
+	if !m.group.tolerates([]*member{m}, true) {
+		return nil
+	}
+	m.kill()
+	change()
+	m.spoiled = true
+	if s.Chance(0.5) {
+		s.After(0, m.start) // before its peers have missed it
+	}
+	return m.start
+}
+
+func (s *simulation) wipe(m *member) func() { return s.spoil(m, m.disk.Wipe) }
+
+// rewind puts back the copy of the disk that takeBackups last made.
+func (s *simulation) rewind(m *member) func() {
+	if m.backup == nil {
+		return nil
+	}
+	return s.spoil(m, func() { m.disk.Rewind(m.backup) })
+}
+
+func (s *simulation) takeBackups() {
+	for _, m := range s.members() {
+		if m.agrees() && (m.backup == nil || s.Chance(0.5)) {
+			m.backup = m.disk.Image()
+		}
+	}
+}
+
+func (s *simulation) damage(m *member) func() {
+	return s.spoil(m, func() {
+		how := m.disk.Damage(s.Rand)
+		s.say("%v: %s", m.id, how)
+		s.count("damage: " + how)
+	})
+}
+
+func (s *simulation) fillDisks(m *member) func() {
+	victims, free := pick(s.Rand, []*member{m}, m.group.members, m.group.members), uint64(1)<<(10+s.Rand.IntN(16))
+	set := func(free uint64) {
+		for _, v := range victims {
+			v.disk.SetFree(free)
+		}
+	}
+	set(free)
+	s.diskShort = true
+	return func() { set(simdisk.Capacity) }
+}
+
+func (s *simulation) diverge(m *member) func() {
+	if !m.running() || m.id.Group == grid.Registry || !m.agrees() || !m.group.tolerates([]*member{m}, true) {
+		return nil
+	}
+	m.stray.armed = true
+	return func() { m.stray.armed = false }
+}
+
+func (s *simulation) killMajority(m *member) func() {
+	victims := slices.Clone(m.group.members)
+	s.Rand.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	if victims = victims[:grid.Majority(len(victims))]; !m.group.tolerates(victims, false) {
+		return nil
+	}
+	for _, v := range victims {
+		v.kill()
+	}
+	return func() { s.restart(victims) }
+}
+
+// cutPowerOfGroup may also spoil one disk while all are down, which is when nobody can tell.
+func (s *simulation) cutPowerOfGroup(m *member) func() {
+	undo := s.cutPower(m.group.members)
+	if undo != nil && s.Chance(0.5) && pick(s.Rand, s.wipe, s.rewind, s.rewind, s.damage)(m) != nil {
+		s.count("power cut with a bad disk")
+	}
+	return undo
+}
+
+func (s *simulation) cutPowerOfGrid(*member) func() { return s.cutPower(s.members()) }
+
+func (s *simulation) cutPower(victims []*member) func() {
+	if slices.ContainsFunc(victims, func(m *member) bool { return !m.group.tolerates(victims, false) }) {
+		return nil
+	}
+	for _, m := range victims {
+		m.cutPower()
+	}
+	return func() { s.restart(victims) }
+}
+
+// restart starts machines at different moments, so that some go on before the others are back.
+func (s *simulation) restart(victims []*member) {
+	spread := s.Between(2*time.Millisecond, 4*time.Second)
+	for _, m := range victims {
+		s.After(s.Between(time.Millisecond, spread), m.start)
+	}
+}
+
+func (s *simulation) killGateway(*member) func() {
+	g := pick(s.Rand, s.gateways...)
+	g.life.End()
+	s.hangUp(g.id)
+	return func() { s.startGateway(g) }
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/replica"
+	"meridian/internal/router"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/simworld"
+)
+
+// oldDisks is how many old disks a group is told to tolerate in a power cut.
+const oldDisks = 1
+
+type group struct {
+	id      grid.GroupID
+	members []*member
+	traces  map[uint64]uint64 // by index
+	strayed bool              // one of its replicas has diverged
+}
+
+// tolerates reports whether the promises still bind if these members go down and, if spoil, come back with
+// bad disks. At most a minority may have bad disks. While no majority is running that has been ready in its
+// present life, so that nobody can vouch for what was committed, at most oldDisks may.
+func (g *group) tolerates(down []*member, spoil bool) bool {
+	bad, steady := 0, 0
+	for _, m := range g.members {
+		struck := slices.Contains(down, m)
+		if m.spoiled || !m.agrees() || struck && spoil {
+			bad++
+		} else if m.running() && m.wasReady && !m.doomed && !struck {
+			steady++
+		}
+	}
+	majority := grid.Majority(len(g.members))
+	return bad <= len(g.members)-majority && (steady >= majority || bad <= oldDisks)
+}
+
+func (g *group) mayHoldStrays() bool { return g.strayed }
+
+// leader returns the running member that leads in the highest term, or nil.
+func (g *group) leader() (leader *member) {
+	var term uint64
+	for _, m := range g.members {
+		if !m.running() {
+			continue
+		}
+		if h := m.replica.Health(); h.Role == "leader" && h.Term >= term {
+			leader, term = m, h.Term
+		}
+	}
+	return leader
+}
+
+// A gateway is a router. It keeps nothing from one life to the next.
+type gateway struct {
+	id       grid.NodeID
+	hardware simworld.Hardware
+	life     *simworld.Life
+	router   *router.Router
+}
+
+func (s *simulation) startGateway(g *gateway) {
+	if g.life == nil || g.life.Ended() {
+		g.life = s.NewLife(g.id, &g.hardware)
+		g.router = router.New(router.Config{Gateway: g.id.Index, Groups: len(s.groups), Replicas: s.setup.replicas, Repeats: true}, g.life)
+		g.life.Listen(g.router)
+	}
+}
+
+// boot founds the grid, and waits until the registry knows every group.
+func (s *simulation) boot() {
+	s.say("%v", s.setup)
+	s.Weather = s.setup.weather
+	s.registry = s.found(grid.Registry)
+	for id := range s.setup.groups {
+		s.groups = append(s.groups, s.found(grid.GroupID(id)))
+	}
+	for i := range s.setup.gateways {
+		g := &gateway{id: grid.NodeID{Group: grid.Gateways, Index: uint16(i)}}
+		s.gateways = append(s.gateways, g)
+		s.startGateway(g)
+	}
+	for _, g := range s.groups {
+		s.announce(g)
+	}
+	s.await(time.Minute, s.operator.pending)
+}
+
+func (s *simulation) found(id grid.GroupID) *group {
+	g := &group{id: id, traces: map[uint64]uint64{}}
+	for i := range s.setup.replicas {
+		m := &member{s: s, group: g, id: grid.NodeID{Group: id, Index: uint16(i)}, disk: simdisk.New(), tuning: s.setup.tuning()}
+		m.hardware.Skew = s.leapt
+		if err := replica.Format(m.config()); err != nil {
+			s.fail("formatting %v: %w", m.id, err)
+		}
+		g.members = append(g.members, m)
+		s.After(s.Between(time.Microsecond, 50*time.Millisecond), m.start)
+	}
+	return g
+}
+
+func (s *simulation) group(id grid.GroupID) *group {
+	if id == grid.Registry {
+		return s.registry
+	}
+	return s.groups[id]
+}
+
+func (s *simulation) allGroups() []*group {
+	if s.registry == nil {
+		return nil
+	}
+	return append(slices.Clone(s.groups), s.registry)
+}
+
+func (s *simulation) members() (all []*member) {
+	for _, g := range s.allGroups() {
+		all = append(all, g.members...)
+	}
+	return all
+}
+
+// hangUp tells most other nodes that their connections to one have broken.
+func (s *simulation) hangUp(dead grid.NodeID) {
+	var peers []grid.NodeID
+	for _, m := range s.members() {
+		peers = append(peers, m.id)
+	}
+	for _, g := range s.gateways {
+		peers = append(peers, g.id)
+	}
+	for _, peer := range peers {
+		if peer != dead && s.Chance(0.9) {
+			s.Hangup(peer, dead)
+		}
+	}
+}
+
+func (s *simulation) shutDown() {
+	for _, m := range s.members() {
+		m.end()
+	}
+}
+
+// describe lists the replicas, for a failure's message.
+func (s *simulation) describe() string {
+	var lines []string
+	for _, m := range s.members() {
+		lines = append(lines, "\t"+m.String())
+	}
+	return strings.Join(lines[:min(len(lines), 50)], "\n")
+}

@@ -1,0 +1,263 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/replica"
+	"meridian/internal/sandbox"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/simworld"
+	"meridian/internal/sim/witness"
+)
+
+// A member is the machine of one replica. It outlasts the replica's lives.
+type member struct {
+	s        *simulation
+	group    *group
+	id       grid.NodeID
+	disk     *simdisk.Disk
+	hardware simworld.Hardware
+	tuning   replica.Tuning
+	backup   *simdisk.Image // an old copy of the disk
+
+	life    *simworld.Life // nil while it is down
+	replica *replica.Replica
+	stop    atomic.Pointer[error] // what this life has passed to Stopped
+	applied uint64
+
+	wasReady bool // in this life
+	spoiled  bool // its disk was wiped, rewound or damaged, and it has not been ready since
+	doomed   bool // a fault is set to end this life
+	excused  bool // a fault gives this life cause to stop
+	stray    stray
+}
+
+// stray follows a replica that has been made to diverge, until it agrees with its peers again.
+type stray struct {
+	armed        bool   // its next handler will write what no other replica does
+	since        uint64 // the index by which it had; 0 if it agrees
+	index, trace uint64 // the last that it has applied
+}
+
+func (m *member) config() replica.Config {
+	return replica.Config{
+		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
+		FS: m.disk.Mount(), Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
+		Tuning: m.tuning, Limits: m.s.setup.limits,
+		Applied: m.checkTrace,
+		Event:   m.event,
+		Stopped: func(err error) {
+			m.stop.Store(&err)
+			m.s.stopped.Store(true)
+		},
+	}
+}
+
+func (m *member) load(code []byte) (sandbox.Program, error) {
+	if program, ok := witness.Load(code, m); ok {
+		return program, nil
+	}
+	return m.s.load(code)
+}
+
+func (m *member) running() bool { return m.life != nil && !m.life.Ended() }
+
+// start begins a life, unless one is under way.
+func (m *member) start() {
+	if m.life != nil {
+		return
+	}
+	m.s.say("%v starts", m.id)
+	m.stop.Store(nil)
+	life := m.s.NewLife(m.id, &m.hardware)
+	r, err := replica.Open(m.config(), life)
+	if err != nil {
+		life.End()
+		m.stoppedBy(err)
+		return
+	}
+	m.life, m.replica, m.wasReady, m.applied = life, r, false, 0
+	life.Listen(r)
+	m.awaitReady(life)
+}
+
+func (m *member) awaitReady(life *simworld.Life) {
+	m.s.After(20*time.Millisecond, func() {
+		switch {
+		case life.Ended():
+		case m.replica.Health().Ready:
+			m.s.say("%v is ready", m.id)
+			m.wasReady, m.spoiled = true, false
+		default:
+			m.awaitReady(life)
+		}
+	})
+}
+
+// end ends the life, if there is one. To be a crash, it must follow one of the disk.
+func (m *member) end() {
+	if m.life == nil {
+		return
+	}
+	m.life.End()
+	_ = m.replica.Close() // a replica whose disk has failed may say so again
+	m.life, m.replica, m.disk.BeforeSync = nil, nil, nil
+	m.wasReady, m.doomed, m.stray.armed = false, false, false
+}
+
+// kill is the death of the process, which its peers soon hear of.
+func (m *member) kill() {
+	if m.running() {
+		m.disk.Kill()
+		m.s.hangUp(m.id)
+	}
+	m.end()
+}
+
+// cutPower is the death of the machine, which nobody hears of.
+func (m *member) cutPower() {
+	m.disk.PowerCut(m.s.Rand)
+	m.end()
+}
+
+// reopenStopped does for each replica that has called Stopped what a real node does.
+func (s *simulation) reopenStopped() {
+	s.stopped.Store(false)
+	for _, m := range s.members() {
+		if err := m.stop.Swap(nil); err != nil && m.running() {
+			m.end()
+			m.stoppedBy(*err)
+		}
+	}
+}
+
+func (m *member) stoppedBy(err error) {
+	m.s.say("%v has stopped: %v", m.id, err)
+	m.s.count("replica stopped itself")
+	if errors.Is(err, replica.ErrFormat) || !m.excused && !m.spoiled && !m.group.mayHoldStrays() {
+		m.s.fail("replica %v stopped for no fault of its own: %w", m.id, err)
+	}
+	m.excused = false
+	m.s.After(m.s.Between(10*time.Millisecond, time.Second), m.start)
+}
+
+// checkTrace holds each replica, in each life, to what the first to reach an index did there. So it also
+// catches a committed entry that was lost, and its index used again.
+func (m *member) checkTrace(index, trace uint64) {
+	if !m.running() {
+		return
+	}
+	m.applied = index
+	if m.stray.since != 0 {
+		m.stray.index, m.stray.trace = index, trace
+		m.agrees()
+		return
+	}
+	if first, ok := m.group.traces[index]; !ok {
+		m.group.traces[index] = trace
+	} else if first != trace {
+		m.s.fail("promise 4 or 6: replica %v differs at index %d from what its group did there before", m.id, index)
+	}
+}
+
+// agrees reports whether the replica has not diverged, or has been rebuilt since.
+func (m *member) agrees() bool {
+	if trace, ok := m.group.traces[m.stray.index]; ok && trace == m.stray.trace && m.stray.index >= m.stray.since && m.stray.since != 0 {
+		m.s.count("diverged replica agrees again")
+		m.stray = stray{}
+	}
+	return m.stray.since == 0 && !m.stray.armed
+}
+
+func (m *member) event(name string) {
+	if m.running() {
+		m.s.say("%v: %s", m.id, name)
+		m.s.count("event: " + name)
+	}
+}
+
+// ask puts a question to the replica directly. The report is nil if there is none within a second.
+func (m *member) ask(q *control.Question) (report *control.Report) {
+	if m.running() {
+		m.replica.Ask(q, func(r *control.Report) { report = r })
+		for deadline := m.s.Now() + time.Second; report == nil && m.s.Now() < deadline; {
+			m.s.pass(200 * time.Microsecond)
+		}
+	}
+	return report
+}
+
+// Wrote implements witness.Observer. It catches a fork in the act, even in a service that is later deleted.
+func (m *member) Wrote(service string, head witness.Mark) {
+	if !m.running() || m.stray.since != 0 {
+		return
+	}
+	id, here := lineID{service, head.Line}, authorship{m.id.Group, head}
+	if first, ok := m.s.lines[id]; !ok {
+		m.s.lines[id] = here
+	} else if first != here {
+		m.s.fail("promise 3: %s has forked: group %v wrote its line %d, and replica %v another", service, first.group, head.Line, m.id)
+	}
+}
+
+// Alarm implements witness.Observer.
+func (m *member) Alarm(service, what string) {
+	if m.running() && m.stop.Load() == nil {
+		m.s.fail("promise 3: %s on replica %v: %s", service, m.id, what)
+	}
+}
+
+// Failed implements witness.Observer.
+func (m *member) Failed(address string, number uint64, kind sandbox.Kind, err error) {
+	if !m.s.excusable(err.Error()) {
+		m.s.fail("promise 1: a handler of %s was stopped: %w", address, err)
+	}
+	m.s.service(address).unwritten[loose{kind, number}] = true
+}
+
+// Stray implements witness.Observer.
+func (m *member) Stray() bool {
+	if !m.stray.armed {
+		return false
+	}
+	m.s.say("%v diverges after index %d", m.id, m.applied)
+	m.stray = stray{since: m.applied + 1}
+	m.group.strayed = true
+	return true
+}
+
+func (m *member) logger() *slog.Logger {
+	if m.s.log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(memberLog{m}, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+type memberLog struct{ m *member }
+
+func (l memberLog) Write(line []byte) (int, error) {
+	l.m.s.say("%v: %s", l.m.id, line[:len(line)-1])
+	return len(line), nil
+}
+
+func (m *member) String() string {
+	if !m.running() {
+		return fmt.Sprintf("%v is down", m.id)
+	}
+	h := m.replica.Health()
+	return fmt.Sprintf("%v: %s, ready %t, term %d, commit %d, applied %d, checkpoint %d %s",
+		m.id, h.Role, h.Ready, h.Term, h.Commit, h.Applied, h.Checkpoint, h.WaitingFor)
+}

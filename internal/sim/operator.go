@@ -1,0 +1,319 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/registry/request"
+	"meridian/internal/sim/witness"
+)
+
+// operator is what is known to whoever gives the registry its commands.
+type operator struct {
+	commands int // given so far; it makes their keys
+	open     int // that have had no response
+	last     string
+	accepted []*apiv1.Move   // as their orders were answered
+	aborted  map[uint64]bool // moves that a cancel is said to have stopped
+	created  int
+	meddling bool // it gives commands that may be refused
+}
+
+func (o *operator) pending() string {
+	return unless(o.open == 0, fmt.Sprint(o.open, " commands have no response, perhaps ", o.last))
+}
+
+func (o *operator) key() string {
+	o.commands++
+	return fmt.Sprint("key-", o.commands)
+}
+
+// command submits until the registry responds, which it does into response. The error is a refusal.
+func (s *simulation) command(c *request.Command, response proto.Message, done func(error)) {
+	const timeout = 10 * time.Second
+	s.operator.open++
+	s.operator.last = fmt.Sprintf("%T", c.Kind)
+	answered, body := false, c.Encode()
+	var submit func()
+	submit = func() {
+		if answered {
+			return
+		}
+		pick(s.Rand, s.gateways...).router.Submit(grid.Registry, body, timeout, func(encoded []byte, err error) {
+			if err != nil || answered {
+				return
+			}
+			if r, err := request.Decode(encoded, response); r.Code != request.Response_UNAVAILABLE {
+				answered = true
+				s.operator.open--
+				done(err)
+			}
+		})
+		s.After(timeout, submit)
+	}
+	submit()
+}
+
+// must is the done of a command that there is no cause to refuse.
+func (s *simulation) must(what string) func(error) {
+	return func(err error) {
+		if err != nil {
+			s.fail("%s was refused: %w", what, err)
+		}
+	}
+}
+
+// query asks the registry's leader, and waits.
+func (s *simulation) query(q *request.Query, response proto.Message) {
+	s.await(patience, func() string {
+		leader := s.registry.leader()
+		if leader == nil {
+			return "the registry has no leader"
+		}
+		report := leader.ask(q.Question())
+		if report == nil || report.Error != "" {
+			return "the registry answers no query: " + report.GetError()
+		}
+		if _, err := request.Decode(report.Registry, response); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+}
+
+func (s *simulation) announce(g *group) {
+	add := &apiv1.AddGroupRequest{Group: uint32(g.id)}
+	s.command(&request.Command{Kind: &request.Command_AddGroup{AddGroup: add}}, nil, s.must("adding a group"))
+}
+
+// create deploys a service on each of these groups. They join s.services when the registry has responded.
+func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
+	deploy := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Key: s.operator.key()}
+	var services []*service
+	for _, id := range on {
+		s.operator.created++
+		address := fmt.Sprint("s", s.operator.created)
+		services = append(services, &service{address: address, edition: 1, unwritten: map[loose]bool{}})
+		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(uint32(id))})
+	}
+	s.command(&request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}, nil, func(err error) {
+		if s.operator.meddling && (refused(err, request.Response_CONFLICT) || refused(err, request.Response_NOT_FOUND)) {
+			s.count("deploy refused") // its group is being drained, is down, or is too new
+			return
+		}
+		s.must("a deploy")(err)
+		s.services = append(s.services, services...)
+	})
+	return services
+}
+
+// deployOn creates witnesses, and waits for them.
+func (s *simulation) deployOn(on ...grid.GroupID) []*service {
+	services := s.create(witness.Module(1), on...)
+	s.await(patience, s.operator.pending)
+	return services
+}
+
+// deploy deals n witnesses out to the groups.
+func (s *simulation) deploy(n int) []*service {
+	on := make([]grid.GroupID, n)
+	for i := range on {
+		on[i] = grid.GroupID(i % len(s.groups))
+	}
+	return s.deployOn(on...)
+}
+
+func (s *simulation) service(address string) *service {
+	return s.services[slices.IndexFunc(s.services, func(c *service) bool { return c.address == address })]
+}
+
+func (s *simulation) upgrade(c *service) {
+	edition := uint8(2 + s.Rand.IntN(3))
+	c.edition = unsureEdition
+	upgrade := &apiv1.UpgradeRequest{Address: c.address, Module: &apiv1.Module{Code: witness.Module(edition)}}
+	s.command(&request.Command{Kind: &request.Command_Upgrade{Upgrade: upgrade}}, nil, func(err error) {
+		s.say("upgrade of %s: %v", c.address, err)
+		if s.count(unlessRefused("upgrade", err)); err == nil {
+			c.edition = edition
+		}
+	})
+}
+
+// unsureEdition marks a service whose upgrade has been ordered, and not confirmed.
+const unsureEdition = 0
+
+func (s *simulation) delete(c *service) {
+	c.doomed = true
+	var again func(error)
+	command := &request.Command{Kind: &request.Command_Delete{Delete: &apiv1.DeleteRequest{Address: c.address}}}
+	again = func(err error) {
+		s.say("delete of %s: %v", c.address, err)
+		s.count(unlessRefused("delete", err))
+		if refused(err, request.Response_CONFLICT) {
+			s.later(300*time.Millisecond, func() { s.command(command, nil, again) })
+		}
+	}
+	s.command(command, nil, again)
+}
+
+func refused(err error, code request.Response_Code) bool {
+	refusal, ok := errors.AsType[*request.Refusal](err)
+	return ok && refusal.Code == code
+}
+
+// drain closes a group for a while, which also gives its deleted services another owner.
+func (s *simulation) drain(g *group) {
+	set := func(undo bool, done func(error)) {
+		s.command(&request.Command{Kind: &request.Command_Drain{Drain: &apiv1.DrainRequest{Group: uint32(g.id), Undo: undo}}}, nil, done)
+	}
+	set(false, func(err error) {
+		s.count(unlessRefused("drain", err))
+		s.later(s.Between(time.Millisecond, time.Second), func() { set(true, func(error) {}) })
+	})
+}
+
+// later gives a command after a while. Meanwhile it counts as unanswered.
+func (s *simulation) later(d time.Duration, give func()) {
+	s.operator.open++
+	s.After(d, func() {
+		s.operator.open--
+		give()
+	})
+}
+
+func unlessRefused(what string, err error) string {
+	if err != nil {
+		return what + " refused"
+	}
+	return what
+}
+
+func to(c *service, g grid.GroupID) *apiv1.Placement {
+	return &apiv1.Placement{Address: c.address, Group: uint32(g)}
+}
+
+// order gives an order. Now and then it gives it twice, which must move nothing twice.
+func (s *simulation) order(o *apiv1.OrderRequest, done func(*apiv1.OrderResponse)) {
+	o.Key = s.operator.key()
+	command := &request.Command{Kind: &request.Command_Order{Order: &request.Order{Request: o}}}
+	first, second := new(apiv1.OrderResponse), new(apiv1.OrderResponse)
+	s.command(command, first, func(err error) {
+		s.must("an order")(err)
+		for _, m := range first.Moves {
+			s.say("move %d: %s from %d to %d", m.Id, m.Address, m.Source, m.Destination)
+		}
+		s.operator.accepted = append(s.operator.accepted, first.Moves...)
+		s.reached["move refused"] += len(first.Refusals)
+		if first.Order != 0 && s.Chance(0.1) {
+			s.command(command, second, func(error) {
+				if second.Order != first.Order {
+					s.fail("order %d, given again, became order %d", first.Order, second.Order)
+				}
+			})
+		}
+		done(first)
+	})
+}
+
+func (s *simulation) cancel(order uint64) {
+	response := new(apiv1.CancelResponse)
+	s.command(&request.Command{Kind: &request.Command_Cancel{Cancel: &apiv1.CancelRequest{Order: order}}}, response, func(err error) {
+		s.must("a cancel")(err)
+		s.noteCancelled(response)
+	})
+}
+
+func (s *simulation) cancelMove(id uint64) {
+	response := new(apiv1.CancelResponse)
+	cancel := &apiv1.CancelRequest{Ids: []uint64{id}}
+	s.command(&request.Command{Kind: &request.Command_Cancel{Cancel: cancel}}, response, func(error) { s.noteCancelled(response) })
+}
+
+func (s *simulation) noteCancelled(response *apiv1.CancelResponse) {
+	for _, m := range response.Moves {
+		s.say("move %d is cancelled", m.Id)
+		s.operator.aborted[m.Id] = true
+	}
+	s.reached["cancel came too late"] += len(response.Refusals)
+}
+
+// steer pauses an order's moves for a while.
+func (s *simulation) steer(order uint64) {
+	set := func(paused bool, done func(error)) {
+		steer := &apiv1.SteerRequest{Order: order, Paused: &paused}
+		s.command(&request.Command{Kind: &request.Command_Steer{Steer: steer}}, nil, done)
+	}
+	s.count("order paused")
+	set(true, func(error) {
+		s.later(s.Between(time.Millisecond, time.Second), func() { set(false, func(error) {}) })
+	})
+}
+
+// meddle does one of the things that operators do.
+func (s *simulation) meddle() {
+	s.operator.meddling = true
+	c := pick(s.Rand, s.services...)
+	switch n := s.Rand.IntN(100); {
+	case n < 5:
+		s.create(witness.Module(1), pick(s.Rand, s.groups...).id)
+	case n < 10 && c.edition == 1:
+		s.upgrade(c)
+	case n < 13 && !c.doomed && c != s.services[0]:
+		s.delete(c)
+	case n == 13 && len(s.groups) < s.setup.groups+1:
+		s.count("group added")
+		g := s.found(grid.GroupID(len(s.groups)))
+		s.groups = append(s.groups, g)
+		s.announce(g)
+	case n < 17:
+		s.drain(pick(s.Rand, s.groups...))
+	case n < 30:
+		s.bounce(c, 2+s.Rand.IntN(3))
+	default:
+		s.order(s.drawOrder(), s.secondThoughts)
+	}
+}
+
+// drawOrder mixes moves and swaps. On so few groups, several moves often make a cycle.
+func (s *simulation) drawOrder() *apiv1.OrderRequest {
+	o := new(apiv1.OrderRequest)
+	for range pick(s.Rand, 1, 1, 2, 3, 6) {
+		a, b := pick(s.Rand, s.services...), pick(s.Rand, s.services...)
+		if s.Chance(0.25) {
+			o.Swaps = append(o.Swaps, &apiv1.Swap{A: a.address, B: b.address})
+		} else {
+			o.Moves = append(o.Moves, to(a, pick(s.Rand, s.groups...).id))
+		}
+	}
+	if s.Chance(0.2) {
+		o.BytesPerSecond = 64 << 10 << s.Rand.IntN(5)
+	}
+	return o
+}
+
+func (s *simulation) secondThoughts(r *apiv1.OrderResponse) {
+	delay := s.Between(time.Millisecond, time.Second)
+	switch n := s.Rand.IntN(10); {
+	case r.Order == 0:
+	case n < 2:
+		s.later(delay, func() { s.cancel(r.Order) })
+	case n == 2:
+		s.later(delay, func() { s.steer(r.Order) })
+	}
+}
+
+// bounce moves a service on as soon as the registry lets it: back to where it was, or to a third group.
+func (s *simulation) bounce(c *service, times int) {
+	if times == 0 || !s.hostile || c.doomed {
+		return
+	}
+	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, pick(s.Rand, s.groups...).id)}}, func(r *apiv1.OrderResponse) {
+		s.After(s.Between(5*time.Millisecond, 100*time.Millisecond), func() { s.bounce(c, times-len(r.Moves)) })
+	})
+}

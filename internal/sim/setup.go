@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian/internal/host"
+	"meridian/internal/replica"
+	"meridian/internal/sim/simworld"
+)
+
+// A setup is the shape of a run. Each seed draws its own and leaves out many kinds of fault, because a
+// bug that needs one thing to happen many times is hidden by a run that does a little of everything.
+type setup struct {
+	groups, replicas, gateways int
+	limits                     host.Limits
+	tuning                     func() replica.Tuning // each replica has its own
+	weather                    simworld.Weather      // while no fault is on it
+
+	services int
+	keys     int // of data, in each service
+	writers  int // clients that write heavily
+	duration time.Duration
+	// Mean times between bursts of calls, an operator's commands, and faults.
+	callGap, orderGap, faultGap time.Duration
+	// Chances that a client changes gateway, that it resends too soon, and that a task never replies.
+	wandering, impatience, forgetfulness float64
+
+	faults   []fault
+	ambushes int
+}
+
+func (s setup) String() string {
+	return fmt.Sprintf("%d groups of %d, %d gateways", s.groups, s.replicas, s.gateways)
+}
+
+// drawSetup makes everything small, so that a few seconds see checkpoints, truncated logs, whole-store
+// catch-up, bulk copies, full streams and forgotten callers.
+func drawSetup(u *simworld.Universe) setup {
+	r := u.Rand
+	s := setup{
+		groups: pick(r, 2, 3, 3, 3, 4), replicas: pick(r, 3, 3, 3, 5, 5, 7), gateways: 2 + r.IntN(2),
+		limits: host.Limits{
+			SmallBytes: pick[int64](r, 1, 2<<10, 16<<10, 0), BacklogBytes: pick(r, 4<<10, 64<<10, 0),
+			WindowBytes: pick(r, 1<<10, 16<<10, 0), ForgetAfter: pick(r, 50*time.Millisecond, time.Second, 0),
+		},
+		weather:  simworld.Weather{Delay: u.Between(200*time.Microsecond, 5*time.Millisecond)},
+		services: 3 + r.IntN(8), keys: pick(r, 8, 64, 1000), writers: pick(r, 0, 0, 1),
+		duration: time.Duration(4+r.IntN(5)) * time.Second,
+		callGap:  u.Between(20*time.Millisecond, 100*time.Millisecond),
+		orderGap: u.Between(100*time.Millisecond, 800*time.Millisecond),
+		faultGap: u.Between(250*time.Millisecond, 4*time.Second),
+
+		wandering: pick(r, 0, 0.1, 0.5), impatience: pick(r, 0, 0.05, 0.3), forgetfulness: pick(r, 0, 0, 0, 0, 0, 0.02),
+		ambushes: 2 + r.IntN(6),
+	}
+	if u.Chance(0.3) {
+		s.weather.Loss, s.weather.Repeat, s.weather.Stray = pick(r, 0, 0.002, 0.02), pick(r, 0, 0.02), pick(r, 0, 0.002, 0.02)
+	}
+	share := pick(r, 0.1, 0.3, 1)
+	s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return !u.Chance(share) })
+	s.tuning = func() replica.Tuning { return drawTuning(u) }
+	return s
+}
+
+func drawTuning(u *simworld.Universe) replica.Tuning {
+	r, t := u.Rand, smallTuning()
+	t.CacheBytes, t.SegmentBytes, t.Direct = pick(r, 64<<10, 256<<10, 1<<20), pick(r, 8<<10, 16<<10, 32<<10), u.Chance(0.05)
+	t.CheckpointBytes, t.CheckpointAge = pick[int64](r, 16<<10, 64<<10, 1<<20), pick(r, time.Second, 5*time.Second, 20*time.Second)
+	t.KeepLogBytes = pick[int64](r, 1<<10, 16<<10, 256<<10)
+	t.PageBytes, t.CopyBytesPerSecond = pick(r, 1<<10, 4<<10, 32<<10), pick[int64](r, 256<<10, 4<<20, 80<<20)
+	return t
+}
+
+// smallTuning keeps a replica light enough for hundreds to share a process.
+func smallTuning() replica.Tuning {
+	t := replica.DefaultTuning()
+	t.CacheBytes, t.BlockCacheBytes, t.SegmentBytes, t.Direct = 4<<20, 1<<20, 32<<10, false
+	t.CheckpointBytes, t.KeepLogBytes, t.PageBytes = 1<<20, 256<<10, 32<<10
+	return t
+}

@@ -1,0 +1,185 @@
+// Package sim runs a whole grid in one goroutine, on a simulated clock, network and disks.
+//
+// The replicas and routers are the real ones, with their real log and store. A seed decides the size of
+// the grid, its tuning, the calls, the moves, the faults, and the order of every event, so a seed and a
+// commit replay any failure. A run has four parts:
+//
+//  1. Clients call, an operator moves, creates, upgrades and deletes services, and faults strike: some at
+//     random, some in ambush for one phase of a move. Meanwhile replicas must agree at every index.
+//  2. Everything is healed.
+//  3. The grid must come to rest: every call answered, move ended, stream drained and old copy freed.
+//  4. The services' diaries are read through a gateway, and held against what the callers saw.
+//
+// Faults stay within what a group tolerates, and no further: see group.tolerates.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/sim/simworld"
+	"meridian/internal/sim/witness"
+)
+
+// A Result is what came of one seed.
+type Result struct {
+	Seed      uint64
+	Grid      string         // its shape, in words
+	Err       error          // nil if every promise held
+	Trace     uint64         // a digest of all that happened; a replay has the same
+	Events    uint64         // that were run
+	Simulated time.Duration  // how long it all took inside
+	Reached   map[string]int // how often each state, fault and ambush came about
+}
+
+// Run runs one seed. If log isn't nil, it gets the story of the run and the replicas' own logs.
+func Run(seed uint64, log io.Writer) Result {
+	s := newSimulation(seed, log)
+	s.setup = drawSetup(s.Universe)
+	return s.play(func() {
+		s.boot()
+		s.deploy(s.setup.services)
+		s.unleash(s.setup.duration)
+		s.conclude()
+	})
+}
+
+// A simulation is one grid, and everyone who uses it or harms it.
+type simulation struct {
+	*simworld.Universe
+	seed  uint64
+	setup setup
+	log   io.Writer
+	// load compiles modules other than the witness, if the run has any.
+	load func(code []byte) (sandbox.Program, error)
+
+	groups   []*group // those that run services, by number
+	registry *group
+	gateways []*gateway
+	services []*service
+	clients  clients
+	operator operator
+	watch    watch
+
+	hostile   bool          // faults may strike
+	repairs   []*repair     // undo the faults that have
+	leapt     time.Duration // how far true time has been put forward
+	maxSkew   time.Duration // of any clock, ever
+	diskShort bool          // a disk has been nearly full
+
+	lines   map[lineID]authorship
+	stopped atomic.Bool // some replica has asked to be stopped
+	reached map[string]int
+	err     error
+}
+
+func newSimulation(seed uint64, log io.Writer) *simulation {
+	s := &simulation{
+		Universe: simworld.New(seed), seed: seed, log: log,
+		lines: map[lineID]authorship{}, reached: map[string]int{},
+		watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
+	}
+	s.Tap = s.overhear
+	return s
+}
+
+// errHalt unwinds a story that has failed.
+var errHalt = errors.New("halted")
+
+// play runs a story, and turns its first failure, or a panic in any replica, into the result.
+func (s *simulation) play(story func()) (result Result) {
+	defer func() {
+		if cause := recover(); cause != nil && cause != errHalt {
+			s.fail("panic: %v\n%s", cause, debug.Stack())
+		} else {
+			s.shutDown() // after a panic, locks may be held and Close would hang
+		}
+		result = Result{s.seed, s.setup.String(), s.err, s.Trace(), s.Steps(), s.Now(), s.reached}
+	}()
+	story()
+	return result
+}
+
+func (s *simulation) fail(format string, args ...any) {
+	if s.err == nil {
+		s.err = fmt.Errorf("at %v: %w", s.Now().Round(time.Microsecond), fmt.Errorf(format, args...))
+		s.say("FAILED %v", s.err)
+	}
+}
+
+func (s *simulation) say(format string, args ...any) {
+	if s.log != nil {
+		fmt.Fprintf(s.log, "%10.6f %s\n", s.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (s *simulation) count(state string) { s.reached[state]++ }
+
+// pass lets time pass. It is where a failure ends the story.
+func (s *simulation) pass(d time.Duration) {
+	for deadline := s.Now() + d; s.err == nil && s.Step(deadline); {
+		if s.stopped.Load() {
+			s.reopenStopped()
+		}
+	}
+	if s.err != nil {
+		panic(errHalt)
+	}
+}
+
+// await lets time pass until nothing is pending, and fails if something still is after the limit.
+func (s *simulation) await(limit time.Duration, pending func() string) {
+	for began := s.Now(); ; {
+		what := pending()
+		if what == "" {
+			return
+		}
+		if s.Now()-began > limit {
+			s.fail("no progress: after %v, %s\n%s", limit, what, s.describe())
+		}
+		s.pass(min(time.Millisecond+(s.Now()-began)/16, 250*time.Millisecond))
+	}
+}
+
+// unless is for await: it returns what, unless done.
+func unless(done bool, what string) string {
+	if done {
+		return ""
+	}
+	return what
+}
+
+// often runs f at random moments, mean apart on average, for as long as it returns true.
+func (s *simulation) often(mean time.Duration, f func() bool) {
+	s.After(time.Duration(s.Rand.Int64N(int64(2*mean))), func() {
+		if f() {
+			s.often(mean, f)
+		}
+	})
+}
+
+// trueTime is what a correct clock shows.
+func (s *simulation) trueTime() grid.Time { return simworld.Genesis.Add(s.Now() + s.leapt) }
+
+// latestTime is no earlier than any clock has ever shown.
+func (s *simulation) latestTime() grid.Time { return simworld.Genesis.Add(s.Now() + s.maxSkew) }
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+type lineID struct {
+	service string
+	line    uint64
+}
+
+// authorship is where a line of a diary was first written.
+type authorship struct {
+	group grid.GroupID
+	mark  witness.Mark
+}
