@@ -16,10 +16,11 @@ import (
 //	meridian call visits get    # prints 5     checks the output, or a part of it
 //	meridian status             # not run      is left out
 //	<!-- test: COMMAND -->                     is run but not shown: it sets the scene
+//	<!-- test: save PATH -->                   writes the next block, of any kind, to a file
 var pages = []string{"README.md", "docs/operating.md", "docs/runbook.md", "docs/writing-a-service.md"}
 
 var (
-	hiddenCommand = regexp.MustCompile(`^<!-- test: (.*) -->$`)
+	hiddenCommand = regexp.MustCompile(`<!-- test: (.*?) -->`)
 	expectation   = regexp.MustCompile(`^(.*?)\s+# prints (.*)$`)
 	goRun         = regexp.MustCompile(`\bgo run \./cmd/meridian\b|(^|\s)\./(bin/)?meridian\b`)
 	// These have tests of their own, or are how this test was built and started.
@@ -28,23 +29,39 @@ var (
 
 // script returns the commands that a page shows.
 func script(page string) (commands []string) {
-	inBlock := false
-	for line := range strings.SplitSeq(strings.ReplaceAll(page, "\\\n", ""), "\n") {
-		line = strings.TrimSpace(line)
-		switch hidden := hiddenCommand.FindStringSubmatch(line); {
-		case strings.HasPrefix(line, "```"):
-			inBlock = line == "```sh"
-		case hidden != nil:
-			commands = append(commands, hidden[1])
-		case inBlock:
-			line = goRun.ReplaceAllString(line, "${1}meridian")
-			if m := expectation.FindStringSubmatch(line); m != nil {
-				line = fmt.Sprintf("output=$(%s); echo \"$output\"; [[ $output == *%s* ]]", m[1], quote(m[2]))
+	saveAs := ""
+	for i, part := range strings.Split(page, "```") {
+		if i%2 == 0 {
+			for _, hidden := range hiddenCommand.FindAllStringSubmatch(part, -1) {
+				if path, ok := strings.CutPrefix(hidden[1], "save "); ok {
+					saveAs = path
+				} else {
+					commands = append(commands, hidden[1])
+				}
 			}
-			if line != "" && !testedElsewhere.MatchString(line) {
-				commands = append(commands, line)
-			}
+			continue
 		}
+		language, block, _ := strings.Cut(part, "\n")
+		if saveAs != "" {
+			commands = append(commands, fmt.Sprintf("mkdir -p %s; printf %%s %s > %s", filepath.Dir(saveAs), quote(block), saveAs))
+			saveAs = ""
+		} else if language == "sh" {
+			commands = append(commands, blockCommands(block)...)
+		}
+	}
+	return commands
+}
+
+func blockCommands(block string) (commands []string) {
+	for line := range strings.Lines(strings.ReplaceAll(block, "\\\n", "")) {
+		line = goRun.ReplaceAllString(strings.TrimSpace(line), "${1}meridian")
+		if testedElsewhere.MatchString(line) {
+			continue
+		}
+		if m := expectation.FindStringSubmatch(line); m != nil {
+			line = fmt.Sprintf("output=$(%s); echo \"$output\"; [[ $output == *%s* ]]", m[1], quote(m[2]))
+		}
+		commands = append(commands, line)
 	}
 	return commands
 }
