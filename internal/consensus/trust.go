@@ -175,17 +175,20 @@ func (n *Node) idFor(index int) uint64 {
 func (n *Node) track(index int) {
 	p := &n.peers[index]
 	p.id, p.flowing, p.held = n.idFor(index), false, nil
-	change := func(kind pb.ConfChangeType, id uint64) *pb.ConfChangeSingle {
-		return &pb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(id)}
+	// Raft takes one change at a time, and may commit after each. A stand-in that never answers holds the
+	// voter's place meanwhile, so that the quorum is never smaller.
+	change := func(kind pb.ConfChangeType, id uint64) {
+		n.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(id)}}})
 	}
-	voter, learner := voterID(index), voterID(index)+learnerIDs
-	changes := []*pb.ConfChangeSingle{
-		change(pb.ConfChangeRemoveNode, voter), change(pb.ConfChangeAddNode, voter), change(pb.ConfChangeRemoveNode, learner),
-	}
+	voter, learner, standIn := voterID(index), voterID(index)+learnerIDs, voterID(index)+2*learnerIDs
+	change(pb.ConfChangeRemoveNode, learner)
+	change(pb.ConfChangeAddNode, standIn)
+	change(pb.ConfChangeRemoveNode, voter)
+	change(pb.ConfChangeAddNode, voter)
+	change(pb.ConfChangeRemoveNode, standIn)
 	if p.id == learner {
-		changes = append(changes, change(pb.ConfChangeAddLearnerNode, learner))
+		change(pb.ConfChangeAddLearnerNode, learner)
 	}
-	n.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: changes})
 	n.trust.match[index] = 0
 }
 
