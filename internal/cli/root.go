@@ -27,8 +27,8 @@ type section struct {
 func sections() []section {
 	return []section{
 		{"Run a grid:", []*cobra.Command{
-			upCommand(), downCommand(),
-			// demo, node
+			demoCommand(), upCommand(), downCommand(),
+			// node
 		}},
 		{"Services:", []*cobra.Command{
 			deployCommand(), upgradeCommand(), deleteCommand(), callCommand(),
@@ -47,8 +47,7 @@ func sections() []section {
 			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{
-			simCommand(),
-			// bench
+			benchCommand(), simCommand(),
 		}},
 	}
 }

@@ -44,6 +44,9 @@ func (n *Node) CopyDisk() (err error) {
 	return copyTree(n.data, n.copyDir())
 }
 
+// DropCopy frees what CopyDisk has kept.
+func (n *Node) DropCopy() error { return os.RemoveAll(n.copyDir()) }
+
 // Rewind kills a replica and puts back the disk that CopyDisk last kept. Restart brings it back.
 func (n *Node) Rewind() error {
 	n.changes.Lock()

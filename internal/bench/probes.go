@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"meridian/internal/workload"
+)
+
+const (
+	// measurableRate is the calls a second under which a service's own traffic could miss a stall.
+	measurableRate = 100
+	probeGap       = time.Second / 200
+	maxProbes      = 25 // at one time
+)
+
+// A Probe is a steady stream of client's calls to one service, from an order until the end of its move's window.
+type Probe struct {
+	Address string  `json:"address"`
+	From    Seconds `json:"from_s"`
+	Until   Seconds `json:"until_s"`
+}
+
+// A prober sends the probes.
+type prober struct {
+	traffic *traffic
+
+	mu      sync.Mutex
+	all     []*probing
+	running []*probing
+}
+
+type probing struct {
+	Probe
+	service int
+	next    time.Duration
+}
+
+func (p *prober) add(probe Probe) *probing {
+	service, _ := p.traffic.plan.Find(probe.Address)
+	// Probes that start together are spread over their gap.
+	offset := probeGap * time.Duration(len(p.all)%maxProbes) / maxProbes
+	pr := &probing{probe, service, probe.From.D() + offset}
+	p.all, p.running = append(p.all, pr), append(p.running, pr)
+	return pr
+}
+
+// replay sets up the probes of an earlier run.
+func (p *prober) replay(probes []Probe) {
+	for _, probe := range probes {
+		p.add(probe)
+	}
+}
+
+// cover starts probes for those of an order's services that need them, as far as the limit allows. They
+// go on until the end of the run, or until end is called.
+func (p *prober) cover(at time.Duration, choices []workload.Choice) map[string]*probing {
+	plan := p.traffic.plan
+	var quiet []string
+	for _, c := range choices {
+		if plan.LeastRate(c.Service, at, at+2*afterMove) < measurableRate {
+			quiet = append(quiet, plan.Services[c.Service].Address)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from := Seconds(max(at, p.traffic.now()))
+	probes, room := map[string]*probing{}, min(len(quiet), maxProbes-len(p.running))
+	for i := range room {
+		address := quiet[i*len(quiet)/room] // from all over the order, not just its head
+		probes[address] = p.add(Probe{address, from, Seconds(plan.Duration)})
+	}
+	return probes
+}
+
+func (p *prober) end(probe *probing, until time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	probe.Until = min(probe.Until, Seconds(max(until, probe.next)))
+}
+
+func (p *prober) run(ctx context.Context) {
+	for end := p.traffic.plan.Duration.D(); ; {
+		now := p.traffic.now()
+		if next := p.sendDue(now); now >= end || !p.traffic.pace(ctx, next) {
+			return
+		}
+	}
+}
+
+// sendDue sends the probes that are due, and returns when to look again.
+func (p *prober) sendDue(now time.Duration) (next time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next = now + time.Millisecond // a new probe must not wait long for its first call
+	p.running = slices.DeleteFunc(p.running, func(pr *probing) bool {
+		for ; pr.next <= now && pr.next < pr.Until.D(); pr.next += probeGap {
+			p.traffic.probe(pr.service, pr.next)
+		}
+		next = min(next, pr.next)
+		return pr.next >= pr.Until.D()
+	})
+	return next
+}
+
+func (p *prober) list() (probes []Probe) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pr := range p.all {
+		probes = append(probes, pr.Probe)
+	}
+	return probes
+}

@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "meridian/api/v1"
+	"meridian/client"
+	"meridian/internal/bench"
+	"meridian/internal/localgrid"
+	"meridian/internal/workload"
+)
+
+// The demo's story, in seconds of traffic.
+const (
+	demoHot   = 5
+	demoOrder = 11
+	demoEnd   = 24
+)
+
+// demoWorkload offers group 0 work for 1.2 cores, and a replica has one. The work is calibrated to the
+// machine, so that holds on any.
+const demoWorkload = `
+seed = 1
+duration = "%[1]ds"
+grid = {groups = 3, replicas = %[2]d, cores = 1}
+services = [
+	{name = "shop", count = 150, state = "4KiB..64KiB", value = "128B"},
+	{name = "tickets", count = 24, state = "64KiB..1MiB", value = "256B", on = [0]},
+]
+traffic = [
+	{from = "shop", to = "shop", rate = 800, skew = 0.5, payload = "32B..256B", writes = 1},
+	{from = "shop", to = "tickets", rate = 3000, skew = 0.15, payload = "64B", writes = 1, work = "400us", at = "%[3]ds"},
+]
+moves = [{at = "%[4]ds", class = "tickets", count = 15, from = 0, to = "spread"}]
+`
+
+func demoPlan(replicas, hot int) (*workload.Plan, error) {
+	w, err := workload.Parse(fmt.Appendf(nil, demoWorkload, demoEnd, replicas, hot, demoOrder))
+	if err != nil {
+		return nil, err
+	}
+	return workload.NewPlan(w), nil
+}
+
+func demoCommand() *cobra.Command {
+	var d demo
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Overload a group, move its busiest services, and check every call",
+		Long: `Demo starts a small grid on this machine and gives one group more work than it can
+do. It then moves that group's busiest services while they run, checks every call
+and every stored value, prints the result and cleans up. It takes under a minute.`,
+		Example: "  meridian demo\n  meridian demo --stay",
+		Args:    arguments(),
+		RunE:    func(cmd *cobra.Command, _ []string) error { return d.run(cmd) },
+	}
+	cmd.Flags().BoolVar(&d.stay, "stay", false, "afterwards keep the grid and its load up, for the console, until interrupted")
+	return cmd
+}
+
+type demo struct {
+	stay     bool
+	replicas int
+	out      io.Writer
+	client   *client.Client
+	moved    bool
+}
+
+func (d *demo) run(cmd *cobra.Command) error {
+	ctx := cmd.Context()
+	d.out, d.replicas = cmd.OutOrStdout(), 3
+	if wantsJSON(cmd) {
+		d.out = cmd.ErrOrStderr()
+	}
+	// Every replica does all of its group's work. Where they would share cores, moving could bring no relief.
+	if cpus := runtime.GOMAXPROCS(0); cpus < 8 {
+		d.replicas = 1
+		d.say("With only %s here, each group gets one replica. A real group has seven, on machines of their own.", counted(cpus, "core"))
+	}
+	plan, err := demoPlan(d.replicas, demoHot)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if d.client != nil {
+			d.client.Close()
+		}
+	}()
+	report, err := bench.Run(ctx, plan, bench.Options{
+		Say:  func(format string, args ...any) { d.say("  "+format, args...) },
+		Tick: func(g *localgrid.Grid, t bench.Tick) { d.tick(ctx, g, t) },
+		Linger: func(g *localgrid.Grid, r *bench.Report) error {
+			if d.conclude(r); !d.stay {
+				return nil
+			}
+			return d.linger(ctx, g, r)
+		},
+	})
+	if err != nil {
+		return interrupted(ctx, err)
+	}
+	if wantsJSON(cmd) {
+		if err := printJSON(cmd.OutOrStdout(), report); err != nil {
+			return err
+		}
+	}
+	return verdict(report)
+}
+
+func (d *demo) say(format string, args ...any) { fmt.Fprintf(d.out, format+"\n", args...) }
+
+func (d *demo) tick(ctx context.Context, g *localgrid.Grid, t bench.Tick) {
+	second := int(t.At.Round(time.Second) / time.Second)
+	if second == 1 {
+		d.say("\nAll is calm. The bars show how busy each group is.\n")
+		d.say("       %-17s%-17s%-17s%9s", "group 0", "group 1", "group 2", "p99 wait")
+	}
+	d.say("%4ds  %s%9s", second, d.bars(ctx, g), durationText(t.P99))
+	switch {
+	case second == demoHot:
+		d.say("\nTickets go on sale. Group 0 is now offered more work than it can do.\n")
+	case second == demoOrder-1:
+		d.say("\nThe operator moves its 15 busiest services to the other groups, while they run.\n")
+	case !d.moved && t.Moves > 0 && t.MovesEnded == t.Moves:
+		d.moved = true
+		d.say("\nThe moves have ended. Each service has its address, its state and its unanswered calls.\n")
+	}
+}
+
+// bars draws each group's load as the grid itself reports it.
+func (d *demo) bars(ctx context.Context, g *localgrid.Grid) string {
+	cells := slices.Repeat([]string{fmt.Sprintf("%-17s", "?")}, 3)
+	if d.client == nil {
+		d.client, _ = client.New(client.Config{Gateways: g.Gateways(), Token: g.Token()}) // the traffic runs on the same
+	}
+	ctx, cancel := context.WithTimeout(ctx, 800*time.Millisecond)
+	defer cancel()
+	if status, err := d.client.Grid().Status(ctx, connect.NewRequest(&apiv1.StatusRequest{})); err == nil {
+		for _, s := range status.Msg.Groups {
+			if int(s.Group) < len(cells) && s.Load != nil {
+				cells[s.Group] = fmt.Sprintf("%s %3.0f%%  ", barText(s.Load.Busy, 10), 100*s.Load.Busy)
+			}
+		}
+	}
+	return strings.Join(cells, "")
+}
+
+func (d *demo) conclude(r *bench.Report) {
+	p99, last := r.Series.P99, 3
+	d.say("\nWaits, at p99:  %s when calm, %s when overloaded, %s in the last %d s", durationText(slices.Max(p99[:demoHot]).D()),
+		durationText(slices.Max(p99[demoHot:]).D()), durationText(slices.Max(p99[demoEnd-last:]).D()), last)
+	d.say("Moves:          %d of %d done in %s, with %s of state", r.Moves.Done, r.Moves.Ordered, durationText(r.Moves.SlowestOrder.D()), sizeText(r.Moves.Bytes))
+	d.say("Calls:          %s answered of %s, and %s rejected", countText(float64(r.Calls.Answered)), countText(float64(r.Calls.Offered)), countText(float64(r.Calls.Rejected)))
+	if r.Passed() {
+		d.say("Verdict:        PASS. No call was lost, repeated or reordered, and every stored value is right.")
+	} else {
+		d.say("Verdict:        FAIL\n  %s", strings.Join(r.Violations, "\n  "))
+	}
+}
+
+func (d *demo) linger(ctx context.Context, g *localgrid.Grid, r *bench.Report) error {
+	plan, err := demoPlan(d.replicas, 0)
+	if err != nil {
+		return err
+	}
+	d.say("\nThe grid stays up under the same load, until Ctrl-C.\n")
+	d.say("Console:   %s", consoleURL(g.Gateways()[0], g.Token()))
+	d.say("Commands:  meridian top --dir %s", g.Dir())
+	return bench.KeepBusy(ctx, plan, bench.Target{Gateways: g.Gateways(), Token: g.Token()}, r.Generator.Rounds*1e6)
+}
