@@ -143,11 +143,12 @@ func (s *service) appendState(b []byte) []byte {
 		b = wire.Bytes(b, message)
 	}
 	b = wire.Uint(b, len(s.early))
-	for key, message := range s.early {
-		b = wire.Bytes(wire.Uint(wire.Uint(b, key.from), key.after), message)
+	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
+		b = wire.Bytes(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
 	}
 	b = wire.Uint(b, len(s.earlyClients))
-	for id, held := range s.earlyClients {
+	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
+		held := s.earlyClients[id]
 		b = appendMessages(wire.Uint(wire.Uint(id.session.append(b), id.number), held.until), held.attempts)
 	}
 	return b
