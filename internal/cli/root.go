@@ -27,7 +27,7 @@ type section struct {
 func sections() []section {
 	return []section{
 		{"Run a grid:", []*cobra.Command{
-			demoCommand(), upCommand(), downCommand(),
+			demoCommand(), upCommand(), downCommand(), provisionCommand(), nodeCommand(),
 			// node
 		}},
 		{"Services:", []*cobra.Command{
@@ -43,7 +43,7 @@ func sections() []section {
 			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
-			restartCommand(),
+			restartCommand(), replaceCommand(), addGroupCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{

@@ -100,7 +100,7 @@ func Create(dir string, s Spec) (*Plan, error) {
 		return nil, errors.New("a grid needs a host for its replicas, and one for a gateway")
 	}
 	p := &Plan{Settings: s.Settings, Taken: map[string]int{}, dir: dir}
-	p.Grid = topology.Topology{Replicas: s.Replicas, OldDisks: s.OldDisks}
+	p.Grid = topology.Topology{Replicas: s.Replicas, OldDisks: s.OldDisks, FirstGroups: s.Groups}
 	for n := range (s.Groups + 1) * s.Replicas {
 		group := grid.Registry
 		if n >= s.Replicas {

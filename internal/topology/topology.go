@@ -59,8 +59,11 @@ func (m Member) ID() grid.NodeID { return grid.NodeID(m.Node) }
 type Topology struct {
 	Replicas int `json:"replicas"` // in every group
 	// OldDisks is how many old disks a group tolerates when most of its replicas restart at once.
-	OldDisks int      `json:"old_disks"`
-	Members  []Member `json:"members"`
+	OldDisks int `json:"old_disks"`
+	// FirstGroups is how many groups the grid began with. Gateways tell the registry of those; any other
+	// joins when its operator says that it runs.
+	FirstGroups int      `json:"first_groups"`
+	Members     []Member `json:"members"`
 }
 
 // Find returns the member that plays a node.
@@ -132,6 +135,9 @@ func (t *Topology) Check() error {
 		if g != grid.Gateways && size != t.Replicas {
 			return fmt.Errorf("group %v has %d replicas, not %d", g, size, t.Replicas)
 		}
+	}
+	if t.FirstGroups < 1 || t.FirstGroups > len(t.Groups()) {
+		return fmt.Errorf("a grid of %d groups can't have begun with %d", len(t.Groups()), t.FirstGroups)
 	}
 	return nil
 }

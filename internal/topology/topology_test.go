@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-const example = `{"format": 1, "node": "0/0", "listen": ":1", "tuning": {}, "grid": {"replicas": 1, "old_disks": 1, "members": [
+const example = `{"format": 1, "node": "0/0", "listen": ":1", "tuning": {}, "grid": {"replicas": 1, "old_disks": 1, "first_groups": 1, "members": [
 	{"node": "0/0", "address": "a:1", "generation": 1},
 	{"node": "registry/0", "address": "b:1", "generation": 2},
 	{"node": "gateway/3", "address": "c:1", "generation": 1}]}}`

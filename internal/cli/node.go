@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"meridian/internal/node"
+	"meridian/internal/topology"
+)
+
+func nodeCommand() *cobra.Command {
+	var given topology.Config
+	var found, verbose bool
+	cmd := &cobra.Command{
+		Use:   "node FOLDER",
+		Short: "Run one replica or gateway, on a real machine",
+		Long: `Node runs the replica or gateway whose folder "meridian provision" has made. Flags
+override the folder's node.json. It logs JSON to standard error. On SIGTERM a leader
+hands over, and the node stops cleanly.
+
+A replica whose disk is empty, old or damaged catches up from its group by itself.`,
+		Example: `  meridian node /etc/meridian/3-0 --init     # once, if its data lies outside its folder
+  meridian node /etc/meridian/3-0`,
+		Args: arguments("FOLDER"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			folder := topology.Folder(args[0])
+			config, err := folder.Config()
+			if err != nil {
+				return err
+			}
+			if err := override(config, &given); err != nil {
+				return err
+			}
+			if found {
+				return node.Found(folder, config)
+			}
+			level := slog.LevelInfo
+			if verbose {
+				level = slog.LevelDebug
+			}
+			return node.Run(cmd.Context(), folder, config, slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+		},
+	}
+	f := cmd.Flags()
+	f.BoolVar(&found, "init", false, "make the first disk of a new group's replica, and exit; never for one that has lost its disk")
+	f.StringVar(&given.Listen, "listen", "", "HOST:PORT for peers")
+	f.StringVar(&given.Admin, "admin", "", "HOST:PORT for a replica's health, metrics and profiles")
+	f.StringVar(&given.Public, "public", "", "HOST:PORT for a gateway's clients")
+	f.StringVar(&given.Data, "data", "", "folder of a replica's log and state")
+	f.StringVar(&given.Cache, "cache", "", "folder of compiled modules")
+	f.BoolVar(&verbose, "verbose", false, "log details too")
+	return cmd
+}
+
+// override applies flags to a configuration. A flag's path starts here, and not at the node's folder.
+func override(c, flags *topology.Config) error {
+	c.Listen, c.Admin, c.Public = cmp.Or(flags.Listen, c.Listen), cmp.Or(flags.Admin, c.Admin), cmp.Or(flags.Public, c.Public)
+	var dataErr, cacheErr error
+	if flags.Data != "" {
+		c.Data, dataErr = filepath.Abs(flags.Data)
+	}
+	if flags.Cache != "" {
+		c.Cache, cacheErr = filepath.Abs(flags.Cache)
+	}
+	return errors.Join(dataErr, cacheErr)
+}

@@ -1,0 +1,277 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meridian/api/v1/apiv1connect"
+	"meridian/client"
+	"meridian/internal/grid"
+	"meridian/internal/localgrid"
+	"meridian/internal/node"
+	"meridian/internal/provision"
+	"meridian/internal/topology"
+)
+
+const announcePatience = 10 * time.Second
+
+// hostFlags take hosts from the command line, a file, or both.
+type hostFlags struct {
+	listed []string
+	file   string
+}
+
+func (h *hostFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&h.listed, "hosts", nil, "hosts for the replicas, separated by commas; they are dealt in turn")
+	cmd.Flags().StringVar(&h.file, "hosts-file", "", "a file of such hosts, one a line")
+}
+
+func (h *hostFlags) read() ([]string, error) {
+	hosts := h.listed
+	if h.file != "" {
+		text, err := os.ReadFile(h.file)
+		if err != nil {
+			return nil, err
+		}
+		for line := range strings.Lines(string(text)) {
+			line, _, _ = strings.Cut(line, "#")
+			hosts = append(hosts, strings.Fields(line)...)
+		}
+	}
+	if len(hosts) == 0 {
+		return nil, errors.New("name the machines with --hosts or --hosts-file")
+	}
+	return hosts, nil
+}
+
+func provisionCommand() *cobra.Command {
+	var spec provision.Spec
+	var hosts hostFlags
+	cmd := &cobra.Command{
+		Use:   "provision",
+		Short: "Turn a list of hosts into each node's configuration and credentials",
+		Long: `Provision writes a folder for each node under --dir, and hosts.txt, which says where each
+belongs. Copy them there, and run "meridian node" on each. Keep --dir secret and safe: it
+holds the grid's keys, which add-group and replace need. docs/deploy.md has the steps.`,
+		Example: `  meridian provision --dir grid --groups 3 --hosts-file hosts --gateway-hosts gw1,gw2 --data /var/lib/meridian`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if spec.Hosts, err = hosts.read(); err != nil {
+				return misuse(cmd, err)
+			}
+			if len(spec.Gateways) == 0 {
+				spec.Gateways = spec.Hosts[:1]
+			}
+			if len(spec.Hosts) < spec.Replicas {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Replicas of one group will share a host, so losing one machine loses several.")
+			}
+			plan, err := provision.Create(gridDir(cmd), spec)
+			if err != nil {
+				return err
+			}
+			return handOut(cmd, plan, plan.Grid.Members, fmt.Sprintf("Clients then need: --endpoint %s --ca %s --token $(cat %s)",
+				strings.Join(plan.Endpoints(), ","), filepath.Join(gridDir(cmd), topology.AuthorityFile), filepath.Join(gridDir(cmd), provision.TokenFile)))
+		},
+	}
+	hosts.add(cmd)
+	f := cmd.Flags()
+	f.IntVar(&spec.Groups, "groups", 3, "groups that run services")
+	f.IntVar(&spec.Replicas, "replicas", 7, "replicas in each group, and in the registry")
+	f.IntVar(&spec.OldDisks, "old-disks", 1, "old disks that a group tolerates when most of it restarts at once")
+	f.StringSliceVar(&spec.Gateways, "gateway-hosts", nil, "the host of each gateway (default: one, on the first host)")
+	f.IntVar(&spec.Port, "port", 8100, "first port on each host; a node takes one for its peers, and the next for its health")
+	f.IntVar(&spec.PublicPort, "public-port", gatewayPort, "gateway 0's port for clients; the others add their index")
+	f.StringVar(&spec.ListenHost, "listen-host", "", "where nodes listen, such as 0.0.0.0 (default: at their host's name)")
+	f.StringVar(&spec.AdminHost, "admin-host", "127.0.0.1", "where replicas serve health, metrics and profiles")
+	f.StringVar(&spec.Data, "data", "", `folder on each host for its replicas' data, which "node --init" then founds (default: in the node's folder)`)
+	f.StringVar(&spec.Cache, "cache", "", "folder on each host for compiled modules (default: in the node's folder)")
+	f.Var((*sizeFlag)(&spec.Tuning.CopyBytesPerSecond), "copy-rate", "bytes a second that a replica copies for moves that name no rate")
+	f.IntVar(&spec.Tuning.CacheBytes, "cache-bytes", 0, "size of each replica's write-back cache")
+	f.IntVar(&spec.Tuning.BlockCacheBytes, "block-cache-bytes", 0, "size of each replica's cache of disk blocks")
+	return cmd
+}
+
+// handOut founds the disks that travel in their node's folder, and says where the folders go.
+func handOut(cmd *cobra.Command, plan *provision.Plan, members []topology.Member, then string) error {
+	var nodes []map[string]any
+	var text strings.Builder
+	table, founding := newTable(&text, "NODE", "ADDRESS", "FOLDER"), ""
+	for _, m := range members {
+		folder := plan.Folder(m.ID())
+		config, err := folder.Config()
+		if err != nil {
+			return err
+		}
+		if founder := m.Generation == 1 && m.Node.Group != grid.Gateways; founder && plan.Data != "" {
+			founding = "On a replica's first start, and never again, run it with --init before that.\n"
+		} else if founder {
+			if err := node.Found(folder, config); err != nil {
+				return err
+			}
+		}
+		nodes = append(nodes, map[string]any{"node": m.Node, "host": provision.Host(m), "address": m.Address, "admin": config.Admin, "folder": folder})
+		table.row(m.ID(), m.Address, folder)
+	}
+	table.flush()
+	return report(cmd, map[string]any{"nodes": nodes, "gateways": plan.Endpoints()},
+		"%s\nCopy each folder to its host, and run \"meridian node FOLDER\" there.\n%s%s", &text, founding, then)
+}
+
+// announce tells a provisioned grid something, as its operator.
+func announce(cmd *cobra.Command, plan *provision.Plan, tell func(context.Context, apiv1connect.GridClient) error) error {
+	config := client.Config{Gateways: plan.Endpoints(), Token: cmp.Or(setting(cmd, "token", "MERIDIAN_TOKEN"), plan.Token())}
+	if endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT"); endpoints != "" {
+		config.Gateways = strings.Split(endpoints, ",")
+	}
+	var err error
+	if config.CA, err = os.ReadFile(cmp.Or(setting(cmd, "ca", "MERIDIAN_CA"), filepath.Join(gridDir(cmd), topology.AuthorityFile))); err != nil {
+		return err
+	}
+	c, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), announcePatience)
+	defer cancel()
+	return tell(ctx, c.Grid())
+}
+
+func addGroupCommand() *cobra.Command {
+	var hosts hostFlags
+	var join string
+	cmd := &cobra.Command{
+		Use:   "add-group",
+		Short: "Add a group to a running grid",
+		Long: `For a local grid, add-group starts the new group and returns when it can take services.
+
+For a provisioned one it takes two steps, so that no service is placed on a group that
+isn't running: --hosts writes the new nodes' folders, and once they run, --join lets them in.`,
+		Example: `  meridian add-group
+  meridian add-group --dir grid --hosts-file more-hosts
+  meridian add-group --dir grid --join 3`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			plan, err := provision.Open(gridDir(cmd))
+			switch {
+			case err != nil:
+				return err
+			case join != "":
+				return joinGroup(cmd, plan, join)
+			case plan.Local():
+				return addLocalGroup(cmd)
+			}
+			machines, err := hosts.read()
+			if err != nil {
+				return misuse(cmd, err)
+			}
+			group, err := plan.AddGroup(machines)
+			if err != nil {
+				return err
+			}
+			return handOut(cmd, plan, plan.Grid.Group(group), fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group))
+		},
+	}
+	hosts.add(cmd)
+	cmd.Flags().StringVar(&join, "join", "", "let in this group, whose nodes are now running")
+	return cmd
+}
+
+func reportGroup(cmd *cobra.Command, group grid.GroupID) error {
+	return report(cmd, map[string]any{"group": group}, `Group %v is part of the grid. "meridian rebalance" gives it work.`, group)
+}
+
+func addLocalGroup(cmd *cobra.Command) error {
+	g, err := localgrid.Open(gridDir(cmd))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := readiness(cmd)
+	defer cancel()
+	group, err := g.AddGroup(ctx)
+	if err != nil {
+		return err
+	}
+	return reportGroup(cmd, group)
+}
+
+func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
+	group, err := grid.ParseGroup(name)
+	if err != nil {
+		return err
+	}
+	if plan.Local() {
+		return advise(errors.New("a local grid's groups join by themselves"), `Run "meridian up" to start any that were interrupted.`)
+	}
+	err = announce(cmd, plan, func(ctx context.Context, api apiv1connect.GridClient) error {
+		return plan.AnnounceGroup(ctx, api, group)
+	})
+	if err != nil {
+		return err
+	}
+	return reportGroup(cmd, group)
+}
+
+func replaceCommand() *cobra.Command {
+	var host string
+	cmd := &cobra.Command{
+		Use:   "replace NODE",
+		Short: "Replace a dead machine",
+		Long: `Replace gives a node new credentials and an empty disk. Its peers then refuse the old
+machine for good, should it come back, and the new one catches up from its group.
+
+On a local grid it returns when the replacement is ready. For a provisioned grid it writes
+the folder to run on the new machine. A majority of the group must be alive.`,
+		Example: `  meridian replace 2/4
+  meridian replace registry/0 --dir grid --host spare1`,
+		Args: arguments("NODE"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id, err := topology.ParseNode(args[0])
+			if err != nil {
+				return err
+			}
+			plan, err := provision.Open(gridDir(cmd))
+			if err != nil {
+				return err
+			}
+			if plan.Local() {
+				return replaceLocal(cmd, id)
+			}
+			m, err := plan.Replace(id, host)
+			if err != nil {
+				return err
+			}
+			err = announce(cmd, plan, func(ctx context.Context, api apiv1connect.GridClient) error {
+				return provision.AnnounceReplacement(ctx, api, m)
+			})
+			if err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The registry could not be told (%v). The new node introduces itself to its peers all the same.\n", err)
+			}
+			return handOut(cmd, plan, []topology.Member{m}, "It needs no --init: it catches up from its group.")
+		},
+	}
+	cmd.Flags().StringVar(&host, "host", "", "the new machine (default: one with the old one's name)")
+	return cmd
+}
+
+func replaceLocal(cmd *cobra.Command, id grid.NodeID) error {
+	g, err := localgrid.Open(gridDir(cmd))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := readiness(cmd)
+	defer cancel()
+	n, err := g.Replace(ctx, id)
+	if err != nil {
+		return err
+	}
+	return report(cmd, map[string]any{"node": id.String(), "pid": n.PID()}, "Node %v has been replaced, and has caught up.", id)
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/replica"
+	"meridian/internal/topology"
+)
+
+// Found makes the first disk of a new group's replica. It works once for each folder: a replica that has
+// lost its disk must fill an empty one from its group, and would otherwise claim that nothing had happened.
+func Found(folder topology.Folder, config *topology.Config) error {
+	permit := folder.Path(topology.FounderFile)
+	if !exists(permit) {
+		return fmt.Errorf("node %v is no founder, or has been founded already: just run it, and it catches up from its group", config.ID())
+	}
+	data, err := lockData(folder.Path(config.Data))
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	if !isEmpty(data.Name()) {
+		return fmt.Errorf("%s is not empty: a replica is founded on an empty folder", data.Name())
+	}
+	if err := replica.Format(replicaConfig(folder, config)); err != nil {
+		return err
+	}
+	return topology.RemoveFile(permit)
+}
+
+// spendPermit makes sure that a replica which takes part in its group can't be founded afterwards.
+func spendPermit(folder topology.Folder, data string) error {
+	permit := folder.Path(topology.FounderFile)
+	switch {
+	case !exists(permit):
+		return nil
+	case isEmpty(data):
+		return fmt.Errorf("this replica has no disk yet: if its group is new, run `meridian node --init %s` once; if it has ever run, delete %s", folder, permit)
+	}
+	return topology.RemoveFile(permit)
+}
+
+// lockData claims a replica's data folder until the result is closed. The lock is on the folder itself,
+// so it adds no file to what the replica keeps.
+func lockData(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("another process is using the data in %s: stop it, or give this node a folder of its own", path)
+		}
+		return nil, fmt.Errorf("locking %s: %w", path, err)
+	}
+	return dir, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func isEmpty(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && (len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found")
+}
+
+func replicaConfig(folder topology.Folder, config *topology.Config) replica.Config {
+	t, given := replica.DefaultTuning(), config.Tuning
+	t.CacheBytes = cmp.Or(given.CacheBytes, t.CacheBytes)
+	t.BlockCacheBytes = cmp.Or(given.BlockCacheBytes, t.BlockCacheBytes)
+	t.CheckpointBytes = cmp.Or(given.CheckpointBytes, t.CheckpointBytes)
+	t.KeepLogBytes = cmp.Or(given.KeepLogBytes, t.KeepLogBytes)
+	t.CopyBytesPerSecond = cmp.Or(given.CopyBytesPerSecond, t.CopyBytesPerSecond)
+	return replica.Config{
+		Self: config.ID(), Replicas: config.Grid.Replicas, OldDisks: config.Grid.OldDisks,
+		FS: vfs.Default, Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
+	}
+}

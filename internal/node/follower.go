@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/process"
+	"meridian/internal/registry/request"
+	"meridian/internal/topology"
+)
+
+const (
+	// The registry is asked this often if nothing is amiss: rarely, but before the connection is closed.
+	directoryInterval = time.Minute
+	// While some peer can't be reached it is asked more often: quickly at first, in case the peer is new.
+	minDirectoryGap   = 100 * time.Millisecond
+	maxDirectoryGap   = 2 * time.Second
+	directoryPatience = time.Second
+)
+
+// A follower keeps a directory up with the registry's. Nothing waits for it: it matters only for a group
+// that has been added, and for a replacement that hasn't introduced itself.
+type follower struct {
+	directory *directory
+	network   process.Network
+	replicas  int
+	id        uint64 // of all its questions; an answer that comes late is as good as any
+	answers   chan []byte
+}
+
+func newFollower(d *directory, network process.Network, replicas int) *follower {
+	return &follower{directory: d, network: network, replicas: replicas, id: rand.Uint64(), answers: make(chan []byte, 1)}
+}
+
+// take reports whether a frame was for the follower.
+func (f *follower) take(from grid.NodeID, frame []byte) bool {
+	if from.Group != grid.Registry || grid.FrameKind(frame[0]) != grid.FrameResponse {
+		return false
+	}
+	id, body, err := grid.DecodeExchange(frame[1:])
+	if err != nil || id != f.id {
+		return false
+	}
+	select {
+	case f.answers <- body:
+	default:
+	}
+	return true
+}
+
+func (f *follower) run(ctx context.Context) {
+	source, gap := rand.IntN(f.replicas), minDirectoryGap
+	for last := time.Now(); ; last = time.Now() {
+		doubted := false
+		select {
+		case <-f.directory.doubts:
+			doubted = true
+		case <-time.After(directoryInterval/2 + rand.N(directoryInterval)):
+		case <-ctx.Done():
+			return
+		}
+		if time.Since(last) > maxDirectoryGap {
+			gap = minDirectoryGap
+		}
+		// A replica that answers may still be behind, so lasting doubt takes us to the next, now and then.
+		if !f.ask(ctx, uint16(source)) || doubted && gap == maxDirectoryGap && rand.IntN(4) == 0 {
+			source = (source + 1) % f.replicas
+		}
+		sleep(ctx, gap)
+		gap = min(2*gap, maxDirectoryGap)
+	}
+}
+
+// ask reports whether the replica has answered.
+func (f *follower) ask(ctx context.Context, replica uint16) bool {
+	question := control.Append(nil, directoryQuestion())
+	f.network.Send(grid.NodeID{Group: grid.Registry, Index: replica}, grid.Urgent, grid.AppendExchange(nil, grid.FrameAsk, f.id, question))
+	select {
+	case answer := <-f.answers:
+		report := new(control.Report)
+		if proto.Unmarshal(answer, report) != nil {
+			return false
+		}
+		listed, err := readDirectory(report)
+		if err != nil {
+			return false
+		}
+		if err := f.directory.Learn(membersOf(listed)...); err != nil {
+			f.directory.log.Error("can't save the registry's directory", "error", err)
+		}
+		return true
+	case <-time.After(directoryPatience):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func directoryQuestion() *control.Question {
+	return (&request.Query{Kind: &request.Query_Directory{Directory: &apiv1.DirectoryRequest{}}}).Question()
+}
+
+func readDirectory(report *control.Report) (*apiv1.DirectoryResponse, error) {
+	if report.Error != "" {
+		return nil, errors.New(report.Error)
+	}
+	listed := new(apiv1.DirectoryResponse)
+	_, err := request.Decode(report.Registry, listed)
+	return listed, err
+}
+
+func membersOf(listed *apiv1.DirectoryResponse) (members []topology.Member) {
+	for _, r := range listed.Replicas {
+		if group, err := grid.ParseGroup(r.Group); err == nil && r.Index <= math.MaxUint16 && r.Address != "" {
+			name := topology.Name{Group: group, Index: uint16(r.Index)}
+			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1)})
+		}
+	}
+	return members
+}
+
+// sleep reports whether ctx is still alive afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"meridian/internal/console"
+	"meridian/internal/gateway"
+	"meridian/internal/process"
+	"meridian/internal/router"
+	"meridian/internal/sandbox"
+	"meridian/internal/token"
+	"meridian/internal/topology"
+)
+
+const shutdownPatience = 5 * time.Second // for requests that are under way
+
+func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
+	config, err := n.gatewayConfig()
+	if err != nil {
+		return err
+	}
+	config.Check = engine.Check
+	listener, err := listen("clients", n.config.Public)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	w := process.New(n.transport)
+	defer w.Stop()
+	config.Router = router.New(router.Config{
+		Gateway: n.self.Node.Index, Groups: len(config.Groups), Replicas: config.Replicas,
+	}, w)
+	n.life.Store(&life{w, config.Router})
+	g, err := gateway.New(config)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	served := make(chan error, 1)
+	go func() {
+		served <- g.Serve(listener)
+		cancel()
+	}()
+	<-ctx.Done()
+
+	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)
+	defer cancelGrace()
+	return errors.Join(g.Shutdown(grace), <-served)
+}
+
+func (n *node) gatewayConfig() (gateway.Config, error) {
+	config := gateway.Config{
+		Groups: n.config.Grid.Groups()[:n.config.Grid.FirstGroups], Replicas: n.config.Grid.Replicas,
+		Dir: string(n.folder), Log: n.log, Console: console.Handler(),
+		Metrics: []prometheus.Collector{transportMetrics{n.transport}},
+	}
+	key, err := os.ReadFile(n.folder.Path(topology.TokenKeyFile))
+	if err != nil {
+		return config, err
+	}
+	if config.Key, err = token.ParseKey(key); err != nil {
+		return config, err
+	}
+	if n.config.PublicCertificate != "" {
+		pair, err := tls.LoadX509KeyPair(n.folder.Path(n.config.PublicCertificate), n.folder.Path(n.config.PublicKey))
+		if err != nil {
+			return config, fmt.Errorf("the gateway's public certificate: %w", err)
+		}
+		config.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
+	}
+	return config, nil
+}

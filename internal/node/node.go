@@ -1,0 +1,171 @@
+// Package node runs a replica or a gateway as a process: it gives the code that the simulation also runs
+// a real world, a disk, credentials and a way to be watched.
+//
+// Two processes must never act as the same replica. On one machine, locks on the folder and on the data
+// see to that. Between machines, generations do: see directory.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"meridian/internal/grid"
+	"meridian/internal/pki"
+	"meridian/internal/process"
+	"meridian/internal/sandbox"
+	"meridian/internal/topology"
+	"meridian/internal/transport"
+	"meridian/internal/world"
+)
+
+// A node is what replicas and gateways have in common. It outlasts the lives of a replica that reopens.
+type node struct {
+	folder    topology.Folder
+	config    *topology.Config
+	self      topology.Member
+	log       *slog.Logger
+	directory *directory
+	transport *transport.Transport
+	follower  *follower
+	life      atomic.Pointer[life] // nil between lives
+}
+
+// A life is a world, and what it delivers to.
+type life struct {
+	world *process.World
+	node  world.Node
+}
+
+// Run runs the node of a folder until ctx ends, and then stops it cleanly. The configuration is the
+// folder's, with whatever the caller has overridden.
+func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) error {
+	// Whoever sees the lock may signal at once.
+	cuts := make(chan os.Signal, 1)
+	signal.Notify(cuts, syscall.SIGUSR1)
+	defer signal.Stop(cuts)
+	lock, err := folder.Lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	n := &node{folder: folder, config: config, log: log.With("node", config.ID().String())}
+	if err := n.connect(cancel); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	background.Go(func() { n.follower.run(ctx) })
+	background.Go(func() { n.followCuts(ctx, cuts) })
+	tuneRuntime(ctx, config)
+	engine, err := sandbox.NewEngine(n.folder.Path(n.config.Cache))
+	if err != nil {
+		return err
+	}
+	defer engine.Close()
+
+	n.log.Info("starting", "pid", os.Getpid(), "generation", n.self.Generation, "listen", config.Listen)
+	if config.ID().Group == grid.Gateways {
+		err = n.runGateway(ctx, engine)
+	} else {
+		err = n.runReplica(ctx, engine)
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) {
+		return cause
+	}
+	if err == nil {
+		n.log.Info("stopped")
+	}
+	return err
+}
+
+// connect puts the node on the network. It calls replaced if it turns out to have a successor.
+func (n *node) connect(replaced func(error)) error {
+	authority, authorityErr := os.ReadFile(n.folder.Path(topology.AuthorityFile))
+	key, keyErr := os.ReadFile(n.folder.Path(topology.KeyFile))
+	if err := errors.Join(authorityErr, keyErr); err != nil {
+		return err
+	}
+	credentials, err := pki.ParseCredentials(authority, key)
+	if err != nil {
+		return fmt.Errorf("the credentials in %s: %w", n.folder, err)
+	}
+	if n.self = credentials.Self; n.self.ID() != n.config.ID() {
+		return fmt.Errorf("%s configures node %v, but holds the credentials of %v", n.folder, n.config.ID(), n.self.ID())
+	}
+	if n.directory, err = openDirectory(n.folder, n.config.Grid.Members, n.self, n.log); err != nil {
+		return err
+	}
+	listener, err := listen("peers", n.config.Listen)
+	if err != nil {
+		return err
+	}
+	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Node: n, Log: n.log})
+	n.directory.changed, n.directory.replaced = n.transport.Refresh, replaced
+	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
+	n.readCut()
+	n.transport.Serve(listener)
+	return nil
+}
+
+func listen(purpose, address string) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("the port for %s, %s, is in use: stop the program that has it, or give this node another", purpose, address)
+	} else if err != nil {
+		return nil, fmt.Errorf("listening for %s: %w", purpose, err)
+	}
+	return listener, nil
+}
+
+// Receive implements world.Node.
+func (n *node) Receive(from grid.NodeID, frame []byte) {
+	if n.follower.take(from, frame) {
+		return
+	}
+	if l := n.life.Load(); l != nil && !l.world.Congested() {
+		l.node.Receive(from, frame)
+	}
+}
+
+// Lost implements world.Node.
+func (n *node) Lost(peer grid.NodeID) {
+	if l := n.life.Load(); l != nil {
+		l.node.Lost(peer)
+	}
+}
+
+func (n *node) followCuts(ctx context.Context, signals <-chan os.Signal) {
+	for {
+		select {
+		case <-signals:
+			n.readCut()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *node) readCut() {
+	if !n.config.FaultSwitch {
+		return
+	}
+	var cut topology.Cut
+	if err := topology.ReadJSON(n.folder.Path(topology.CutFile), &cut); err == nil {
+		n.log.Info("setting the fault switch", "all", cut.All, "groups", cut.Groups)
+	} else if !errors.Is(err, os.ErrNotExist) {
+		n.log.Warn("can't read the fault switch", "error", err)
+	}
+	n.transport.SetCut(cut)
+}

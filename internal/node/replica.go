@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/process"
+	"meridian/internal/replica"
+	"meridian/internal/sandbox"
+	"meridian/internal/topology"
+)
+
+const (
+	minReopenWait    = 50 * time.Millisecond
+	maxReopenWait    = 10 * time.Second
+	handOverPatience = 3 * time.Second
+	admissionPoll    = 50 * time.Millisecond
+)
+
+// A keeper keeps a replica open. When it stops, the keeper opens it again, and the replica heals itself.
+// A panic is left to end the process: it means a broken invariant, which nothing here can repair.
+type keeper struct {
+	*node
+	open    atomic.Pointer[replica.Replica] // nil between lives
+	waiting atomic.Pointer[string]          // for what, between lives
+	reopens atomic.Uint64
+}
+
+func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
+	data, err := lockData(n.folder.Path(n.config.Data))
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	if err := spendPermit(n.folder, data.Name()); err != nil {
+		return err
+	}
+
+	k := &keeper{node: n}
+	k.waiting.Store(new("its disk to open"))
+	listener, err := listen("health and metrics", n.config.Admin)
+	if err != nil {
+		return err
+	}
+	server := k.adminServer()
+	go server.Serve(listener)
+	defer server.Close()
+
+	if err := k.awaitAdmission(ctx); err != nil {
+		return err
+	}
+	return k.keep(ctx, engine)
+}
+
+// awaitAdmission holds a replacement back until its predecessor can no longer be in any quorum.
+func (k *keeper) awaitAdmission(ctx context.Context) error {
+	proof := k.folder.Path(topology.AdmittedFile)
+	if k.self.Generation == 1 || exists(proof) {
+		return nil
+	}
+	replicas, self := k.config.Grid.Replicas, k.self.ID()
+	needed, accepted := grid.Majority(replicas-1), map[uint16]bool{}
+	for {
+		for i := range uint16(replicas) {
+			if i != self.Index && k.transport.Accepted(grid.NodeID{Group: self.Group, Index: i}) {
+				accepted[i] = true
+			}
+		}
+		if len(accepted) >= needed {
+			k.log.Info("accepted as a replacement", "by", len(accepted))
+			return topology.WriteFile(proof, nil)
+		}
+		k.waiting.Store(new(fmt.Sprintf("%d replicas of its group to accept it as a replacement; %d have", needed, len(accepted))))
+		if !sleep(ctx, admissionPoll) {
+			return nil
+		}
+	}
+}
+
+func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
+	for wait := minReopenWait; ctx.Err() == nil; wait = min(2*wait, maxReopenWait) {
+		began := time.Now()
+		err := k.live(ctx, engine)
+		if ctx.Err() != nil || errors.Is(err, replica.ErrFormat) {
+			return err
+		}
+		if time.Since(began) > maxReopenWait {
+			wait = minReopenWait
+		}
+		k.reopens.Add(1)
+		k.waiting.Store(new(fmt.Sprintf("its disk to open again, after: %v", err)))
+		k.log.Error("the replica has stopped, and will be opened again", "error", err, "in", wait.String())
+		sleep(ctx, wait)
+	}
+	return nil
+}
+
+// live runs one life of the replica, and returns why it ended.
+func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
+	stopped := make(chan error, 1)
+	config := replicaConfig(k.folder, k.config)
+	config.Load, config.Log = engine.Load, k.log
+	config.Stopped = func(err error) {
+		select {
+		case stopped <- err:
+		default:
+		}
+	}
+	w := process.New(k.transport)
+	r, err := replica.Open(config, w)
+	if err != nil {
+		w.Stop()
+		return err
+	}
+	k.life.Store(&life{w, r})
+	k.open.Store(r)
+	select {
+	case err = <-stopped:
+	case <-ctx.Done():
+		k.handOver(r)
+	}
+	k.waiting.Store(new("its disk to close"))
+	k.open.Store(nil)
+	k.life.Store(nil)
+	w.Stop()
+	return errors.Join(err, r.Close())
+}
+
+func (k *keeper) handOver(r *replica.Replica) {
+	done := make(chan struct{})
+	r.HandOver(func() { close(done) })
+	select {
+	case <-done:
+	case <-time.After(handOverPatience):
+		k.log.Warn("stopping without having handed over")
+	}
+}
+
+// health works between lives too.
+func (k *keeper) health() *control.Health {
+	if r := k.open.Load(); r != nil {
+		return r.Health()
+	}
+	return &control.Health{Role: "recovering", WaitingFor: *k.waiting.Load()}
+}
+
+// ask returns an empty report if the replica is closed, or too busy to answer in time.
+func (k *keeper) ask(q *control.Question, patience time.Duration) *control.Report {
+	answer := make(chan *control.Report, 1)
+	if r := k.open.Load(); r != nil {
+		r.Ask(q, func(report *control.Report) { answer <- report })
+		select {
+		case report := <-answer:
+			return report
+		case <-time.After(patience):
+		}
+	}
+	return new(control.Report)
+}
