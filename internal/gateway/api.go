@@ -47,13 +47,13 @@ func (g *Gateway) api() (string, http.Handler) {
 			http.NotFound(w, r)
 			return
 		}
-		b, d := g.enter(r, needed)
+		b, d := g.enter(r, needed, apiWeight)
 		if d != nil {
 			skipBody(w)
 			errorWriter.Write(w, r, apiError(d.ending()))
 			return
 		}
-		defer b.leave()
+		defer b.leave(apiWeight)
 		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
 		ctx, stop := b.bind(r.Context())
 		defer stop()

@@ -22,8 +22,19 @@ const (
 	tokenRoom   = 512 << 20 / roomUnit
 	gatewayRoom = 1 << 30 / roomUnit
 
-	maxOpen    = 16 << 10 // requests and pipelines of one token
 	bearerLife = 10 * time.Minute
+)
+
+// A weight is the share of maxOpen that a request holds. One that may buffer a message before it can be
+// charged for it weighs more.
+type weight int64
+
+const (
+	maxOpen = 16 << 10 // for one token
+
+	plainWeight    weight = 1
+	apiWeight      weight = maxOpen / 1024
+	pipelineWeight weight = maxOpen / 256
 )
 
 func roomFor(bytes int) int64 { return int64(bytes/roomUnit + 1) }
@@ -126,7 +137,7 @@ type denial struct {
 }
 
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
-func (g *Gateway) enter(r *http.Request, needed token.Role) (*bearer, *denial) {
+func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
 	now := time.Now()
 	b, err := g.bearers.check(r.Header.Get("Authorization"), now)
 	var d *denial
@@ -137,9 +148,9 @@ func (g *Gateway) enter(r *http.Request, needed token.Role) (*bearer, *denial) {
 		d = forbidden(b, needed)
 	case b.rate != nil && !b.rate.AllowN(now, 1):
 		d = &denial{outcome.RateLimited, fmt.Sprintf("this token may make %d requests a second", b.Rate)}
-	case b.open.Add(1) > maxOpen:
-		b.leave()
-		d = &denial{outcome.RateLimited, fmt.Sprintf("a token may have %d requests open", maxOpen)}
+	case b.open.Add(int64(w)) > maxOpen:
+		b.leave(w)
+		d = &denial{outcome.RateLimited, "this token has too many requests and pipelines open"}
 	default:
 		return b, nil
 	}
@@ -147,21 +158,21 @@ func (g *Gateway) enter(r *http.Request, needed token.Role) (*bearer, *denial) {
 	return nil, d
 }
 
-func (b *bearer) leave() { b.open.Add(-1) }
+func (b *bearer) leave(w weight) { b.open.Add(-int64(w)) }
 
 func forbidden(b *bearer, needed token.Role) *denial {
 	return &denial{outcome.Forbidden, fmt.Sprintf("this needs the role %s, and the token has %s", needed, b.Role)}
 }
 
-func (g *Gateway) guard(needed token.Role, serve func(http.ResponseWriter, *http.Request, *bearer)) http.Handler {
+func (g *Gateway) guard(needed token.Role, held weight, serve func(http.ResponseWriter, *http.Request, *bearer)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		b, d := g.enter(r, needed)
+		b, d := g.enter(r, needed, held)
 		if d != nil {
 			skipBody(w)
 			writeProblem(w, d.code.Problem(d.detail))
 			return
 		}
-		defer b.leave()
+		defer b.leave(held)
 		serve(w, r, b)
 	})
 }
@@ -173,7 +184,7 @@ func skipBody(w http.ResponseWriter) {
 }
 
 func (g *Gateway) guardPlain(needed token.Role, serve http.HandlerFunc) http.Handler {
-	return g.guard(needed, func(w http.ResponseWriter, r *http.Request, b *bearer) {
+	return g.guard(needed, plainWeight, func(w http.ResponseWriter, r *http.Request, b *bearer) {
 		ctx, stop := b.bind(r.Context())
 		defer stop()
 		serve(w, r.WithContext(ctx))

@@ -21,7 +21,7 @@ import (
 // The roles that the API's documentation promises, written out apart from the table that enforces them.
 var promisedRoles = map[token.Role]string{
 	token.Call:   "Call Where",
-	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Directory",
+	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits Directory",
 	token.Deploy: "Deploy Upgrade Delete Export Import",
 	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks " +
 		"IssueToken RevokeToken ListTokens Audit",
@@ -49,7 +49,7 @@ func endpoints(t *testing.T) map[string]token.Role {
 
 func TestEveryEndpointNeedsAValidTokenWithItsRole(t *testing.T) {
 	g := newTestGrid(t)
-	gateway := g.open(0, "", Config{})
+	gateway := g.open(0, Config{})
 	invalid := map[string]string{
 		"no token":       "",
 		"rubbish":        "rubbish",
@@ -78,7 +78,7 @@ func TestEveryEndpointNeedsAValidTokenWithItsRole(t *testing.T) {
 
 func TestOnlyHealthAndTheConsoleAreOpen(t *testing.T) {
 	console := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "console") })
-	gateway := newTestGrid(t).open(0, "", Config{Console: console})
+	gateway := newTestGrid(t).open(0, Config{Console: console})
 	for path, body := range map[string]string{"/healthz": "ok\n", "/readyz": "ready\n", "/": "console"} {
 		eventually(t, path+" answers", func() bool {
 			_, got := gateway.do(http.MethodGet, path, "", "")
@@ -97,7 +97,7 @@ func callOverAPI(c *client.Client, address, method string) string {
 
 func TestTheAPICallsWithTheSameRules(t *testing.T) {
 	g := newTestGrid(t)
-	dead, gateway := g.open(1, "", Config{}), g.open(0, "", Config{})
+	dead, gateway := g.open(1, Config{}), g.open(0, Config{})
 	dead.stop()
 	c := g.client(client.Config{Gateways: []string{dead.url, gateway.url}})
 	want(t, callOverAPI(c, "s", "add"), "1")
@@ -109,7 +109,7 @@ func TestTheAPICallsWithTheSameRules(t *testing.T) {
 func TestARevocationEndsOpenPipelinesAndOutlivesTheRegistryAndTheGateway(t *testing.T) {
 	t.Parallel()
 	g, dir := newTestGrid(t), t.TempDir()
-	gateway := g.open(0, "", Config{Dir: dir})
+	gateway := g.open(0, Config{Dir: dir})
 	stolen, other := g.token(token.Claims{ID: "stolen", Role: token.Call}), g.token(token.Claims{Role: token.Call})
 	want(t, gateway.post("s/add", stolen, ""), "1")
 	conn := gateway.upgrade(stolen)
@@ -119,7 +119,7 @@ func TestARevocationEndsOpenPipelinesAndOutlivesTheRegistryAndTheGateway(t *test
 
 	g.change(func() { g.noAnswers = true })
 	gateway.stop()
-	gateway = g.open(0, "", Config{Dir: dir})
+	gateway = g.open(0, Config{Dir: dir})
 	want(t, gateway.post("s/add", stolen, ""), "refusal unauthenticated")
 	want(t, gateway.post("s/add", other, ""), "2")
 }
@@ -136,7 +136,7 @@ func TestAStaleListBringsNoTokenBack(t *testing.T) {
 
 func TestExpiryEndsOpenPipelines(t *testing.T) {
 	g := newTestGrid(t)
-	gateway := g.open(0, "", Config{})
+	gateway := g.open(0, Config{})
 	conn := gateway.upgrade(g.token(token.Claims{Role: token.Call}))
 	gateway.bearers.sweep(time.Now().Add(2 * time.Hour))
 	io.Copy(io.Discard, conn)
@@ -144,7 +144,7 @@ func TestExpiryEndsOpenPipelines(t *testing.T) {
 
 func TestLimitsHoldForOneTokenAlone(t *testing.T) {
 	g := newTestGrid(t)
-	gateway, other := g.open(0, "", Config{}), g.token(token.Claims{Role: token.Call})
+	gateway, other := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
 	slow := g.token(token.Claims{Role: token.Call, Rate: 1})
 	eventually(t, "the rate is reached", func() bool { return gateway.post("s/add", slow, "") == "refusal rate_limited retryable" })
 

@@ -43,14 +43,14 @@ func identity(session string, number int) []string {
 
 func TestAReplySaysWhereTheCallRan(t *testing.T) {
 	g := newTestGrid(t)
-	response, body := g.open(0, "", Config{}).do(http.MethodPost, "/v1/call/s/add", g.token(token.Claims{Role: token.Call}), "")
+	response, body := g.open(0, Config{}).do(http.MethodPost, "/v1/call/s/add", g.token(token.Claims{Role: token.Call}), "")
 	h := response.Header
 	want(t, fmt.Sprint(body, h["Meridian-Group"], h["Meridian-Epoch"], h["Content-Type"]), "1[1] [1] [application/octet-stream]")
 }
 
 func TestAResendAtAnyGatewayGetsTheSameOutcome(t *testing.T) {
 	g := newTestGrid(t)
-	one, two := g.open(0, "", Config{}), g.open(1, "", Config{})
+	one, two := g.open(0, Config{}), g.open(1, Config{})
 	ada, renewed := g.token(token.Claims{Role: token.Call}), g.token(token.Claims{Role: token.Call})
 	want(t, one.post("s/add", ada, "", identity("x", 1)...), "1")
 	want(t, two.post("s/add", renewed, "", identity("x", 1)...), "1")
@@ -61,7 +61,7 @@ func TestAResendAtAnyGatewayGetsTheSameOutcome(t *testing.T) {
 
 func TestOneSubjectCannotReachAnothersSession(t *testing.T) {
 	g := newTestGrid(t)
-	gateway := g.open(0, "", Config{})
+	gateway := g.open(0, Config{})
 	ada, eve := g.token(token.Claims{Role: token.Call}), g.token(token.Claims{Role: token.Operate, Subject: "eve"})
 	want(t, gateway.post("s/add", ada, "", identity("x", 1)...), "1")
 	want(t, gateway.post("s/add", eve, "", identity("x", 1)...), "2")
@@ -71,7 +71,7 @@ func TestOneSubjectCannotReachAnothersSession(t *testing.T) {
 
 func TestLentSessionsAreReusedButNeverAfterAFailure(t *testing.T) {
 	g := newTestGrid(t)
-	gateway, ada := g.open(0, "", Config{}), g.token(token.Claims{Role: token.Call})
+	gateway, ada := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
 	want(t, gateway.post("s/add", ada, ""), "1")
 	want(t, gateway.post("s/add", ada, ""), "2")
 	want(t, gateway.post("s/hang", ada, "", "Meridian-Timeout", "1"), "outcome_unknown outcome_unknown")
@@ -92,7 +92,7 @@ func TestLentSessionsAreReusedButNeverAfterAFailure(t *testing.T) {
 
 func TestBadCallsAreRefusedAndHoldNoRoom(t *testing.T) {
 	g := newTestGrid(t)
-	gateway, ada := g.open(0, "", Config{}), g.token(token.Claims{Role: token.View})
+	gateway, ada := g.open(0, Config{}), g.token(token.Claims{Role: token.View})
 	for _, c := range []struct {
 		target, body string
 		headers      []string

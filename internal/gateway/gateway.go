@@ -155,7 +155,7 @@ func (g *Gateway) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("/readyz", g.serveReady)
-	mux.Handle(pipeline.Path, g.guard(token.Call, g.servePipeline))
+	mux.Handle(pipeline.Path, g.guard(token.Call, pipelineWeight, g.servePipeline))
 	mux.Handle("/metrics", g.guardPlain(token.View, g.metrics.handler().ServeHTTP))
 	mux.Handle("/debug/pprof/", g.guardPlain(token.Operate, pprof.Index))
 	mux.Handle("/debug/pprof/profile", g.guardPlain(token.Operate, pprof.Profile))
@@ -169,7 +169,7 @@ func (g *Gateway) routes() http.Handler {
 		mux.HandleFunc("/", serveNotFound)
 	}
 	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
-	call := g.guard(token.Call, g.serveCall)
+	call := g.guard(token.Call, plainWeight, g.serveCall)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasPrefix(r.URL.Path, callPath) {
 			call.ServeHTTP(w, r)

@@ -114,7 +114,7 @@ func (g *testGrid) report(body []byte) *control.Report {
 	var query request.Query
 	proto.Unmarshal(body, &q)
 	proto.Unmarshal(q.GetRegistry(), &query)
-	report := &control.Report{Rows: new(control.Rows)}
+	report := &control.Report{Rows: new(control.Rows), Load: new(control.Load)}
 	if query.GetRevocations() {
 		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked}, nil))
 	}
@@ -185,12 +185,8 @@ type testGateway struct {
 	stop func()
 }
 
-// open starts a gateway. An address of "" is any free port.
-func (g *testGrid) open(index uint16, address string, cfg Config) *testGateway {
-	if address == "" {
-		address = "127.0.0.1:0"
-	}
-	listener, err := net.Listen("tcp", address)
+func (g *testGrid) open(index uint16, cfg Config) *testGateway {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		g.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,8 +30,8 @@ func TestCallsRunOnceAndInOrderThroughLossMovesAndDyingGateways(t *testing.T) {
 	const services, rounds, burst = 20, 40, 25
 	g := newTestGrid(t)
 	g.loss = 0.05
-	gateways := []*testGateway{g.open(0, "", Config{}), g.open(1, "", Config{}), g.open(2, "", Config{})}
-	// A narrow token has the gateways refuse many calls in the middle of their flows.
+	gateways := []*testGateway{g.open(0, Config{}), g.open(1, Config{}), g.open(2, Config{})}
+	// A narrow token has the gateways refuse calls in the middle of their flows.
 	secret := g.token(token.Claims{Role: token.Call, InFlight: 4000})
 	session := g.client(client.Config{Gateways: []string{gateways[0].url, gateways[1].url, gateways[2].url}, Token: secret}).NewSession()
 
@@ -70,7 +71,7 @@ func TestCallsRunOnceAndInOrderThroughLossMovesAndDyingGateways(t *testing.T) {
 
 func TestTheClientGetsEachKindOfError(t *testing.T) {
 	g := newTestGrid(t)
-	c := g.client(client.Config{Gateways: []string{g.open(0, "", Config{}).url}})
+	c := g.client(client.Config{Gateways: []string{g.open(0, Config{}).url}})
 	if _, err := c.Call(t.Context(), "s", "reject", nil); !errors.Is(err, client.ErrRejected) || err.Error() != "rejected: no funds" {
 		t.Error(err)
 	}
@@ -87,7 +88,7 @@ func TestOnePortServesEverythingOverTLS(t *testing.T) {
 	source := httptest.NewTLSServer(nil)
 	source.Close()
 	g := newTestGrid(t)
-	gateway := g.open(0, "", Config{TLS: &tls.Config{Certificates: source.TLS.Certificates}})
+	gateway := g.open(0, Config{TLS: &tls.Config{Certificates: source.TLS.Certificates}})
 	cfg := client.Config{Gateways: []string{gateway.url}, Token: g.token(token.Claims{Role: token.Call})}
 	if _, err := client.Dial(t.Context(), cfg); err == nil {
 		t.Fatal("the client trusts a certificate from nowhere")
@@ -102,7 +103,7 @@ func TestOnePortServesEverythingOverTLS(t *testing.T) {
 
 func TestADamagedFrameClosesOnlyItsOwnPipeline(t *testing.T) {
 	g := newTestGrid(t)
-	gateway := g.open(0, "", Config{})
+	gateway := g.open(0, Config{})
 	bystander := g.client(client.Config{Gateways: []string{gateway.url}})
 	conn := gateway.upgrade(g.token(token.Claims{Role: token.Call}))
 	io.WriteString(conn, "\x03\x00\x00\x00sum!bad")
@@ -129,7 +130,7 @@ func (farListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
 func (farListener) Close() error   { return nil }
 
 func TestOffLoopbackNeedsTLS(t *testing.T) {
-	if err := newTestGrid(t).open(0, "", Config{}).Serve(farListener{}); err == nil || !strings.Contains(err.Error(), "certificate") {
+	if err := newTestGrid(t).open(0, Config{}).Serve(farListener{}); err == nil || !strings.Contains(err.Error(), "certificate") {
 		t.Fatal(err)
 	}
 }
@@ -139,7 +140,7 @@ func BenchmarkPipeline(b *testing.B) {
 	for _, c := range []struct{ services, window int }{{1, 1}, {1, 4096}, {30_000, 4096}} {
 		b.Run(fmt.Sprintf("services=%d/window=%d", c.services, c.window), func(b *testing.B) {
 			g := newTestGrid(b)
-			session := g.client(client.Config{Gateways: []string{g.open(0, "", Config{}).url}}).NewSession()
+			session := g.client(client.Config{Gateways: []string{g.open(0, Config{}).url}}).NewSession()
 			addresses, body, window := make([]string, c.services), make([]byte, 128), make(chan struct{}, c.window)
 			for i := range addresses {
 				addresses[i] = fmt.Sprint("s", i)
@@ -161,6 +162,37 @@ func BenchmarkPipeline(b *testing.B) {
 			b.ResetTimer()
 			before := cpuTime()
 			run(b.N)
+			b.ReportMetric(float64(cpuTime()-before)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkHTTP is BenchmarkPipeline with a request for each call, 256 at a time.
+func BenchmarkHTTP(b *testing.B) {
+	for _, version := range []string{"1.1", "2"} {
+		b.Run("version="+version, func(b *testing.B) {
+			g := newTestGrid(b)
+			url, secret := g.open(0, Config{}).url+callPath+"s/add", g.token(token.Claims{Role: token.Call})
+			transport := &http.Transport{Protocols: new(http.Protocols), MaxIdleConnsPerHost: 256}
+			transport.Protocols.SetUnencryptedHTTP2(version == "2")
+			transport.Protocols.SetHTTP1(version != "2")
+			defer transport.CloseIdleConnections()
+			body, before := strings.Repeat("x", 128), cpuTime()
+			b.ReportAllocs()
+			b.SetParallelism(max(1, 256/runtime.GOMAXPROCS(0)))
+			b.RunParallel(func(pb *testing.PB) {
+				for pb.Next() {
+					r, _ := http.NewRequest(http.MethodPost, url, strings.NewReader(body))
+					r.Header.Set("Authorization", "Bearer "+secret)
+					response, err := transport.RoundTrip(r)
+					if err != nil || response.StatusCode != http.StatusOK {
+						b.Error(response, err)
+						return
+					}
+					io.Copy(io.Discard, response.Body)
+					response.Body.Close()
+				}
+			})
 			b.ReportMetric(float64(cpuTime()-before)/float64(b.N), "cpu-ns/op")
 		})
 	}
