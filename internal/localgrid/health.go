@@ -70,10 +70,16 @@ func (n *Node) WaitReady(ctx context.Context) error {
 	}
 }
 
-// lastWords returns the end of the node's output.
+// lastWords returns what the node printed after its last structured line: an error, or the top of a panic.
 func (n *Node) lastWords() string {
+	const mostLines = 12
 	output, _ := os.ReadFile(n.LogPath())
-	return strings.TrimSpace(string(output[max(0, len(output)-1500):]))
+	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+	first := len(lines) - 1
+	for first > 0 && !strings.HasPrefix(lines[first-1], "{") {
+		first--
+	}
+	return strings.Join(lines[first:min(first+mostLines, len(lines))], "\n")
 }
 
 // WaitReady returns when all nodes are ready, and fails if one isn't running.

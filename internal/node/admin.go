@@ -29,7 +29,7 @@ func (k *keeper) adminServer() *http.Server {
 	mux.HandleFunc("GET /readyz", k.serveReady)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /health": k.serveHealth, "GET /debug/pprof/": pprof.Index, "/debug/pprof/symbol": pprof.Symbol,
+		"GET /health": k.serveHealth, "GET /debug/pprof/": pprof.Index, "GET /debug/pprof/symbol": pprof.Symbol,
 		"GET /debug/pprof/profile": pprof.Profile, "GET /debug/pprof/trace": pprof.Trace,
 	} {
 		mux.Handle(pattern, k.forOperator(handler))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -81,16 +80,16 @@ func (f *follower) run(ctx context.Context) {
 
 // ask reports whether the replica has answered.
 func (f *follower) ask(ctx context.Context, replica uint16) bool {
-	question := control.Append(nil, directoryQuestion())
+	query := &request.Query{Kind: &request.Query_Directory{Directory: &apiv1.DirectoryRequest{}}}
+	question := control.Append(nil, query.Question())
 	f.network.Send(grid.NodeID{Group: grid.Registry, Index: replica}, grid.Urgent, grid.AppendExchange(nil, grid.FrameAsk, f.id, question))
 	select {
 	case answer := <-f.answers:
-		report := new(control.Report)
-		if proto.Unmarshal(answer, report) != nil {
+		report, listed := new(control.Report), new(apiv1.DirectoryResponse)
+		if proto.Unmarshal(answer, report) != nil || report.Error != "" {
 			return false
 		}
-		listed, err := readDirectory(report)
-		if err != nil {
+		if _, err := request.Decode(report.Registry, listed); err != nil {
 			return false
 		}
 		if err := f.directory.Learn(membersOf(listed)...); err != nil {
@@ -101,19 +100,6 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	case <-ctx.Done():
 	}
 	return false
-}
-
-func directoryQuestion() *control.Question {
-	return (&request.Query{Kind: &request.Query_Directory{Directory: &apiv1.DirectoryRequest{}}}).Question()
-}
-
-func readDirectory(report *control.Report) (*apiv1.DirectoryResponse, error) {
-	if report.Error != "" {
-		return nil, errors.New(report.Error)
-	}
-	listed := new(apiv1.DirectoryResponse)
-	_, err := request.Decode(report.Registry, listed)
-	return listed, err
 }
 
 func membersOf(listed *apiv1.DirectoryResponse) (members []topology.Member) {

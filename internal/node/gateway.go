@@ -50,6 +50,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		served <- g.Serve(listener)
 		cancel()
 	}()
+	n.addFirstGroups(ctx, config.Router, config.Groups)
 	<-ctx.Done()
 
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)

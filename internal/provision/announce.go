@@ -12,7 +12,8 @@ import (
 	"meridian/internal/topology"
 )
 
-func addGroupRequest(t *topology.Topology, group grid.GroupID) *apiv1.AddGroupRequest {
+// AddGroupRequest describes a group to the registry.
+func AddGroupRequest(t *topology.Topology, group grid.GroupID) *apiv1.AddGroupRequest {
 	request := &apiv1.AddGroupRequest{Group: uint32(group)}
 	for _, m := range t.Group(group) {
 		request.Addresses = append(request.Addresses, m.Address)
@@ -25,7 +26,7 @@ func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, g
 	if len(p.Grid.Group(group)) == 0 {
 		return fmt.Errorf("group %v has not been provisioned", group)
 	}
-	_, err := api.AddGroup(ctx, connect.NewRequest(addGroupRequest(&p.Grid, group)))
+	_, err := api.AddGroup(ctx, connect.NewRequest(AddGroupRequest(&p.Grid, group)))
 	return err
 }
 

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/provision"
+	"meridian/internal/registry/request"
+	"meridian/internal/router"
+)
+
+const (
+	registryPatience = 5 * time.Second
+	registryRetry    = 100 * time.Millisecond
+)
+
+// addFirstGroups tells the registry, which starts empty, of the groups that the grid began with. Every
+// gateway does so at every start, since the registry ignores a group that it has, or has retired.
+func (n *node) addFirstGroups(ctx context.Context, r *router.Router, groups []grid.GroupID) {
+	for _, group := range groups {
+		command := &request.Command{
+			Subject: n.self.ID().String(),
+			Kind:    &request.Command_AddGroup{AddGroup: provision.AddGroupRequest(&n.config.Grid, group)},
+		}
+		for !submit(ctx, r, command) {
+			if !sleep(ctx, registryRetry) {
+				return
+			}
+		}
+	}
+}
+
+// submit reports whether the registry has decided on a command, either way.
+func submit(ctx context.Context, r *router.Router, command *request.Command) bool {
+	done := make(chan error, 1)
+	r.Submit(grid.Registry, command.Encode(), registryPatience, func(response []byte, err error) {
+		if err == nil {
+			_, err = request.Decode(response, nil)
+		}
+		done <- err
+	})
+	select {
+	case err := <-done:
+		refusal, refused := errors.AsType[*request.Refusal](err)
+		return err == nil || refused && refusal.Code != request.Response_UNAVAILABLE
+	case <-ctx.Done():
+		return false
+	}
+}
