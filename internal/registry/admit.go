@@ -5,7 +5,7 @@ import (
 	"meridian/internal/registry/record"
 )
 
-// Admission keeps moves from swamping a group. Each group has a lane for small moves and one for large, so
+// Admission keeps moves from swamping a group. Each group has a lane for each size of move, so
 // that small ones pass large ones. A move takes its room at both ends in one step, and gives it up when it is
 // decided, without waiting for any other move: so swaps and cycles can't deadlock.
 //
@@ -16,7 +16,7 @@ import (
 // A laneID names one lane of one group.
 type laneID struct {
 	group uint32
-	large bool
+	size  int // in laneSizes
 }
 
 type lane struct {
@@ -27,30 +27,32 @@ type lane struct {
 // lanes is worked out afresh from the moves, so it can't drift from them.
 type lanes map[laneID]*lane
 
-func isLarge(bytes int64) bool { return bytes > smallMoveBytes }
+func sizeOf(bytes int64) (size int) {
+	for bytes > laneSizes[size].moveBytes {
+		size++
+	}
+	return size
+}
 
 // of returns the lanes that a move needs.
 func (ls lanes) of(v *apiv1.Move) (source, destination *lane) {
-	return ls.get(laneID{v.Source, isLarge(v.Bytes)}), ls.get(laneID{v.Destination, isLarge(v.Bytes)})
+	return ls.get(laneID{v.Source, sizeOf(v.Bytes)}), ls.get(laneID{v.Destination, sizeOf(v.Bytes)})
 }
 
 func (ls lanes) get(id laneID) *lane {
 	l := ls[id]
 	if l == nil {
-		l = &lane{slots: smallSlots, bytes: smallLaneBytes}
-		if id.large {
-			l.slots, l.bytes = largeSlots, largeLaneBytes
-		}
+		l = &lane{slots: laneSizes[id.size].slots, bytes: laneSizes[id.size].bytes}
 		ls[id] = l
 	}
 	return l
 }
 
-func (l *lane) fits(bytes int64) bool { return l.slots > 0 && l.bytes >= min(bytes, largeLaneBytes) }
+func (l *lane) fits(bytes int64) bool { return l.slots > 0 && l.bytes >= bytes }
 
 func (l *lane) take(bytes int64) {
 	l.slots--
-	l.bytes -= min(bytes, largeLaneBytes)
+	l.bytes -= bytes
 }
 
 // admit starts the waiting moves for which there is room, oldest first.

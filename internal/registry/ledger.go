@@ -40,7 +40,7 @@ func (r *Registry) end(m *record.Move, phase apiv1.Phase) {
 
 func (r *Registry) file(m *record.Move) {
 	v := m.View
-	v.Sequence = r.env.Index
+	v.Sequence, r.state.LastFiled = r.env.Index, r.env.Index
 	r.shelf.put(key(endedMoveKeys, v.Id), m)
 	r.shelf.putBytes(key(sequenceKeys, v.Sequence, v.Id), binary.BigEndian.AppendUint64(nil, v.Id))
 }
@@ -65,6 +65,9 @@ func (r *Registry) move(id uint64) *record.Move {
 // endedSince yields the ended moves that have changed after a sequence, in the order of their changes.
 func (r *Registry) endedSince(sequence uint64) iter.Seq[*record.Move] {
 	return func(yield func(*record.Move) bool) {
+		if sequence >= r.state.LastFiled { // as it is for nearly every poll
+			return
+		}
 		for _, id := range r.shelf.scan(key(sequenceKeys), key(sequenceKeys, sequence+1)) {
 			if m := r.move(binary.BigEndian.Uint64(id)); m != nil && !yield(m) {
 				return
@@ -159,7 +162,7 @@ func (r *Registry) findMoves(q *apiv1.ListMovesRequest, limit int) (moves []*rec
 	case q.Order != 0 && q.GetChangedSince() == 0:
 		_, moves, err = r.movesOf(q.Order)
 	case q.ChangedSince != nil:
-		for m := range r.endedSince(min(q.GetChangedSince(), r.env.Index)) {
+		for m := range r.endedSince(q.GetChangedSince()) {
 			if len(moves) > limit && m.View.Sequence > moves[limit-1].View.Sequence {
 				break
 			}

@@ -1,6 +1,9 @@
 package registry
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // All of these decide what the registry does, so every replica must have the same.
 
@@ -19,14 +22,15 @@ const (
 	othersWait  = time.Second      // for all other groups to
 )
 
-// Room for moves, at each group, for those that leave and those that arrive together.
-const (
-	smallMoveBytes = 16 << 20 // a move up to this size goes in the small lane
-	smallSlots     = 64
-	smallLaneBytes = 256 << 20
-	largeSlots     = 8
-	largeLaneBytes = 512 << 20 // a larger move takes the whole lane
-)
+// laneSizes is the room for moves at each group, for those that leave and those that arrive together.
+var laneSizes = [...]struct {
+	moveBytes    int64 // a move goes in the first lane that takes its size
+	slots, bytes int64
+}{
+	{moveBytes: 16 << 20, slots: 64, bytes: 256 << 20},
+	{moveBytes: 256 << 20, slots: 8, bytes: 512 << 20},
+	{moveBytes: math.MaxInt64, slots: 1, bytes: math.MaxInt64}, // two would only share one disk and one link
+}
 
 // Bounds on what the registry takes in and keeps.
 const (

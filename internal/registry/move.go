@@ -38,14 +38,14 @@ func (r *Registry) start(m *record.Move) {
 	r.gotOn(m)
 }
 
-// begun learns the service's real size. A move that was taken for much smaller waits for room again, before
+// begun learns the service's real size. A move that was in too small a lane waits for room again, before
 // anything is copied.
 func (r *Registry) begun(from uint32, b *control.Begun) {
 	m, ok := r.moves.Get(b.Move)
 	if !ok || from != m.View.Source || m.View.Phase != apiv1.Phase_PHASE_COPYING || m.Begun {
 		return
 	}
-	underrated := isLarge(b.Bytes) && (!isLarge(m.View.Bytes) || b.Bytes/2 > m.View.Bytes)
+	underrated := sizeOf(b.Bytes) > sizeOf(m.View.Bytes)
 	m.Begun, m.Small, m.View.Bytes = true, b.Small, max(b.Bytes, 0)
 	if m.Admitted = !underrated; m.Admitted {
 		r.expect(m)
@@ -126,6 +126,7 @@ func (r *Registry) commit(from uint32, p *control.Prepared) {
 	if !ok || from != m.View.Destination || !m.Expected || !undecided(m) {
 		return
 	}
+	r.env.Note("registry committed")
 	v, s := m.View, r.services[m.Service-1]
 	r.state.Version++
 	s.Owner, s.MovedAt = v.Destination, int64(r.env.Now)
@@ -188,6 +189,7 @@ func (r *Registry) failed(from uint32, f *control.Failed) {
 // abort ends a move that has not been committed. It needs nobody's consent.
 func (r *Registry) abort(m *record.Move, format string, args ...any) {
 	r.tellEnds(m, &control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: m.View.Id}}})
+	r.env.Note("registry aborted while " + m.View.Phase.Word())
 	m.View.AbortReason = fmt.Sprintf(format, args...)
 	r.end(m, apiv1.Phase_PHASE_ABORTED)
 }

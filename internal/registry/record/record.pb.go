@@ -45,6 +45,7 @@ type State struct {
 	MemoBytes     int64  `protobuf:"varint,16,opt,name=memo_bytes,json=memoBytes,proto3" json:"memo_bytes,omitempty"`
 	ModuleBytes   int64  `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
 	Tokens        uint32 `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	LastFiled     uint64 `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +202,13 @@ func (x *State) GetModuleBytes() int64 {
 func (x *State) GetTokens() uint32 {
 	if x != nil {
 		return x.Tokens
+	}
+	return 0
+}
+
+func (x *State) GetLastFiled() uint64 {
+	if x != nil {
+		return x.LastFiled
 	}
 	return 0
 }
@@ -1099,7 +1107,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a'internal/registry/request/request.proto\"\xda\x04\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a'internal/registry/request/request.proto\"\xf9\x04\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1123,7 +1131,9 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"memo_bytes\x18\x10 \x01(\x03R\tmemoBytes\x12!\n" +
 	"\fmodule_bytes\x18\x11 \x01(\x03R\vmoduleBytes\x12\x16\n" +
-	"\x06tokens\x18\x12 \x01(\rR\x06tokens\"\x8c\x02\n" +
+	"\x06tokens\x18\x12 \x01(\rR\x06tokens\x12\x1d\n" +
+	"\n" +
+	"last_filed\x18\x13 \x01(\x04R\tlastFiled\"\x8c\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +

@@ -1,0 +1,176 @@
+package balance
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+var unlimited = Limits{Hot: DefaultHot, Moves: math.MaxInt, Bytes: math.MaxInt64}
+
+func group(id uint32, services ...Service) Group {
+	g := Group{ID: id, Count: len(services), Services: services}
+	for _, s := range services {
+		g.Busy += s.Busy
+		g.Bytes += s.Bytes
+	}
+	return g
+}
+
+func expect(t *testing.T, p Plan, moves, note string) {
+	t.Helper()
+	var got []string
+	for _, m := range p.Moves {
+		got = append(got, fmt.Sprintf("%s>%d", m.Address, m.To))
+	}
+	notes := strings.Join(p.Notes, "; ")
+	if strings.Join(got, " ") != moves || !strings.Contains(notes, note) || note == "" && notes != "" {
+		t.Errorf("got %v and %q, want [%s] and %q", got, notes, moves, note)
+	}
+}
+
+func TestBusiestAndDrain(t *testing.T) {
+	g := Grid{
+		group(0, Service{Address: "idle"}, Service{Address: "pinned", Busy: 0.4, Pinned: true}, Service{Address: "b", Busy: 0.05},
+			Service{Address: "a", Busy: 0.3}, Service{Address: "moving", Busy: 0.5, Fixed: true}),
+		group(1, Service{Busy: 0.2}),
+		group(2),
+		{ID: 3, Closed: true},
+	}
+	expect(t, g.Busiest(&g[0], 2), "a>2 b>1", "")
+	expect(t, g[1:2].Busiest(&g[0], 9), "a>1 b>1 idle>1", "only 3 services")
+	expect(t, g.Drain(&g[0]), "pinned>2 a>1 b>2 idle>2", "1 pinned")
+	expect(t, g[:1].Drain(&g[0]), "", "no other group")
+}
+
+func TestIdleServicesAreSpreadToo(t *testing.T) {
+	g := Grid{group(0, make([]Service, 90)...), group(1), group(2), group(3)}
+	for _, after := range g.After(g.Drain(&g[0]).Moves)[1:] {
+		if after.Count != 30 {
+			t.Errorf("group %d gets %d of 90", after.ID, after.Count)
+		}
+	}
+}
+
+func TestRebalance(t *testing.T) {
+	g := Grid{
+		group(0, Service{Address: "giant", Busy: 0.3, Bytes: 4 << 30}, Service{Address: "pinned", Busy: 0.15, Pinned: true},
+			Service{Address: "a", Busy: 0.25, Bytes: 1 << 20}, Service{Address: "b", Busy: 0.25, Bytes: 8 << 20}, Service{Address: "idle"}),
+		group(1, Service{Busy: 0.1}),
+		group(2),
+	}
+	expect(t, g.Rebalance(unlimited), "a>2 b>1", "")
+	expect(t, g.Rebalance(Limits{Hot: DefaultHot, Moves: 1, Bytes: 1 << 30}), "a>2", "")
+	expect(t, g.Rebalance(Limits{Hot: DefaultHot, Moves: 9, Bytes: 10}), "", "beyond the limits")
+	expect(t, g[1:].Rebalance(unlimited), "", "no group is busier")
+
+	// A service that would only make another group hot stays, and its neighbours leave.
+	g[0] = group(0, Service{Address: "hog", Busy: 0.9}, Service{Address: "neighbour", Busy: 0.05})
+	expect(t, g.Rebalance(unlimited), "neighbour>2", "group 0 stays at 90%")
+}
+
+// apply returns the grid with its services moved.
+func apply(g Grid, moves []Move) Grid {
+	g = g.After(moves)
+	for _, m := range moves {
+		from, to := g.Find(m.From), g.Find(m.To)
+		from.Services = slices.DeleteFunc(slices.Clone(from.Services), func(s Service) bool { return s.Address == m.Address })
+		to.Services = append(slices.Clip(to.Services), m.Service)
+	}
+	return g
+}
+
+func TestRebalancingAgainMovesNothingTwice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var g Grid
+		for id := range rapid.Uint32Range(1, 6).Draw(t, "groups") {
+			services := make([]Service, rapid.IntRange(0, 12).Draw(t, "services"))
+			for i := range services {
+				services[i] = Service{
+					Address: fmt.Sprint(id, "-", i), Pinned: rapid.IntRange(0, 9).Draw(t, "pin") == 9,
+					Busy: float64(rapid.IntRange(0, 40).Draw(t, "busy")) / 100, Bytes: rapid.Int64Range(0, 1<<30).Draw(t, "bytes"),
+				}
+			}
+			g = append(g, group(id, services...))
+		}
+		moved := make(map[string]bool)
+		for range 5 {
+			p := g.Rebalance(unlimited)
+			g = apply(g, p.Moves)
+			for _, m := range p.Moves {
+				if moved[m.Address] || m.Pinned || g.Find(m.To).Busy > DefaultHot {
+					t.Fatalf("%+v was moved twice, is pinned, or has made a group hot", m)
+				}
+				moved[m.Address] = true
+			}
+		}
+	})
+}
+
+// skewed returns a group at 150% and seven at 20%, whose services' loads and sizes have nothing in common.
+func skewed(random *rand.Rand) (g Grid) {
+	for id := range uint32(8) {
+		services, total, busy := make([]Service, 200), 0.0, 0.2
+		if id == 0 {
+			busy = 1.5
+		}
+		for i := range services {
+			services[i] = Service{Address: fmt.Sprint(id, "-", i), Busy: math.Pow(float64(i+1), -0.8), Bytes: int64(4096 * math.Pow(2, 16*random.Float64()))}
+			total += services[i].Busy
+		}
+		for i := range services {
+			services[i].Busy *= busy / total
+		}
+		g = append(g, group(id, services...))
+	}
+	return g
+}
+
+// BenchmarkRelief compares what it costs to cool a group by a rebalancing, and by taking its busiest.
+func BenchmarkRelief(b *testing.B) {
+	for name, plan := range map[string]func(Grid) Plan{
+		"rebalance": func(g Grid) Plan { return g.Rebalance(unlimited) },
+		"busiest": func(g Grid) (p Plan) {
+			for n := 1; g.After(p.Moves)[0].Busy > DefaultHot*cooledTo; n++ {
+				p = g.Busiest(&g[0], n)
+			}
+			return p
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			random, moves, bytes := rand.New(rand.NewPCG(1, 2)), 0, int64(0)
+			for b.Loop() {
+				for _, m := range plan(skewed(random)).Moves {
+					moves, bytes = moves+1, bytes+m.Bytes
+				}
+			}
+			b.ReportMetric(float64(moves)/float64(b.N), "moves")
+			b.ReportMetric(float64(bytes>>20)/float64(b.N), "MiB")
+		})
+	}
+}
+
+func TestWatchIgnoresBursts(t *testing.T) {
+	var w Watch
+	for i, busy := range []float64{0.9, 0.9, 0.1, 0.9, 0.9, 0.9} {
+		if got := w.Look(Grid{{ID: 4, Busy: busy}}, DefaultHot); (len(got) > 0) != (i == 5) {
+			t.Errorf("look %d found %v", i, got)
+		}
+	}
+}
+
+func TestDuration(t *testing.T) {
+	pace := Pace{MoveBytesPerSecond: 10, GroupBytesPerSecond: 20, Slots: 2, Overhead: time.Second}
+	one := Move{Service: Service{Bytes: 100}, To: 1}
+	for want, moves := range map[time.Duration][]Move{0: nil, 11 * time.Second: {one}, 22 * time.Second: {one, one, one, one}} {
+		if got := Duration(moves, pace); got != want {
+			t.Errorf("%d moves take %v, want %v", len(moves), got, want)
+		}
+	}
+}
