@@ -75,18 +75,18 @@ func (q *quorum) add(s standing) {
 	}
 }
 
-func (n *Node) enough(q quorum, waited bool) bool {
-	majority, disks := grid.Majority(n.Replicas), q.counted+q.restarted
+func (q quorum) enough(replicas, oldDisks int, waited bool) bool {
+	majority, disks := grid.Majority(replicas), q.counted+q.restarted
 	return q.counted >= majority ||
-		disks >= majority && disks+q.blank == n.Replicas ||
-		waited && disks >= majority+n.oldDisks()
+		disks >= majority && disks+q.blank == replicas ||
+		waited && disks >= majority+oldDisks
 }
 
-func (n *Node) oldDisks() int {
+func (n *Node) enough(q quorum, waited bool) bool {
 	if n.World.Elapsed() < n.trust.vouchedUntil {
-		return 0
+		return q.enough(n.Replicas, 0, waited)
 	}
-	return n.OldDisks
+	return q.enough(n.Replicas, n.OldDisks, waited)
 }
 
 // Trusted reports whether this replica has caught up, and counts.

@@ -1,0 +1,280 @@
+package host
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/machine"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// Moves and faults are told as stories in package sim. These tests put one group under a glass, and play
+// everyone else.
+
+// A bench is group 0, which runs the services a and b. The service far is on group 1.
+type bench struct {
+	t       testing.TB
+	store   *store.Store
+	machine *machine.Machine
+	host    *Host
+	now     grid.Time
+	numbers map[grid.GroupID]uint64
+	ran     []string
+	answers []grid.Answer
+	sent    []grid.Message
+}
+
+const a, b, far grid.ServiceID = 1, 2, 3
+
+func newBench(t testing.TB) *bench {
+	s, err := store.Open(vfs.NewMem(), "state", store.Options{CacheBytes: 1 << 20, BlockCacheBytes: 1 << 20, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	g := &bench{t: t, store: s, now: grid.Time(time.Hour), numbers: map[grid.GroupID]uint64{}}
+	g.open()
+	hash := sha256.Sum256([]byte("code"))
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: []byte("code")}}}).Encode())
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Module: hash[:]}, &control.Row{Service: 2, Address: "b", Epoch: 1, Module: hash[:]},
+		&control.Row{Service: 3, Address: "far", Owner: 1, Epoch: 1})
+	return g
+}
+
+func (g *bench) open() {
+	var err error
+	g.machine, err = machine.Open(0, g.store, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
+		g.host, err = Load(env, saved, Limits{}, func([]byte) (sandbox.Program, error) { return g, nil })
+		return g.host, err
+	})
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	g.machine.Lead(true)
+}
+
+func (g *bench) restart() {
+	c := g.machine.Cut()
+	if err := c.Write(); err != nil {
+		g.t.Fatal(err)
+	}
+	g.store.Finish(c)
+	g.open()
+}
+
+// Run is every service's handler. It writes the body and replies with what was there before.
+func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) {
+	old, _ := h.Get([]byte("k"))
+	old = slices.Clone(old)
+	if err := h.Put([]byte("k"), m.Body); err != nil {
+		return 0, err
+	}
+	switch string(m.Method) {
+	case "trap":
+		_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil)
+		return 1, sandbox.ErrTrap
+	case "slow":
+		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(old)
+	}
+	g.ran = append(g.ran, m.Self+":"+string(m.Body))
+	if string(m.Method) == "defer" {
+		_, err := h.Defer()
+		return 1, err
+	}
+	return 1, h.Reply(old)
+}
+
+func (g *bench) apply(in machine.Inputs) {
+	entry, err := machine.OpenEntry(machine.Entry(g.now, nil, in))
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	out, err := g.machine.Apply(entry)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	for _, f := range out.Frames {
+		for r := wire.Read(f.Data[1:]); r.More(); {
+			g.answers = append(g.answers, grid.Answer{})
+			g.answers[len(g.answers)-1].Read(&r)
+		}
+	}
+	for _, u := range out.Streams {
+		for _, slice := range u.Slices {
+			for r := wire.Read(slice.Data); r.More(); {
+				if m := new(grid.Message); m.Decode(r.Bytes()) == nil {
+					g.sent = append(g.sent, *m)
+				}
+			}
+		}
+	}
+}
+
+func (g *bench) stream(from grid.GroupID, messages ...[]byte) {
+	var slice []byte
+	for _, m := range messages {
+		slice = wire.Bytes(slice, m)
+	}
+	g.numbers[from]++
+	g.apply(machine.Inputs{}.Slice(from, g.numbers[from], slice))
+}
+
+func (g *bench) rows(rows ...*control.Row) {
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Rows: rows}}}).Encode())
+}
+
+func (g *bench) wait(d time.Duration) {
+	g.now = g.now.Add(d)
+	g.apply(nil)
+}
+
+func call(to grid.ServiceID, number, after uint64, method string) []byte {
+	m := grid.Message{Kind: grid.KindCall, To: to, Epoch: 1, From: far, Number: number, After: after, Method: []byte(method), Body: fmt.Append(nil, number)}
+	return m.Append(nil)
+}
+
+// client sends a call to a, and returns what the gateway has been told since it last looked.
+func (g *bench) client(number uint64, firstSent grid.Time, method string) string {
+	c := grid.ClientCall{To: a, Epoch: 1, Number: number, FirstSent: firstSent, Method: []byte(method), Body: fmt.Append(nil, number)}
+	g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+	return g.told()
+}
+
+func (g *bench) told() string {
+	names := map[grid.Status]string{
+		grid.Replied: "replied", grid.Rejected: "rejected", grid.NoReply: "no reply", grid.Expired: "expired",
+		grid.Gap: "gap", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
+	}
+	var told []string
+	for _, a := range g.answers {
+		told = append(told, strings.TrimSpace(fmt.Sprintf("%d %s %s", a.Number, names[a.Status], a.Body)))
+	}
+	g.answers = nil
+	return strings.Join(told, ", ")
+}
+
+func (g *bench) expect(got any, want string) {
+	g.t.Helper()
+	if fmt.Sprint(got) != want {
+		g.t.Fatalf("got %v, want %s", got, want)
+	}
+}
+
+func TestAnEarlyCallWaitsForTheOneItNamesThroughARestart(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 3, 2, "set"), call(a, 2, 1, "set"))
+	g.expect(g.ran, "[]")
+	g.restart()
+	g.stream(2, call(a, 1, 0, "set"))
+	g.expect(g.ran, "[a:1 a:2 a:3]")
+}
+
+func TestAFailedHandlerLeavesNoEffect(t *testing.T) {
+	g := newBench(t)
+	g.expect(g.client(1, g.now, "set"), "1 replied")
+	g.expect(g.client(2, g.now, "trap"), "2 rejected trap")
+	g.expect(g.client(3, g.now, "set"), "3 replied 1")
+	g.expect(len(g.sent), "0")
+}
+
+func TestAResendIsAnsweredFromItsRecordUntilThatExpires(t *testing.T) {
+	g := newBench(t)
+	first := g.now
+	g.client(1, first, "set")
+	g.expect(g.client(2, first, "set"), "2 replied 1")
+	g.restart()
+	g.expect(g.client(2, first, "set"), "2 replied 1")
+	g.wait(grid.OutcomeLife + time.Second)
+	g.expect(g.client(2, first, "set"), "2 expired")
+	g.wait(grid.SessionLife)
+	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(g.client(1, first, "set"), "1 expired")
+	g.expect(g.ran, "[a:1 a:2]")
+}
+
+func TestARefusalLeavesTheNumberFree(t *testing.T) {
+	g := newBench(t)
+	g.expect(g.client(1, g.now.Add(time.Hour), "set"), "1 bad stamp")
+	g.expect(g.client(2, g.now, "set"), "")
+	g.wait(grid.MaxGapWait + time.Second)
+	g.expect(g.told(), "2 unknown session")
+	g.expect(g.client(2, g.now, "set"), "")
+	g.expect(g.client(1, g.now, "set"), "1 replied, 2 replied 1")
+}
+
+func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
+	g := newBench(t)
+	g.expect(g.client(1, g.now, "defer"), "")
+	g.wait(grid.MaxReplyWait + time.Second)
+	g.expect(g.told(), "1 no reply")
+}
+
+func TestADeletedServiceStillKnowsWhatRan(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "set")
+	g.client(2, g.now, "set")
+	g.restart()
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
+	g.restart()
+	g.expect(g.client(2, g.now, "set"), "2 replied 1")
+	g.expect(g.client(3, g.now, "set"), "3 rejected the service has been deleted")
+}
+
+func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
+	g := newBench(t)
+	var flood [][]byte
+	for n := range uint64(1000) {
+		flood = append(flood, call(a, n+1, n, "slow"))
+	}
+	g.stream(1, flood...)
+	g.stream(1, call(b, 1001, 0, "set"))
+	g.expect(g.ran, "[b:1001]")
+	if waiting := g.host.rows[a].service.mail.len(); waiting < 990 {
+		t.Errorf("only %d of the slow calls are left: the entries overran their budget", waiting)
+	}
+}
+
+func TestOnlyTheRegistryChangesTheTable(t *testing.T) {
+	g := newBench(t)
+	rows := &control.Rows{Rows: []*control.Row{{Service: 1, Address: "a", Owner: 1, Epoch: 2}}}
+	g.stream(1, (&control.Message{Kind: &control.Message_Rows{Rows: rows}}).Encode())
+	g.expect(g.client(1, g.now, "set"), "1 replied")
+}
+
+// FuzzInputs holds that nothing another group or a gateway sends can stop the group, or its restart.
+func FuzzInputs(f *testing.F) {
+	f.Add(call(a, 1, 0, "set"))
+	f.Add(call(b, 5, 4, "defer"))
+	f.Add((&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: 1}).Append(nil))
+	f.Add((&grid.ClientCall{To: a, Epoch: 1, Number: 1, FirstSent: grid.Time(time.Hour), Method: []byte(grid.MethodImport)}).Append(nil))
+	f.Add((&control.Message{Kind: &control.Message_Changes{Changes: &control.Changes{Move: 1, Pairs: []byte{1, 'h'}}}}).Encode())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		g := newBench(t)
+		g.stream(1, input, input)
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, input)))
+		g.restart()
+		g.wait(time.Hour)
+	})
+}
+
+func FuzzLoad(f *testing.F) {
+	g := newBench(f)
+	g.stream(1, call(a, 2, 1, "set"))
+	g.client(2, g.now, "set")
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 2, Destination: 1}}}).Encode())
+	f.Add(g.host.Save())
+	f.Fuzz(func(t *testing.T, saved []byte) {
+		_, _ = Load(&machine.Env{Store: g.store}, saved, Limits{}, nil)
+	})
+}

@@ -1,0 +1,33 @@
+package transfer
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestAPageWithAnyBitFlippedIsRefused(t *testing.T) {
+	content := (&page{nonce: 5, image: 9, next: []byte("k"), pairs: []byte("some pairs")}).frame()[1:]
+	if _, err := decodePage(content); err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(content) {
+		damaged := bytes.Clone(content)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := decodePage(damaged); err == nil {
+			t.Errorf("bit %d went unnoticed", bit)
+		}
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add((&page{nonce: 5, verdict: soon}).frame()[1:])
+	f.Add((&fetch{nonce: 5, move: 3, maxBytes: 1 << 30, from: []byte("k")}).frame()[1:])
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if p, err := decodePage(content); err == nil && len(p.next) == 0 && p.next != nil {
+			t.Error("the end of a copy must be nil")
+		}
+		if f, err := decodeFetch(content); err == nil && (f.maxBytes < 0 || f.maxBytes > maxPageBytes) {
+			t.Errorf("a fetch may ask for %d bytes", f.maxBytes)
+		}
+	})
+}
