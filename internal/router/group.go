@@ -14,7 +14,8 @@ type group struct {
 	// suspect means that the leader's connection broke, that it denies leading, or that it has long been
 	// silent. Nothing is sent until it or a successor speaks: followers go on naming a dead leader, and
 	// resending on their word would loop.
-	suspect bool
+	suspect     bool
+	suspectedAt time.Duration
 
 	heard  time.Duration // from the leader, or when the group last had no work
 	probed time.Duration
@@ -66,6 +67,10 @@ func (r *Router) takeHint(g *group, from uint16, hint grid.Leadership) {
 		return
 	}
 	wasUsable, claims := g.usable(), hint.Known && hint.Index == from
+	if claims && g.suspect && r.now-g.suspectedAt >= longSilence {
+		// A group that an operator has revived from old disks may be back in a lower term.
+		g.leader = hint
+	}
 	switch {
 	case g.leader.Learn(hint), g.suspect && g.leads(from) && claims:
 		if !wasUsable {
@@ -80,7 +85,7 @@ func (r *Router) takeHint(g *group, from uint16, hint grid.Leadership) {
 
 func (r *Router) suspect(g *group) {
 	if g.usable() {
-		g.suspect = true
+		g.suspect, g.suspectedAt = true, r.now
 		r.counts.leaders.Add(-1)
 		r.probe(g)
 	}

@@ -70,6 +70,18 @@ func TestALostLeaderIsNotResentToOnAFollowersWord(t *testing.T) {
 	s.wantAttempts("0/0@1[2 3]")
 }
 
+func TestALeaderOfALowerTermIsBelievedInTheEnd(t *testing.T) {
+	s := newScript(t)
+	s.lead(node(0, 0), 0, 9)
+	s.Lost(node(0, 0))
+	s.call("a", 2)
+	s.lead(node(0, 1), 1, 3)
+	s.wantAttempts("")
+	s.pass(longSilence)
+	s.lead(node(0, 1), 1, 3)
+	s.wantAttempts("0/1@1[2]")
+}
+
 func TestOnlyACallThatCannotRunIsRefused(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2)
