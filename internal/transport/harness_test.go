@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"net"
@@ -174,6 +175,7 @@ func (p *pipe) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	if p.flip.Load() {
+		b = bytes.Clone(b)
 		b[len(b)-1] ^= 1
 	}
 	return p.to.Write(b)
