@@ -26,6 +26,7 @@ type arrival struct {
 	bytesPerSecond int64
 	paused         bool
 	copied         bool
+	sealed         bool
 	checkedAt      uint64 // the index at which digests were compared, until enough replicas are past it
 
 	// These are this replica's own.
@@ -131,6 +132,7 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	if m.Seal != nil {
 		h.env.Note("destination sealed")
 		h.compare(a, m.Seal)
+		a.sealed, h.choresChanged = true, h.choresChanged || a.hollow
 		prepared := &control.Prepared{Move: m.Move, Seal: m.Seal, DestinationIndex: h.env.Index}
 		h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
 	}

@@ -20,6 +20,8 @@ type Chores struct {
 	Reached []uint64
 	// Hollow is set while this replica lacks a copy that the group counts on.
 	Hollow bool
+	// Unprepared is set while that copy is of a move that the group has told the registry is prepared.
+	Unprepared bool
 }
 
 // A Copy is a space to fetch from another group.
@@ -65,6 +67,7 @@ func (h *Host) Chores() *Chores {
 			c.Reached = append(c.Reached, a.checkedAt)
 		}
 		c.Hollow = c.Hollow || a.hollow
+		c.Unprepared = c.Unprepared || a.hollow && a.sealed
 	}
 	for _, index := range h.settling {
 		c.Reached = append(c.Reached, index)

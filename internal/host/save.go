@@ -236,13 +236,13 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond)
 	b = wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.copied), a.checkedAt), a.hollow)
-	return appendSum(wire.Uint(b, a.service.id), a.service.sum)
+	return appendSum(wire.Uint(wire.Bool(b, a.sealed), a.service.id), a.service.sum)
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()),
-		paused: r.Bool(), copied: r.Bool(), checkedAt: r.Uint(), hollow: r.Bool(),
+		paused: r.Bool(), copied: r.Bool(), checkedAt: r.Uint(), hollow: r.Bool(), sealed: r.Bool(),
 		service: &service{host: h, id: grid.ServiceID(r.Uint()), space: arrivedSpace(move), sum: readSum(r)},
 	}
 	if a.copied && !a.hollow {

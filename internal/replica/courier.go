@@ -151,8 +151,10 @@ func (k *link) rewind(from uint64) {
 	}
 }
 
-func (k *link) unsent() []stream.Slice {
-	if k.flying >= flightBytes {
+// unsent returns the slices that may go now. The registry commits on the word Prepared, so a leader whose
+// own copy doesn't match the seal keeps that back: either a successor's does, or the move is aborted.
+func (c *courier) unsent(k *link) []stream.Slice {
+	if k.flying >= flightBytes || k.group == grid.Registry && c.r.state.chores.Unprepared {
 		return nil
 	}
 	return k.slices[k.sent-k.acked:]
@@ -161,8 +163,8 @@ func (k *link) unsent() []stream.Slice {
 // send sends what a link has. A frame is our term, our acknowledgement, a number from which we want the
 // peer's slices again or 0, and then slices from a number on.
 func (c *courier) send(k *link, want uint64) {
-	for k.leader.Known && (want != 0 || k.received > k.told || len(k.unsent()) > 0) {
-		slices, size := k.unsent(), 0
+	for k.leader.Known && (want != 0 || k.received > k.told || len(c.unsent(k)) > 0) {
+		slices, size := c.unsent(k), 0
 		for i, slice := range slices {
 			if size += len(slice.Data) + 4; size >= frameBytes {
 				slices = slices[:i+1]
@@ -218,7 +220,7 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 			k.askedFor, ask = k.queued+1, k.queued+1
 		}
 	}
-	if ask != 0 || k.told == 0 || !k.dirty && len(k.unsent()) > 0 {
+	if ask != 0 || k.told == 0 || !k.dirty && len(c.unsent(k)) > 0 {
 		c.send(k, ask)
 	}
 }
