@@ -108,14 +108,15 @@ func (n *Node) greet() {
 	}
 }
 
-// SetState tells the node how far its owner has applied the log, and whether that state is fit for use.
+// SetState tells the node how far its owner has applied the log, or 0 if it has no state, and whether that
+// state is fit to lead with. A state that isn't still counts: it may take a commit to make it fit again.
 func (n *Node) SetState(applied uint64, fit bool) {
 	t := &n.trust
 	t.fit, t.lag = fit, n.commit-min(n.commit, applied)
 	if n.Leading() && t.proven >= t.fence {
 		t.admitted = true
 	}
-	if t.recovering && t.admitted && fit && t.lag <= caughtUpEntries {
+	if t.recovering && t.admitted && applied != 0 && t.lag <= caughtUpEntries {
 		n.Event("admitted")
 		t.recovering, t.blank = false, false
 		if n.Log.Damaged() {
