@@ -17,7 +17,7 @@ type clients struct {
 	sessions []*session
 	open     int        // calls that have no outcome yet
 	outcomes []*outcome // of tasks
-	forgot   bool       // some task never replies
+	forgot   bool       // some deferred reply will never be given
 }
 
 // A session is one client's calls to one service.
@@ -168,15 +168,4 @@ func (c *clients) pending() string {
 		}
 	}
 	return ""
-}
-
-// callAndWait makes one call in a session of its own, and returns the reply.
-func (s *simulation) callAndWait(to *service, method string, body []byte) *outcome {
-	c := s.call(s.newSession(to), method, body, func(*outcome) {})
-	s.await(patience, func() string { return unless(c.outcome != nil, "a call to "+to.address+" has no outcome") })
-	if c.outcome.status != grid.Replied {
-		s.fail("%s answered %s with status %d: %s", to.address, method, c.outcome.status, c.outcome.body)
-		s.pass(0)
-	}
-	return c.outcome
 }

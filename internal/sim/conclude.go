@@ -26,10 +26,7 @@ func (s *simulation) conclude() {
 	s.await(patience, s.operator.pending)
 	s.resumeMoves()
 	s.awaitMoves(patience)
-	if s.clients.forgot {
-		s.await(patience+grid.MaxReplyWait, s.clients.pending)
-	}
-	s.await(patience, s.clients.pending)
+	s.await(s.callPatience(), s.clients.pending)
 	s.readDiaries()
 	s.await(freedWithin, s.unfinishedBusiness)
 	s.await(patience, s.unreadyReplicas)
@@ -41,6 +38,14 @@ func (s *simulation) conclude() {
 		s.fail("%w", err)
 	}
 	s.reached["calls checked"] += len(a.outcomes)
+}
+
+// callPatience allows for the deadline of a reply that will never be given, if there is one.
+func (s *simulation) callPatience() time.Duration {
+	if s.clients.forgot {
+		return patience + grid.MaxReplyWait
+	}
+	return patience
 }
 
 // excusable reports whether the run has given the platform this reason to stop a handler.
@@ -104,7 +109,7 @@ func (s *simulation) awaitMoves(limit time.Duration) {
 
 // readDiaries reads until every service waits for nothing, and none has written since it was last read.
 func (s *simulation) readDiaries() {
-	s.await(patience, func() (pending string) {
+	s.await(s.callPatience(), func() (pending string) {
 		for _, c := range s.services {
 			if c.doomed {
 				continue

@@ -19,7 +19,6 @@ type group struct {
 	id      grid.GroupID
 	members []*member
 	traces  map[uint64]uint64 // by index
-	strayed bool              // one of its replicas has diverged
 }
 
 // tolerates reports whether the promises still bind if these members go down and, if spoil, come back with
@@ -38,8 +37,6 @@ func (g *group) tolerates(down []*member, spoil bool) bool {
 	majority := grid.Majority(len(g.members))
 	return bad <= len(g.members)-majority && (steady >= majority || bad <= oldDisks)
 }
-
-func (g *group) mayHoldStrays() bool { return g.strayed }
 
 // leader returns the running member that leads in the highest term, or nil.
 func (g *group) leader() (leader *member) {

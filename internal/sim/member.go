@@ -140,7 +140,7 @@ func (s *simulation) reopenStopped() {
 func (m *member) stoppedBy(err error) {
 	m.s.say("%v has stopped: %v", m.id, err)
 	m.s.count("replica stopped itself")
-	if errors.Is(err, replica.ErrFormat) || !m.excused && !m.spoiled && !m.group.mayHoldStrays() {
+	if errors.Is(err, replica.ErrFormat) || !m.excused && !m.spoiled {
 		m.s.fail("replica %v stopped for no fault of its own: %w", m.id, err)
 	}
 	m.excused = false
@@ -176,7 +176,7 @@ func (m *member) agrees() bool {
 }
 
 func (m *member) event(name string) {
-	if m.running() {
+	if opening := m.life == nil; opening || m.running() {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
 	}
@@ -195,7 +195,7 @@ func (m *member) ask(q *control.Question) (report *control.Report) {
 
 // Wrote implements witness.Observer. It catches a fork in the act, even in a service that is later deleted.
 func (m *member) Wrote(service string, head witness.Mark) {
-	if !m.running() || m.stray.since != 0 {
+	if !m.running() || m.stray.since != 0 || m.stop.Load() != nil {
 		return
 	}
 	id, here := lineID{service, head.Line}, authorship{m.id.Group, head}
@@ -218,6 +218,7 @@ func (m *member) Failed(address string, number uint64, kind sandbox.Kind, err er
 	if !m.s.excusable(err.Error()) {
 		m.s.fail("promise 1: a handler of %s was stopped: %w", address, err)
 	}
+	m.s.clients.forgot = true // the handler may have owed a reply
 	m.s.service(address).unwritten[loose{kind, number}] = true
 }
 
@@ -228,7 +229,6 @@ func (m *member) Stray() bool {
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
 	m.stray = stray{since: m.applied + 1}
-	m.group.strayed = true
 	return true
 }
 

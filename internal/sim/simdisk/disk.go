@@ -131,7 +131,7 @@ func (d *Disk) Damage(r *rand.Rand) string {
 		must(d.files.RemoveAll(stateDir))
 		return "store removed"
 	case how == 1:
-		d.spoilTables(stateDir)
+		d.spoilTables(func(table []byte) { copy(table, bytes.Repeat([]byte{0xa5}, len(table))) })
 		return "store's tables overwritten"
 	case how == 2 || len(logs) == 0:
 		must(d.files.RemoveAll(logDir))
@@ -158,12 +158,21 @@ func (d *Disk) Damage(r *rand.Rand) string {
 	return "log bit flipped"
 }
 
-func (d *Disk) spoilTables(dir string) {
-	for _, name := range list(d.files, dir) {
-		if info, err := d.files.Stat(name); err == nil && info.IsDir() {
-			d.spoilTables(name)
-		} else if err == nil && strings.HasSuffix(name, ".sst") {
-			write(d.files, name, bytes.Repeat([]byte{0xa5}, int(info.Size())))
+// Rot flips a bit in the middle of each of the store's tables. When that is noticed depends on Pebble's
+// goroutines, so a run with rot doesn't replay exactly.
+func (d *Disk) Rot() {
+	d.spoilTables(func(table []byte) { table[len(table)/2] ^= 1 })
+	d.settle()
+}
+
+func (d *Disk) spoilTables(spoil func(table []byte)) {
+	for _, name := range list(d.files, stateDir) {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
+		if table := read(d.files, name); len(table) > 0 {
+			spoil(table)
+			write(d.files, name, table)
 		}
 	}
 }

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/sim/witness"
+)
+
+func TestTheFlipAtScale(t *testing.T) {
+	const groups, oldOwner, second, third = 48, 0, 1, 2
+	story(t, calm(groups, 1), func(s *simulation) {
+		services := s.deploy(groups)
+		star, fans := services[0], services[1:]
+		callStar := func(n int) {
+			for _, fan := range fans {
+				s.ask(fan, relay(star, n))
+			}
+			s.awaitCalls()
+		}
+		callStar(1)
+
+		// While the service is frozen, each of the other 47 groups queues 2,000 calls toward its owner.
+		first, thaw := s.freeze(star, second)
+		release := s.sever(func(from, to grid.NodeID) bool { return from.Group < groups && to.Group == oldOwner })
+		callStar(1000)
+		callStar(1000)
+
+		// It moves twice, and the groups that take no part hear of neither move.
+		var hear []func()
+		for g := grid.GroupID(third + 1); g < groups; g++ {
+			hear = append(hear, s.cutLinks(grid.Registry, g))
+		}
+		thaw()
+		s.expectDone(first)
+		for i, mend := range hear {
+			if i == len(hear)/3 {
+				release()
+			}
+			if i == len(hear)/2 {
+				s.move(star, third)
+			}
+			mend()
+			callStar(1) // by the old route, the middle one or the new, all at once
+			s.pass(200 * time.Millisecond)
+		}
+
+		s.readDiaries()
+		for _, fan := range fans {
+			calls := 0
+			for _, line := range fan.diary {
+				if line.Deed == witness.Called {
+					calls++
+				}
+			}
+			s.expect(calls == 2001+len(hear), "%s could make only %d calls", fan.address, calls)
+		}
+		s.expect(s.reached["event: forwarded"] >= 47*2000, "only %d calls were forwarded", s.reached["event: forwarded"])
+	})
+}
+
+func TestFiveHundredMovesAtOnceWithSwapsAndCycles(t *testing.T) {
+	const groups = 5
+	story(t, calm(groups, 3), func(s *simulation) {
+		services := s.deploy(500) // service i is on group i%5
+		for i, c := range services {
+			s.fill(c, map[bool]int{true: 100 << 10, false: 1 << 10}[i%25 == 0])
+		}
+		s.awaitCalls()
+		s.hostile, s.setup.callGap, s.setup.keys = true, 2*time.Millisecond, 16
+		s.chatter()
+
+		order := new(apiv1.OrderRequest)
+		for i := 0; i < 200; i += 2 {
+			order.Swaps = append(order.Swaps, &apiv1.Swap{A: services[i].address, B: services[i+1].address})
+		}
+		for i := 200; i < 500; i++ {
+			order.Moves = append(order.Moves, to(services[i], grid.GroupID((i+1)%groups)))
+		}
+		accepted := s.give(order).Moves
+		s.expect(len(accepted) == 500, "%d moves were accepted", len(accepted))
+		s.awaitMoves(20 * time.Second)
+		for _, m := range accepted {
+			s.expectDone(m.Id)
+		}
+	})
+}
+
+func TestAThousandMovesOfOneServiceCostNoMoreThanTheFirst(t *testing.T) {
+	story(t, calm(3, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		nomad, friend := services[0], services[1]
+		stop := s.keepCalling(friend, 200*time.Millisecond, relay(nomad, 1))
+
+		var took [10]time.Duration // each hundred
+		for i := range 1000 {
+			began := s.Now()
+			s.move(nomad, grid.GroupID((i+1)%3))
+			took[i/100] += s.Now() - began
+		}
+		stop()
+		s.expect(took[9] < 2*took[0], "the moves grew slower: %v", took)
+	})
+}
+
+func TestAMoveToAGroupWithNoMajorityAbortsAndTheSourceServes(t *testing.T) {
+	for _, phase := range []string{phaseBegin, phaseCopying, phaseFollowing, phaseFrozen} {
+		t.Run(phase, func(t *testing.T) {
+			story(t, calm(2, 3), func(s *simulation) {
+				mover := s.deployOn(0)[0]
+				s.fill(mover, 300<<10)
+				s.awaitCalls()
+				stop := s.keepCalling(mover, 100*time.Millisecond, witness.Task{Writes: 1})
+				s.when(phase, func(*sighting) { s.killMajority(s.groups[1].members[0]) })
+
+				s.expectAborted(s.startMove(mover, 1))
+				o := s.outcomeOf(s.ask(mover, witness.Task{}))
+				s.expect(o.route == grid.Route{Owner: 0, Epoch: 1}, "the service runs at %v", o.route)
+				s.expect(s.longestWait(mover, 0) < 5*time.Second, "a call waited %v", s.longestWait(mover, 0))
+				stop()
+			})
+		})
+	}
+}
+
+func TestAnOverloadedGroupStillGivesAServiceAway(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0)
+		hog, mover := services[0], services[1]
+		from := s.newSession(hog)
+		for range 500 {
+			s.perform(from, witness.Task{Work: 50 * time.Millisecond})
+		}
+		s.move(mover, 1)
+		s.expect(s.clients.open > 0, "the move waited for the backlog")
+	})
+}

@@ -1,0 +1,78 @@
+package main
+
+var mutants = []mutant{
+	{"skip-fsync", []edit{{
+		"internal/wal/file.go",
+		"	return f.SyncData()\n",
+		"	if len(p) == blockBytes && offset == 0 {\n		return f.SyncData() // the label\n	}\n	return nil\n",
+	}, {
+		"internal/replica/disk.go",
+		"errors.Join(consensus.Found(log, machine.FirstIndex), log.Close())\n",
+		"errors.Join(consensus.Found(log, machine.FirstIndex), log.Close(), func() error { l, err := cfg.openLog(); return errors.Join(err, l.Close()) }())\n",
+	}}},
+	{"acknowledge-before-the-write", []edit{{
+		"internal/consensus/consensus.go",
+		"	n.flushing = true\n",
+		"	n.flushing = true\n	early := responses\n	responses = nil\n	n.Lane.Do(func() { n.deliver(early); n.Changed() })\n",
+	}}},
+	{"wiped-replica-votes", []edit{{
+		"internal/consensus/trust.go",
+		"	return q.counted >= majority ||",
+		"	return disks+q.blank >= majority ||",
+	}}},
+	{"trust-a-restarted-disk", []edit{{
+		"internal/consensus/trust.go",
+		"	return q.counted >= majority ||",
+		"	return disks >= majority ||",
+	}}},
+	{"thaw-on-a-timeout", []edit{{
+		"internal/host/departure.go",
+		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }",
+		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.stage == frozen && (s.host.env.Now.Sub(s.leaving.frozenAt) < time.Second || s.host.rows[s.id].Owner != s.host.env.Group)\n}",
+	}}},
+	{"leave-client-records-behind", []edit{{
+		"internal/host/arrival.go",
+		"	h.adopt(a.service)\n",
+		"	a.service.sessions.rows = nil\n	h.adopt(a.service)\n",
+	}}},
+	{"leave-timers-behind", []edit{{
+		"internal/host/arrival.go",
+		"	h.adopt(a.service)\n",
+		"	for _, t := range append([]timerSlot(nil), a.service.sortedTimers()...) {\n		a.service.cancelTimer(t.name)\n	}\n	h.adopt(a.service)\n",
+	}}},
+	{"run-an-early-call", []edit{{
+		"internal/host/calls.go",
+		"c.lastRun < m.After {",
+		"false && c.lastRun < m.After {",
+	}}},
+	{"forget-a-caller-unasked", []edit{{
+		"internal/host/calls.go",
+		"; !unanswered {",
+		"; true || !unanswered {",
+	}}},
+	{"drop-held-calls", []edit{{
+		"internal/host/departure.go",
+		"	for message := range s.mail.all {\n		h.forward(r, message)\n	}\n",
+		"",
+	}}},
+	{"take-a-slice-twice", []edit{{
+		"internal/stream/stream.go",
+		"	if number != e.received+1 {\n		return false\n",
+		"	if number != e.received+1 {\n		return number == e.received\n",
+	}}},
+	{"journal-misses-deletes", []edit{{
+		"internal/host/departure.go",
+		"		if key[0] != tagHead {\n			changes.Pairs",
+		"		if _, present := h.env.Store.Get(s.space, []byte(key)); present && key[0] != tagHead {\n			changes.Pairs",
+	}}},
+	{"cut-the-log-ahead-of-the-checkpoint", []edit{{
+		"internal/replica/replica.go",
+		"min(r.state.checkpoint, r.node.Commit(), spare)",
+		"min(r.state.applied, r.node.Commit(), spare)",
+	}}},
+	{"take-over-without-a-copy", []edit{{
+		"internal/host/arrival.go",
+		"	if a.hollow {\n		h.env.Fail(ErrMissedCopy)",
+		"	if false {\n		h.env.Fail(ErrMissedCopy)",
+	}}},
+}

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/replica"
+	"meridian/internal/sim/witness"
+	"meridian/internal/world"
+)
+
+func TestAGroupDownForTenMinutesLeavesTheOthersBoundedAndUnharmed(t *testing.T) {
+	const backlog = 64 << 10
+	shape := calm(3, 3)
+	shape.limits.BacklogBytes = backlog
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.CheckpointBytes, t.KeepLogBytes = 64<<10, 64<<10
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 0, 1, 2)
+		stubborn, bystander, friend, absent := services[0], services[1], services[2], services[3]
+		s.cutPower(s.groups[2].members)
+		stopStubborn := s.keepCalling(stubborn, 500*time.Millisecond, relay(absent, 10))
+		stopBystander := s.keepCalling(bystander, 500*time.Millisecond, witness.Task{Ending: witness.AfterCalls, Path: []string{friend.address}, Fan: 1})
+
+		for range 10 {
+			s.pass(time.Minute)
+			for _, m := range s.groups[0].members {
+				s.expect(m.disk.LogBytes() < 1<<20, "the log of %v has grown to %d bytes", m.id, m.disk.LogBytes())
+			}
+			health := s.groups[0].leader().ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
+			for _, stream := range health.Streams {
+				s.expect(stream.Bytes < 2*backlog, "%d bytes wait for group %d", stream.Bytes, stream.Group)
+			}
+		}
+		stopStubborn()
+		stopBystander()
+		s.expectEvent("no room for a call")
+		s.expect(s.longestWait(bystander, 0) < 200*time.Millisecond, "a bystander waited %v", s.longestWait(bystander, 0))
+	})
+}
+
+func TestCatchUpResumesWhereItWasInterrupted(t *testing.T) {
+	const stateBytes = 8 << 20
+	shape := calm(1, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.CheckpointBytes, t.KeepLogBytes, t.PageBytes = 16<<10, 1<<10, 2<<10
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		big := s.deployOn(0)[0]
+		s.fill(big, stateBytes)
+		stop := s.keepCalling(big, 10*time.Millisecond, witness.Task{})
+		s.pass(5 * time.Second)
+
+		newcomer, fetched := s.follower(s.groups[0]), 0
+		s.Tap = func(_, to grid.NodeID, frame []byte) {
+			if to == newcomer.id && grid.FrameKind(frame[0]) == grid.FramePage {
+				fetched += len(frame)
+			}
+		}
+		newcomer.hardware.Drag[world.Background] = 10 * time.Millisecond
+		s.wipe(newcomer)()
+		for _, share := range []int{1, 2, 3} {
+			s.await(patience, func() string { return unless(fetched > share*stateBytes/4, "the catch-up has stopped") })
+			newcomer.cutPower()
+			newcomer.start()
+		}
+		s.await(patience, s.unreadyReplicas)
+		stop()
+		s.expect(fetched < stateBytes*3/2, "%d bytes were fetched for a state of %d", fetched, stateBytes)
+	})
+}
+
+func TestLosingALeaderCostsItsCallersUnderASecond(t *testing.T) {
+	for name, lose := range map[string]func(*simulation, *member) func(){
+		"killed": (*simulation).killOne, "power cut": (*simulation).cutPowerOfOne,
+		"cut off": (*simulation).cutOff, "stopped": (*simulation).stopGently,
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, calm(1, 7), func(s *simulation) {
+				busy := s.deployOn(0)[0]
+				stop := s.keepCalling(busy, 20*time.Millisecond, witness.Task{Writes: 1})
+				for range 5 {
+					undo := lose(s, s.groups[0].leader())
+					s.pass(2 * time.Second)
+					undo()
+					s.await(patience, s.unreadyReplicas)
+					s.pass(time.Second)
+				}
+				stop()
+				s.expect(s.longestWait(busy, 0) < time.Second, "a call waited %v", s.longestWait(busy, 0))
+			})
+		})
+	}
+}
+
+// Plain Raft loses the call here: the wiped replica and those that missed it are a majority.
+func TestAWipedReplicaDoesNotHelpToForgetACall(t *testing.T) {
+	for name, spoil := range map[string]func(*simulation, *member) func(){"wiped": (*simulation).wipe, "rewound": (*simulation).rewind} {
+		t.Run(name, func(t *testing.T) {
+			story(t, calm(1, 3), func(s *simulation) {
+				keeper, g := s.deployOn(0)[0], s.groups[0]
+				s.takeBackups()
+				leader, absent := g.leader(), s.follower(g)
+				witnessed := g.members[3-leader.id.Index-absent.id.Index]
+
+				mendAbsent := s.cutOff(absent)
+				s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+				mendLeader := s.cutOff(leader)
+				spoil(s, witnessed)()
+				mendAbsent()
+
+				late := s.ask(keeper, witness.Task{Writes: 1})
+				s.pass(20 * time.Second)
+				s.expect(late.outcome == nil, "the group went on without the only replica that has the first call")
+				mendLeader()
+			})
+		})
+	}
+}
+
+func TestADivergedReplicaIsRebuiltAndSaysSo(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			story(t, calm(1, 3), func(s *simulation) {
+				keeper, odd := s.deployOn(0)[0], s.groups[0].leader()
+				if role == "follower" {
+					odd = s.follower(s.groups[0])
+				}
+				s.diverge(odd)
+				stop := s.keepCalling(keeper, 50*time.Millisecond, witness.Task{Writes: 1})
+				s.await(patience, s.unreadyReplicas)
+				stop()
+				s.expect(odd.replica.Health().LastRepair != "", "the repair is not reported")
+			})
+		})
+	}
+}
+
+func TestARottenBlockStopsAReplicaWhichThenHeals(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		keeper := s.deployOn(0)[0]
+		s.fill(keeper, 1<<20)
+		s.pass(30 * time.Second) // until it is all in a checkpoint
+
+		rotten := s.follower(s.groups[0])
+		rotten.excused = true
+		s.spoil(rotten, rotten.disk.Rot)()
+		s.await(patience, s.unreadyReplicas)
+		s.readDiaries() // which reads every block
+		s.expectEvent("damaged state set aside")
+	})
+}

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	cores := runtime.GOMAXPROCS(0)
+	sweep := Sweep{First: 1, Seeds: min(15*cores, 400), Workers: cores, MaxFailures: 3}
+	if testing.Short() {
+		sweep.Seeds = cores
+	}
+	for _, r := range sweep.Run(t.Context()).Failures {
+		t.Errorf("meridian sim --seed %d --log\n%v", r.Seed, r.Err)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	cores := runtime.GOMAXPROCS(0)
+	traces := map[uint64]uint64{}
+	sweep := Sweep{First: 1001, Seeds: 2 * cores, Workers: cores, Done: func(r Result) {
+		if first, ok := traces[r.Seed]; ok && first != r.Trace {
+			t.Errorf("seed %d ran in two ways", r.Seed)
+		}
+		traces[r.Seed] = r.Trace
+	}}
+	sweep.Run(t.Context())
+	sweep.Run(t.Context())
+}
