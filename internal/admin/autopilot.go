@@ -54,7 +54,8 @@ func (s *Server) Run(ctx context.Context) {
 // glance returns how busy the groups are, without their services.
 func (s *Server) glance(ctx context.Context, groups []*apiv1.Group) balance.Grid {
 	return inParallel(groups, func(g *apiv1.Group) balance.Group {
-		return balance.Group{ID: g.Group, Busy: s.load(ctx, g.Group, new(control.LoadQuestion), queryTimeout).GetBusy()}
+		load := s.load(ctx, g.Group, new(control.LoadQuestion), queryTimeout)
+		return balance.Group{ID: g.Group, Busy: load.GetBusy(), Waiting: load.GetWaiting()}
 	})
 }
 

@@ -66,22 +66,36 @@ func (s *Server) landscape(ctx context.Context, ofInterest func(group uint32) bo
 			continue
 		}
 		group := balance.Group{ID: g.Group, Count: int(loads[i].Services), Bytes: loads[i].Bytes, Closed: g.Draining}
-		demand := 0.0
+		demand, scale := believe(loads[i])
 		for _, load := range loads[i].Top {
 			m := moving[load.Service]
 			_, pinned := slices.BinarySearch(survey.Pinned, load.Service)
-			service := balance.Service{Address: load.Address, Busy: load.Busy, Bytes: load.Bytes, Pinned: pinned, Fixed: m != nil}
+			service := balance.Service{Address: load.Address, Busy: load.Busy * scale, Bytes: load.Bytes, Pinned: pinned, Fixed: m != nil}
 			if m != nil && m.Source == g.Group {
 				underWay = append(underWay, balance.Move{Service: service, From: m.Source, To: m.Destination})
 			}
 			group.Services, land.ids[load.Address] = append(group.Services, service), load.Service
-			demand += load.Busy
 		}
-		group.Busy = max(loads[i].Busy, demand)
+		group.Busy = demand
 		land.grid = append(land.grid, group)
 	}
 	land.grid = land.grid.After(underWay)
 	return land, nil
+}
+
+// maxDemand bounds what a group is believed to be asked for, in multiples of what it gets done. Demand is guessed
+// from the growth of mailboxes, and a burst would make every service look too large to fit anywhere.
+const maxDemand = 2
+
+// believe returns a group's demand, and the factor that makes its services' add up to no more.
+func believe(load *control.Load) (demand, scale float64) {
+	for _, service := range load.Top {
+		demand += service.Busy
+	}
+	if limit := maxDemand * load.Busy; demand > limit {
+		return limit, limit / demand
+	}
+	return max(demand, load.Busy), 1
 }
 
 func (land *landscape) group(id uint32) (*balance.Group, error) {

@@ -26,7 +26,8 @@ type Group struct {
 	Busy     float64 // above 1 if work is piling up
 	Count    int
 	Bytes    int64
-	Closed   bool // it takes no services
+	Waiting  int64 // calls that have not run yet
+	Closed   bool  // it takes no services
 	Services []Service
 }
 

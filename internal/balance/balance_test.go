@@ -73,6 +73,13 @@ func TestRebalance(t *testing.T) {
 	// A service that would only make another group hot stays, and its neighbours leave.
 	g[0] = group(0, Service{Address: "hog", Busy: 0.9}, Service{Address: "neighbour", Busy: 0.05})
 	expect(t, g.Rebalance(unlimited), "neighbour>2", "group 0 stays at 90%")
+
+	// In a warm grid, a hot group keeps its load, but a saturated one shares it out.
+	tenth := Service{Address: "s", Busy: 0.1}
+	g = Grid{group(0, slices.Repeat([]Service{tenth}, 9)...), {ID: 1, Busy: 0.65}, {ID: 2, Busy: 0.66}}
+	expect(t, g.Rebalance(unlimited), "", "no other group has room")
+	g[0] = group(0, append(slices.Repeat([]Service{tenth}, 12), Service{Address: "crumb", Busy: 0.001})...)
+	expect(t, g.Rebalance(unlimited), "s>1 s>2 s>1 s>2", "stays at 80%")
 }
 
 // apply returns the grid with its services moved.
@@ -86,6 +93,7 @@ func apply(g Grid, moves []Move) Grid {
 	return g
 }
 
+// Only a service that a saturated group has pushed into the heat may move on from there.
 func TestRebalancingAgainMovesNothingTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var g Grid
@@ -101,13 +109,14 @@ func TestRebalancingAgainMovesNothingTwice(t *testing.T) {
 		}
 		moved := make(map[string]bool)
 		for range 5 {
+			emergency := slices.ContainsFunc(g, func(group Group) bool { return group.Busy >= saturated })
 			p := g.Rebalance(unlimited)
 			g = apply(g, p.Moves)
 			for _, m := range p.Moves {
-				if moved[m.Address] || m.Pinned || g.Find(m.To).Busy > DefaultHot {
+				if busy := g.Find(m.To).Busy; moved[m.Address] || m.Pinned || busy >= saturated || busy > DefaultHot && !emergency {
 					t.Fatalf("%+v was moved twice, is pinned, or has made a group hot", m)
 				}
-				moved[m.Address] = true
+				moved[m.Address] = g.Find(m.To).Busy <= DefaultHot
 			}
 		}
 	})
@@ -156,10 +165,11 @@ func BenchmarkRelief(b *testing.B) {
 	}
 }
 
-func TestWatchIgnoresBursts(t *testing.T) {
+func TestWatchIgnoresBurstsAndRecoveries(t *testing.T) {
 	var w Watch
-	for i, busy := range []float64{0.9, 0.9, 0.1, 0.9, 0.9, 0.9} {
-		if got := w.Look(Grid{{ID: 4, Busy: busy}}, DefaultHot); (len(got) > 0) != (i == 5) {
+	looks := []Group{{Busy: 0.9}, {Busy: 0.1}, {Busy: 1, Waiting: 9000}, {Busy: 1, Waiting: 6000}, {Busy: 1, Waiting: 3000}, {Busy: 1, Waiting: 3000}, {Busy: 1, Waiting: 3100}}
+	for i, g := range looks {
+		if got := w.Look(Grid{g}, DefaultHot); (len(got) > 0) != (i == len(looks)-1) {
 			t.Errorf("look %d found %v", i, got)
 		}
 	}

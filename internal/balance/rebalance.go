@@ -23,6 +23,14 @@ const (
 	filledTo = 0.9
 )
 
+// A saturated group's queues grow without end, which is worse than any heat. If the grid as a whole is warm, it
+// may therefore fill others to a little above the mean, though never so far that they could do the same.
+const (
+	saturated      = 0.95
+	emergencySlack = 0.05
+	emergencyFill  = 0.9
+)
+
 const (
 	// moveCostBytes is what any move costs beside its bytes, in the same coin: its messages and its freeze.
 	moveCostBytes = 1 << 20
@@ -46,9 +54,13 @@ func (g Grid) Rebalance(limits Limits) Plan {
 		}
 	}
 	slices.SortStableFunc(hot, func(a, b *Group) int { return cmp.Compare(b.Busy, a.Busy) })
-	target := max(limits.Hot*cooledTo, total/float64(max(open, 1)))
+	mean := total / float64(max(open, 1))
 	for _, group := range hot {
-		r.cool(group, min(target, limits.Hot*filledTo))
+		ceiling := limits.Hot * filledTo
+		if group.Busy >= saturated {
+			ceiling = max(ceiling, min(mean+emergencySlack, emergencyFill))
+		}
+		r.cool(group, min(max(limits.Hot*cooledTo, mean), ceiling), ceiling)
 	}
 	if len(hot) == 0 {
 		r.plan.note("no group is busier than %.0f%%", 100*limits.Hot)
@@ -62,7 +74,7 @@ type rebalancing struct {
 	plan Plan
 }
 
-func (r *rebalancing) cool(from *Group, target float64) {
+func (r *rebalancing) cool(from *Group, target, ceiling float64) {
 	services := from.busiestFirst(func(s Service) bool { return free(s) && s.Busy >= minRelief })
 	// Load beyond what has to go is no relief, so it doesn't make a large service a bargain.
 	excess := from.Busy - target
@@ -70,14 +82,20 @@ func (r *rebalancing) cool(from *Group, target float64) {
 	slices.SortStableFunc(services, func(a, b Service) int { return cmp.Compare(worth(b), worth(a)) })
 
 	why := "its other load is pinned, has just moved, or is spread too thin"
+	// When room runs out, what is left of it isn't worth a crowd of moves of next to nothing.
+	crumb := 0.0
 	for _, s := range services {
 		switch to := r.grid.coolest(from.ID); {
 		case from.Busy <= target:
-			return
+			why = "the grid as a whole is that busy: add a group"
+		case s.Busy < crumb:
 		case r.left.Moves <= 0 || s.Bytes > r.left.Bytes:
 			why = "more moves would be beyond the limits"
-		case to == nil || to.Busy+s.Busy > r.left.Hot*filledTo:
+		case to == nil || to.Busy+s.Busy > ceiling:
 			why = "no other group has room for more of its load"
+			if to != nil && crumb == 0 && s.Busy <= ceiling/4 {
+				crumb = s.Busy / 10
+			}
 		default:
 			m := Move{s, from.ID, to.ID}
 			r.plan.Moves = append(r.plan.Moves, m)
@@ -89,27 +107,4 @@ func (r *rebalancing) cool(from *Group, target float64) {
 	if from.Busy > r.left.Hot {
 		r.plan.note("group %d stays at %.0f%%: %s", from.ID, 100*from.Busy, why)
 	}
-}
-
-// A Watch tells an overload from a burst, for the autopilot. Its zero value has seen nothing.
-type Watch struct {
-	streaks map[uint32]int
-}
-
-// Patience is how many looks in a row must find a group hot.
-const Patience = 3
-
-// Look takes the latest loads, and returns the groups that have stayed hot.
-func (w *Watch) Look(g Grid, hot float64) (overloaded []uint32) {
-	streaks := make(map[uint32]int)
-	for _, group := range g {
-		if group.Busy > hot {
-			streaks[group.ID] = w.streaks[group.ID] + 1
-		}
-		if streaks[group.ID] >= Patience {
-			overloaded = append(overloaded, group.ID)
-		}
-	}
-	w.streaks = streaks
-	return overloaded
 }

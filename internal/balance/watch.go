@@ -1,0 +1,35 @@
+package balance
+
+// A Watch tells the autopilot which groups need relief: not those in a burst, nor those that are only
+// working off a backlog, as they are after relief. Its zero value has seen nothing.
+type Watch struct {
+	last map[uint32]look
+}
+
+type look struct {
+	streak  int // of looks that found the group hot
+	waiting int64
+}
+
+const (
+	// patience is how many looks in a row must find a group hot. Loads are averages of a few seconds already.
+	patience = 2
+	// A backlog is being worked off if it is at least this long, and has shrunk by a twentieth.
+	minBacklog = 1000
+)
+
+// Look takes the latest loads, and returns the groups that have stayed hot.
+func (w *Watch) Look(g Grid, hot float64) (overloaded []uint32) {
+	looks := make(map[uint32]look)
+	for _, group := range g {
+		last, now := w.last[group.ID], look{waiting: group.Waiting}
+		if recovering := last.waiting >= minBacklog && now.waiting < last.waiting-last.waiting/20; group.Busy > hot && !recovering {
+			now.streak = last.streak + 1
+		}
+		if looks[group.ID] = now; now.streak >= patience {
+			overloaded = append(overloaded, group.ID)
+		}
+	}
+	w.last = looks
+	return overloaded
+}
