@@ -1,0 +1,118 @@
+package promises
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A request is one attempt at a call, as docs/http.md describes it.
+type request struct {
+	gateway, service, method, body string
+	identity                       string
+	received                       uint64
+	timeout                        time.Duration // the gateway's; the client waits a little longer
+	hangUp                         bool          // the client leaves at the timeout, and the gateway doesn't know it
+}
+
+// post makes one request, and says what the documents let a client conclude from the response.
+func (r *run) post(ctx context.Context, q request) Attempt {
+	patience := q.timeout + time.Second
+	if q.hangUp {
+		patience, q.timeout = q.timeout, 30*time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, q.gateway+"/v1/call/"+q.service+"/"+q.method, strings.NewReader(q.body))
+	if err != nil {
+		return Attempt{Result: Garbled, Body: err.Error()}
+	}
+	req.GetBody = nil // or net/http might resend it, and hide an attempt from the record
+	req.Header.Set("Meridian-Timeout", strconv.FormatInt(q.timeout.Milliseconds(), 10))
+	if q.identity != "" {
+		req.Header.Set("Meridian-Call", q.identity)
+	}
+	if q.received != 0 {
+		req.Header.Set("Meridian-Received", strconv.FormatUint(q.received, 10))
+	}
+	resp, err := r.http.Do(req)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return Attempt{Result: Doubt, Code: "no gateway"}
+	} else if err != nil {
+		return Attempt{Result: Doubt, Code: "no response"}
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return Attempt{Result: Doubt, Code: "no response"}
+	}
+	return interpret(resp, body, q.identity != "")
+}
+
+// An errorRule is a row of the tables of errors in docs/http.md.
+type errorRule struct {
+	kind      string
+	status    int
+	retryable bool
+	result    Result
+}
+
+// errorRules has the errors that this check's requests may get. It never earns the others.
+var errorRules = map[string]errorRule{
+	"rejected":        {"reject", 422, false, Reject},
+	"unavailable":     {"refusal", 503, true, Refusal},
+	"busy":            {"refusal", 503, true, Refusal},
+	"rate_limited":    {"refusal", 429, true, Refusal},
+	"gap":             {"refusal", 409, true, Refusal},
+	"unknown_session": {"refusal", 409, false, Refusal},
+	"bad_stamp":       {"refusal", 400, false, Refusal},
+	"timeout":         {"outcome_unknown", 504, true, Doubt},
+	"expired":         {"outcome_unknown", 410, false, Expired},
+	"no_reply":        {"outcome_unknown", 502, false, NoReply},
+}
+
+func interpret(resp *http.Response, body []byte, identified bool) Attempt {
+	group, _ := strconv.ParseUint(resp.Header.Get("Meridian-Group"), 10, 32)
+	epoch, _ := strconv.ParseUint(resp.Header.Get("Meridian-Epoch"), 10, 32)
+	a := Attempt{Result: Reply, Body: string(body), Group: uint32(group), Epoch: uint32(epoch)}
+	if resp.StatusCode == http.StatusOK {
+		return a
+	}
+	var problem struct {
+		Code, Kind, Reason, Detail string
+		Retryable                  bool
+	}
+	err := json.Unmarshal(body, &problem)
+	if a.Code = problem.Code; a.Code == "outcome_unknown" {
+		a.Code = problem.Reason
+	}
+	rule := errorRules[a.Code]
+	rule.retryable = rule.retryable && (identified || rule.result != Doubt)
+	if err != nil || resp.Header.Get("Content-Type") != "application/problem+json" ||
+		rule != (errorRule{problem.Kind, resp.StatusCode, problem.Retryable, rule.result}) {
+		return Attempt{Result: Garbled, Code: a.Code, Body: fmt.Sprint(resp.StatusCode, " ", a.Body)}
+	}
+	if a.Result, a.Body = rule.result, ""; a.Result == Reject {
+		a.Body = problem.Detail
+	}
+	return a
+}
+
+// bearer adds the token to each request.
+type bearer struct {
+	*http.Transport
+	token string
+}
+
+func (b bearer) RoundTrip(req *http.Request) (*http.Response, error) {
+	req = req.Clone(req.Context())
+	req.Header.Set("Authorization", "Bearer "+b.token)
+	return b.Transport.RoundTrip(req)
+}

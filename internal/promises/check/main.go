@@ -1,0 +1,77 @@
+// Check runs a local grid under load, moves and faults, and checks what its clients saw against Meridian's promises.
+//
+//	go run ./internal/promises/check --duration 5m --seed 7
+//
+// It exits with 1 if a promise broke, and then keeps the grid's logs and disks, and the record. See docs/promises.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"meridian/internal/promises"
+)
+
+func main() {
+	var o promises.Options
+	flag.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long the faults go on")
+	flag.Uint64Var(&o.Seed, "seed", 1, "chooses the calls, moves and faults")
+	flag.IntVar(&o.Groups, "groups", 3, "groups that run services")
+	flag.IntVar(&o.Replicas, "replicas", 7, "replicas in each group, and in the registry")
+	flag.IntVar(&o.Rate, "rate", 1000, "clients' calls a second; the services make about as many again")
+	flag.BoolVar(&o.Autopilot, "autopilot", false, "turn the autopilot on for the middle third of the run")
+	flag.StringVar(&o.Binary, "binary", "", "the meridian program to check (default: build it)")
+	largest := flag.Int("largest", 50, "MiB in the largest service")
+	faults := flag.String("faults", "", "only these, separated by commas: "+strings.Join(promises.FaultNames(), ", "))
+	keep := flag.Bool("keep", false, "keep the logs, disks and record even if every promise held")
+	flag.Parse()
+	o.Largest, o.Silences = *largest<<20, true
+	o.Faults = strings.FieldsFunc(*faults, func(r rune) bool { return r == ',' })
+	if err := check(o, *keep); err != nil {
+		fmt.Fprintln(os.Stderr, "check:", err)
+		os.Exit(1)
+	}
+}
+
+func check(o promises.Options, keep bool) (err error) {
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+	if o.Dir, err = os.MkdirTemp("", fmt.Sprintf("promises-%d-", o.Seed)); err != nil {
+		return err
+	}
+	defer func() {
+		if err == nil && !keep {
+			err = os.RemoveAll(o.Dir)
+		} else {
+			fmt.Println("the evidence is in", o.Dir)
+		}
+	}()
+	log, err := os.Create(filepath.Join(o.Dir, "check.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	o.Log = io.MultiWriter(log, os.Stderr)
+	report, err := promises.Run(ctx, o)
+	if err != nil {
+		return err
+	}
+	report.Print(io.MultiWriter(log, os.Stdout))
+	if len(report.Violations) > 0 {
+		err = fmt.Errorf("seed %d broke a promise", o.Seed)
+	} else if !keep {
+		return nil
+	}
+	record, bad := json.Marshal(report.Record)
+	return errors.Join(err, bad, os.WriteFile(filepath.Join(o.Dir, "record.json"), record, 0o600))
+}

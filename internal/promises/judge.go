@@ -1,0 +1,105 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+)
+
+// maxEvidence bounds the violations kept for each promise: one fork would otherwise give thousands.
+const maxEvidence = 10
+
+type judge struct {
+	*Record
+	violations []Violation
+	counts     map[Promise]int
+	calls      map[string][]*Call // by service
+	ledgers    map[string]*ledger
+}
+
+// Judge checks a record against the promises.
+func Judge(r *Record) []Violation {
+	j := &judge{Record: r, counts: map[Promise]int{}, calls: map[string][]*Call{}, ledgers: map[string]*ledger{}}
+	for _, c := range r.Calls {
+		j.calls[c.Service] = append(j.calls[c.Service], c)
+		j.responses(c)
+	}
+	addresses := slices.Sorted(maps.Keys(r.Services))
+	for _, address := range addresses {
+		if s := r.Services[address]; s.Read && (s.Kind == kindWitness || s.Kind == kindAnchor) {
+			j.ledgers[address] = j.index(address, s)
+		}
+	}
+	for _, address := range addresses {
+		if l := j.ledgers[address]; l != nil {
+			j.witness(l)
+		} else if r.Services[address].Kind == kindCounter {
+			j.counter(address)
+		}
+	}
+	j.banks()
+	j.decisions()
+	j.owners(addresses)
+	return j.violations
+}
+
+func (j *judge) broken(p Promise, format string, args ...any) {
+	if j.counts[p]++; j.counts[p] <= maxEvidence {
+		j.violations = append(j.violations, Violation{p, fmt.Sprintf(format, args...)})
+	}
+}
+
+// responses checks that the responses to one call tell one story.
+func (j *judge) responses(c *Call) {
+	first := c.outcome()
+	if first == nil && c.Session != "" && !c.Ancient {
+		j.broken(OneOutcome, "no outcome, though it was resent until long after the last fault: %v", c)
+	}
+	for _, a := range c.Attempts {
+		switch {
+		case a.Result == Garbled:
+			j.broken(HonestError, "a response that the documents don't allow: %+v for %v", a, c)
+		case a.Result == Expired && !c.Ancient && !(c.Acknowledges && first != nil && first.Ended < a.Ended):
+			if a.Ended-c.sent() < outcomeLife {
+				j.broken(OneOutcome, "the outcome was dropped early: %v", c)
+			}
+		case a.Result.isOutcome() && c.Ancient:
+			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
+		case a.Result.isOutcome() && (a.Result != first.Result || a.Body != first.Body):
+			j.broken(OneOutcome, "two outcomes, %+v and %+v, for %v", *first, a, c)
+		case a.Result.isOutcome() && a.Result != NoReply && (a.Group != first.Group || a.Epoch != first.Epoch):
+			j.broken(OneOwner, "said to have run in two places, %+v and %+v: %v", *first, a, c)
+		}
+	}
+}
+
+// outcomeLife is how long the documents say that an outcome is kept.
+const outcomeLife = 5 * time.Minute
+
+// A sighting says that a number which never falls had this value at some moment between two times.
+type sighting struct {
+	from, to time.Duration
+	value    int
+	what     any
+}
+
+// falls reports each sighting that began after one with a higher value had ended. For a number that never
+// falls that is all of linearizability, and needs no search.
+func falls(sightings []sighting, report func(earlier, later sighting)) {
+	slices.SortFunc(sightings, func(a, b sighting) int { return cmp.Compare(a.to, b.to) })
+	highest := slices.Clone(sightings) // among those that have ended so far
+	for i := 1; i < len(highest); i++ {
+		if highest[i-1].value > highest[i].value {
+			highest[i] = highest[i-1]
+		}
+	}
+	for _, s := range sightings {
+		ended := sort.Search(len(sightings), func(i int) bool { return sightings[i].to >= s.from })
+		if ended > 0 && highest[ended-1].value > s.value {
+			report(highest[ended-1], s)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+)
+
+// A procedure is a method of the API's client, such as apiv1connect.GridClient.Where.
+type procedure[Q, A any] func(apiv1connect.GridClient, context.Context, *connect.Request[Q]) (*connect.Response[A], error)
+
+// invoke sends a request to one gateway after another, until one says how it ended.
+func invoke[Q, A any](ctx context.Context, r *run, p procedure[Q, A], q *Q) (*A, error) {
+	for patience := 3 * time.Second; ; patience += time.Second {
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		resp, err := p(r.api[int(r.asked.Add(1))%len(r.api)], attempt, connect.NewRequest(q))
+		cancel()
+		if err == nil {
+			return resp.Msg, nil
+		}
+		code := connect.CodeOf(err)
+		if connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded || !sleep(ctx, 50*time.Millisecond) {
+			return nil, err
+		}
+	}
+}
+
+// operate gives orders, looks services up and watches the moves, until stop is done.
+func (r *run) operate(stop context.Context) {
+	var all sync.WaitGroup
+	all.Go(func() { r.watch(stop) })
+	all.Go(func() {
+		for rng := r.random("lookups"); sleep(stop, 20*time.Millisecond); {
+			_ = r.lookUp(stop, pick(rng, r.addresses), nil) // one that fails shows nothing
+		}
+	})
+	for i := range 3 {
+		all.Go(func() {
+			rng := r.random(fmt.Sprint("operator", i))
+			for n := 0; sleep(stop, upTo(rng, 600*time.Millisecond)); n++ {
+				r.order(rng, fmt.Sprint("order-", i, "-", n))
+			}
+		})
+	}
+	all.Wait()
+}
+
+// order gives one order twice. It cancels a third of the orders, at any moment of their moves.
+func (r *run) order(rng *rand.Rand, key string) {
+	q := &apiv1.OrderRequest{Key: key}
+	movable := slices.Concat(r.byKind[kindWitness], r.byKind[kindCounter], r.byKind[kindBank])
+	for range 1 + rng.IntN(3) {
+		if rng.IntN(3) == 0 {
+			q.Swaps = append(q.Swaps, &apiv1.Swap{A: pick(rng, movable), B: pick(rng, movable)})
+		} else {
+			q.Moves = append(q.Moves, &apiv1.Placement{Address: pick(rng, movable), Group: rng.Uint32N(uint32(r.Groups))})
+		}
+	}
+	cancel, delay := rng.IntN(3) == 0, upTo(rng, time.Second>>rng.IntN(8))
+	first, err := invoke(r.alive, r, apiv1connect.GridClient.Order, q)
+	if err != nil {
+		r.broken(Recovery, "the order %v failed: %v", q, err)
+		return
+	}
+	if first.Order == 0 {
+		return // each of its moves was refused: the service is there already, or moving
+	}
+	r.glimpse(first.Moves)
+	if cancel && sleep(r.alive, delay) {
+		if resp, err := invoke(r.alive, r, apiv1connect.GridClient.Cancel, &apiv1.CancelRequest{Order: first.Order}); err != nil {
+			r.broken(Decisions, "cancelling order %d failed: %v", first.Order, err)
+		} else {
+			r.glimpse(resp.Moves)
+		}
+	}
+	if again, err := invoke(r.alive, r, apiv1connect.GridClient.Order, q); err == nil {
+		o := Order{Key: key, Number: first.Order, Again: again.Order}
+		for _, m := range first.Moves {
+			o.Moves = append(o.Moves, m.Id)
+		}
+		r.write(func(rec *Record) { rec.Orders = append(rec.Orders, o) })
+	}
+}
+
+func (r *run) watch(stop context.Context) {
+	for sequence := uint64(0); sleep(stop, 2*time.Millisecond); {
+		q := &apiv1.ListMovesRequest{ChangedSince: proto.Uint64(sequence), Wait: durationpb.New(time.Second)}
+		resp, err := invoke(stop, r, apiv1connect.GridClient.ListMoves, q)
+		if err != nil {
+			continue
+		}
+		if resp.Sequence < sequence {
+			r.broken(Decisions, "the sequence of moves went back from %d to %d", sequence, resp.Sequence)
+		}
+		sequence = resp.Sequence
+		r.glimpse(resp.Moves)
+		for _, m := range resp.Moves {
+			select {
+			case r.steps <- m:
+			default: // no fault lies in wait
+			}
+		}
+	}
+}
+
+func (r *run) glimpse(moves []*apiv1.Move) {
+	r.write(func(rec *Record) {
+		for _, m := range moves {
+			rec.Glimpses = append(rec.Glimpses, Glimpse{m.Id, m.Phase, r.now()})
+		}
+	})
+}
+
+func (r *run) lookUp(ctx context.Context, address string, version *uint64) error {
+	sent := r.now()
+	resp, err := invoke(ctx, r, apiv1connect.GridClient.Where, &apiv1.WhereRequest{Address: address, AtVersion: version})
+	if err != nil {
+		return fmt.Errorf("looking up %s: %w", address, err)
+	}
+	l := Lookup{address, sent, r.now(), resp.Version, version != nil, resp.Group, resp.Epoch}
+	if l.Past {
+		l.Version = *version
+	}
+	r.write(func(rec *Record) { rec.Lookups = append(rec.Lookups, l) })
+	return nil
+}

@@ -1,0 +1,161 @@
+package promises
+
+import (
+	"fmt"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/promises/witness"
+)
+
+// A Record is all that the clients and the operator saw. Its times count from the start of the run, on one clock.
+type Record struct {
+	Services map[string]*Service
+	Calls    []*Call
+	Orders   []Order
+	Moves    []*apiv1.Move // as the registry listed them at the end
+	Glimpses []Glimpse
+	Lookups  []Lookup
+	Faults   []Fault
+}
+
+// The kinds of service, which are also the beginnings of their addresses.
+const (
+	kindWitness = "witness"
+	kindAnchor  = "anchor" // a witness that never moves, and shows what a fault costs its group's callers
+	kindCounter = "counter"
+	kindBank    = "bank"
+)
+
+// A Service is how a service began, and what was read from it at the end.
+type Service struct {
+	Kind   string
+	Home   uint32 // its first group
+	Blocks int    // of ballast
+
+	Read    bool // the rest is filled in
+	Ledger  []witness.Entry
+	Ballast []int // each block's version
+	Total   int64 // of a bank
+	Owner   uint32
+}
+
+// A Call is one call of a client, with every request that was made for it.
+type Call struct {
+	ID, Service, Method, Args string
+	Session                   string // empty if the call has no identity
+	Number                    uint64
+	Acknowledges              bool // its session lets the service drop the outcomes that it has
+	Ancient                   bool // its stamp is older than any record is kept
+	Attempts                  []Attempt
+}
+
+// An Attempt is one request and its response.
+type Attempt struct {
+	Sent, Ended  time.Duration
+	Result       Result
+	Code, Body   string
+	Group, Epoch uint32
+}
+
+// A Result is what a response says about its call.
+type Result string
+
+// The first three are outcomes.
+const (
+	Reply   Result = "reply"
+	Reject  Result = "reject"
+	NoReply Result = "no_reply"
+	Refusal Result = "refusal"
+	Expired Result = "expired"
+	Doubt   Result = "doubt"   // a timeout, or no response at all
+	Garbled Result = "garbled" // a response that the documents don't allow
+)
+
+func (r Result) isOutcome() bool { return r == Reply || r == Reject || r == NoReply }
+
+// outcome returns the attempt that first brought an outcome, or nil.
+func (c *Call) outcome() (first *Attempt) {
+	for i := range c.Attempts {
+		if a := &c.Attempts[i]; a.Result.isOutcome() && (first == nil || a.Ended < first.Ended) {
+			first = a
+		}
+	}
+	return first
+}
+
+// inDoubt reports whether a call with no outcome may have run all the same.
+func (c *Call) inDoubt() bool {
+	for _, a := range c.Attempts {
+		if a.Result != Refusal {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Call) sent() time.Duration { return c.Attempts[0].Sent }
+
+func (c *Call) String() string {
+	return fmt.Sprintf("%s %s(%s) at %s %+v", c.ID, c.Method, c.Args, c.Service, c.Attempts[max(0, len(c.Attempts)-4):])
+}
+
+// An Order is the registry's answer to an order, and to the same order sent once more.
+type Order struct {
+	Key           string
+	Number, Again uint64
+	Moves         []uint64
+}
+
+// A Glimpse is a phase in which a move was seen, in the answer to an order, a cancel or a listing.
+type Glimpse struct {
+	Move  uint64
+	Phase apiv1.Phase
+	At    time.Duration
+}
+
+// A Lookup is an answer to "where is this service?".
+type Lookup struct {
+	Service      string
+	Sent, Ended  time.Duration
+	Version      uint64
+	Past         bool // that version was asked for
+	Group, Epoch uint32
+}
+
+// A Fault lasts from its first blow until its group is whole again.
+type Fault struct {
+	Name, Group           string
+	Began, Healed, Mended time.Duration
+}
+
+// A Violation is a broken promise, with the evidence.
+type Violation struct {
+	Promise  Promise
+	Evidence string
+}
+
+func (v Violation) String() string { return string(v.Promise) + ": " + v.Evidence }
+
+// A Promise is named as in docs/promises.md.
+type Promise string
+
+// The promises that a run can find broken.
+const (
+	OneOutcome  Promise = "one-outcome"
+	NeverTwice  Promise = "never-twice"
+	InOrder     Promise = "in-order"
+	OneOwner    Promise = "one-owner"
+	OneHistory  Promise = "one-history"
+	Saved       Promise = "saved"
+	NeverStale  Promise = "never-stale"
+	HonestError Promise = "honest-errors"
+	NoReject    Promise = "no-needless-reject"
+	Atomic      Promise = "atomic"
+	Timers      Promise = "timers"
+	Clock       Promise = "clock"
+	Whole       Promise = "whole-state"
+	Decisions   Promise = "decisions-stand"
+	Recovery    Promise = "recovery"
+	Freed       Promise = "copies-freed"
+)

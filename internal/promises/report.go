@@ -1,0 +1,109 @@
+package promises
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian/internal/promises/witness"
+)
+
+// A Report is the result of a run. Times are figures, and no part of the verdict: they depend on the machine.
+type Report struct {
+	Violations []Violation
+	Record     *Record
+	Freeing    time.Duration // from the end of the last move until no group had an old or partial copy
+	DiskBytes  int64         // of all replicas, at that moment
+}
+
+// Print writes what the run did, its figures and its verdict.
+func (r *Report) Print(w io.Writer) {
+	outcomes, responses, entries, moves := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
+	for _, c := range r.Record.Calls {
+		if o := c.outcome(); o != nil {
+			outcomes[string(o.Result)]++
+		}
+		for _, a := range c.Attempts {
+			if !a.Result.isOutcome() {
+				responses[a.Code]++
+			}
+		}
+	}
+	for _, s := range r.Record.Services {
+		for _, e := range s.Ledger {
+			entries[e.Kind]++
+		}
+	}
+	for _, m := range r.Record.Moves {
+		if aborted(m.Phase) {
+			moves["aborted while "+strings.ToLower(m.Timeline[len(m.Timeline)-2].Phase.String()[len("PHASE_"):])]++
+		} else if moves["done"]++; m.Receipt.GetBytes() >= 256*witness.BlockSize {
+			moves["done with over 1 MiB"]++
+		}
+	}
+	fmt.Fprintf(w, "calls of clients: %d (%s)\n", len(r.Record.Calls), tally(outcomes))
+	fmt.Fprintf(w, "other responses:  %s\n", tally(responses))
+	fmt.Fprintf(w, "ledger entries:   %s\n", tally(entries))
+	fmt.Fprintf(w, "moves:            %d (%s)\n", len(r.Record.Moves), tally(moves))
+	fmt.Fprintf(w, "old copies freed: %.1f s after the last move (promised: 60 s); %d MiB on all disks\n", r.Freeing.Seconds(), r.DiskBytes>>20)
+	r.printFaults(w)
+	for _, v := range r.Violations {
+		fmt.Fprintln(w, "BROKEN", v)
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(w, "every promise held")
+	}
+}
+
+func tally(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(counts[name], " ", name))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (r *Report) printFaults(w io.Writer) {
+	probes := slices.DeleteFunc(slices.Clone(r.Record.Calls), func(c *Call) bool {
+		return r.Record.Services[c.Service].Kind != kindAnchor || c.outcome() == nil
+	})
+	fmt.Fprintf(w, "%-15s %5s %17s  %s\n", "fault", "times", "longest recovery", "longest wait of a caller, each time, in ms (promised for a lost leader: 1000)")
+	for _, name := range FaultNames() {
+		var times int
+		var recovery time.Duration
+		var waits []int64
+		for _, f := range r.Record.Faults {
+			if f.Name != name {
+				continue
+			}
+			times, recovery = times+1, max(recovery, f.Mended-f.Healed)
+			if wait, ok := r.Record.cost(f, probes); ok {
+				waits = append(waits, wait.Milliseconds())
+			}
+		}
+		if slices.Sort(waits); times > 0 {
+			fmt.Fprintf(w, "%-15s %5d %15.1f s  %v\n", name, times, recovery.Seconds(), waits)
+		}
+	}
+}
+
+// cost returns the longest wait of a call to the anchor of a fault's group. It isn't known if a gateway failed
+// meanwhile, as the wait might be for that.
+func (r *Record) cost(f Fault, probes []*Call) (longest time.Duration, known bool) {
+	for _, c := range probes {
+		sent, ended := c.sent(), c.outcome().Ended
+		if c.Service != kindAnchor+"-"+f.Group || ended < f.Began || sent > f.Mended {
+			continue
+		}
+		for _, other := range r.Faults {
+			if other.Name == gatewayFault.name && other.Began < ended && other.Mended > sent {
+				return 0, false
+			}
+		}
+		longest, known = max(longest, ended-sent), true
+	}
+	return longest, known
+}

@@ -1,0 +1,282 @@
+// Package promises checks Meridian's promises from the outside. It was written from the documents and the public
+// API alone, and shares no code with what it checks; docs/promises.md lists the promises.
+//
+// Run starts a grid of real processes. Plain HTTP clients call its services while moves are ordered and cancelled,
+// and processes, links and disks fail, and all that the clients send and get goes into a Record. Then every fault
+// is healed, the services' states are read back, and Judge checks the record against each promise.
+//
+// The faults stay within what the grid says it tolerates, so every violation is a bug: in the grid, or here.
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/localgrid"
+)
+
+// Options describe a run. It must be started inside this module, whose programs it builds.
+type Options struct {
+	Dir              string // an empty folder, for the grid; the caller removes it
+	Binary           string // the meridian program; the default is to build it
+	Seed             uint64 // fixes what each client and fault chooses, though not how they interleave
+	Duration         time.Duration
+	Groups, Replicas int
+	Rate             int      // clients' calls a second, while nothing holds them up
+	Largest          int      // bytes in the largest service; three more have a quarter of the one before
+	Autopilot        bool     // on for the middle third of the run
+	Faults           []string // only those with these names; the default is all
+	Silences         bool     // some calls are never answered, so the run must outlast the deadline for replies
+	Log              io.Writer
+}
+
+// patience is how long the check waits for something that must happen in the end. It is no promise of speed.
+const patience = 3 * time.Minute
+
+type run struct {
+	Options
+	alive       context.Context // done when the check has given up
+	giveUp      context.CancelFunc
+	start       time.Time
+	lastSilence time.Duration
+
+	grid      *localgrid.Grid
+	gateways  []string
+	http      *http.Client
+	api       []apiv1connect.GridClient
+	asked     atomic.Uint64
+	addresses []string
+	byKind    map[string][]string
+	steps     chan *apiv1.Move // moves that have just changed, for a fault that lies in wait
+
+	mu     sync.Mutex
+	record *Record
+	report Report
+}
+
+// Run makes one run. An error means that the run couldn't begin, and says nothing of the promises.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	if o.Groups < 2 || o.Replicas < 3 || o.Rate < 1 {
+		return nil, errors.New("a run needs at least 2 groups, 3 replicas in each, and 1 call a second")
+	}
+	if err := knownFaults(o.Faults); err != nil {
+		return nil, err
+	}
+	r := &run{Options: o, start: time.Now(), byKind: map[string][]string{}, steps: make(chan *apiv1.Move),
+		record: &Record{Services: map[string]*Service{}}}
+	r.alive, r.giveUp = context.WithCancel(ctx)
+	defer r.giveUp()
+	if err := r.open(); err != nil {
+		return nil, err
+	}
+	defer r.grid.Stop()
+	defer r.http.CloseIdleConnections()
+	if err := r.patiently(r.deploy); err != nil {
+		return nil, err
+	}
+	r.logf("%d services are deployed", len(r.addresses))
+	h := newHavoc(r)
+	r.storm(h)
+	r.settle(ctx)
+	h.close()
+	r.report.Record = r.record
+	r.report.Violations = append(r.report.Violations, Judge(r.record)...)
+	return &r.report, ctx.Err()
+}
+
+func (r *run) open() (err error) {
+	if r.Binary == "" {
+		r.Binary = filepath.Join(r.Dir, "meridian")
+		if err := build(r.alive, "meridian/cmd/meridian", r.Binary, false); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.alive, patience)
+	defer cancel()
+	r.grid, err = localgrid.Start(ctx, localgrid.Options{
+		Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3})
+	if err != nil {
+		return err
+	}
+	r.gateways = r.grid.Gateways()
+	r.http = &http.Client{Transport: bearer{&http.Transport{MaxIdleConnsPerHost: 512}, r.grid.Token()}}
+	for _, url := range r.gateways {
+		r.api = append(r.api, apiv1connect.NewGridClient(r.http, url))
+	}
+	return nil
+}
+
+// patiently gives up the run if the step doesn't end.
+func (r *run) patiently(step func() error) error {
+	defer time.AfterFunc(patience, r.giveUp).Stop()
+	return step()
+}
+
+// storm runs clients, moves and faults together. The clients outlast the last fault's recovery.
+func (r *run) storm(h *havoc) {
+	if r.Silences {
+		r.lastSilence = r.now() + r.Duration*2/3
+	}
+	faults, endFaults := context.WithTimeout(r.alive, r.Duration)
+	defer endFaults()
+	load, endLoad := context.WithCancel(r.alive)
+	var all sync.WaitGroup
+	all.Go(func() { r.traffic(load) })
+	all.Go(func() { r.operate(load) })
+	if r.Autopilot {
+		all.Go(func() { r.fly(faults) })
+	}
+	h.wreak(faults)
+	endLoad()
+	r.logf("the faults are over")
+	_ = r.patiently(func() error { all.Wait(); return nil }) // Judge reports the calls that were given up
+}
+
+// fly turns the autopilot on for a while, so touchy that it finds work in this small load.
+func (r *run) fly(stop context.Context) {
+	for _, on := range []bool{true, false} {
+		sleep(stop, r.Duration/3)
+		q := &apiv1.SetAutopilotRequest{On: &on, Hot: proto.Float64(0.02), MovesPerHour: proto.Uint32(10_000),
+			CoolDown: durationpb.New(time.Second), Rest: durationpb.New(time.Second)}
+		pilot, err := invoke(r.alive, r, apiv1connect.GridClient.SetAutopilot, q)
+		if err != nil {
+			r.broken(Recovery, "the autopilot can't be set: %v", err)
+			return
+		}
+		r.logf("autopilot on: %v; it has ordered %d moves", pilot.On, pilot.MovesSpent)
+	}
+}
+
+// settle waits for the grid to come to rest, and reads back its state. If one step fails the next is still
+// tried, as what can be read is evidence.
+func (r *run) settle(ctx context.Context) {
+	limit := patience
+	for _, step := range []struct {
+		promise Promise
+		do      func() error
+	}{
+		{Recovery, r.awaitMoves}, {Freed, r.awaitFreeing}, {OneOutcome, r.quiet},
+		{Recovery, r.readMoves}, {Recovery, func() error { return r.eachService(r.readBack) }},
+	} {
+		if r.alive.Err() != nil {
+			limit = patience / 10
+		}
+		alive, cancel := context.WithTimeout(ctx, limit)
+		r.alive = alive
+		defer cancel()
+		if err := step.do(); err != nil {
+			r.broken(step.promise, "after the last fault: %v", err)
+		}
+	}
+}
+
+func (r *run) awaitMoves() error {
+	for {
+		resp, err := invoke(r.alive, r, apiv1connect.GridClient.ListMoves, &apiv1.ListMovesRequest{Active: true})
+		if err != nil || len(resp.Moves) == 0 {
+			return err
+		}
+		if !sleep(r.alive, 100*time.Millisecond) {
+			return fmt.Errorf("%d moves don't end, such as %v", len(resp.Moves), resp.Moves[0])
+		}
+	}
+}
+
+func (r *run) awaitFreeing() error {
+	for began := r.now(); ; {
+		status, err := invoke(r.alive, r, apiv1connect.GridClient.Status, &apiv1.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		var laggard *apiv1.GroupStatus
+		for _, g := range status.Groups[:r.Groups] {
+			if l := g.Load; l == nil || l.OldCopies+l.Arriving+l.Leaving > 0 {
+				laggard = g
+			}
+		}
+		if laggard == nil {
+			r.report.Freeing, r.report.DiskBytes = r.now()-began, r.grid.DiskBytes()
+			return nil
+		}
+		if !sleep(r.alive, 200*time.Millisecond) {
+			return fmt.Errorf("group %s keeps copies: %v", laggard.Name, laggard.Load)
+		}
+	}
+}
+
+// readMoves reads every move, and the table on both sides of each commit.
+func (r *run) readMoves() error {
+	resp, err := invoke(r.alive, r, apiv1connect.GridClient.ListMoves, &apiv1.ListMovesRequest{Limit: 50_000})
+	if err != nil {
+		return err
+	}
+	r.record.Moves = resp.Moves
+	return r.eachService(func(address string, _ *Service) error {
+		for _, m := range resp.Moves {
+			if v := m.Receipt.GetVersion(); m.Address == address && committed(m.Phase) {
+				if err := errors.Join(r.lookUp(r.alive, address, &v), r.lookUp(r.alive, address, proto.Uint64(v-1))); err != nil {
+					return err
+				}
+			}
+		}
+		return r.lookUp(r.alive, address, nil)
+	})
+}
+
+func (r *run) now() time.Duration { return time.Since(r.start) }
+
+func (r *run) write(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(r.record)
+}
+
+func (r *run) broken(p Promise, format string, args ...any) {
+	v := Violation{p, fmt.Sprintf(format, args...)}
+	r.logf("BROKEN %v", v)
+	r.write(func(*Record) { r.report.Violations = append(r.report.Violations, v) })
+}
+
+func (r *run) logf(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.Log != nil {
+		fmt.Fprintf(r.Log, "%s %7.3fs %s\n", time.Now().Format("15:04:05.000"), r.now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// random returns the numbers that the seed gives to one actor.
+func (r *run) random(actor string) *rand.Rand {
+	h := fnv.New64a()
+	h.Write([]byte(actor))
+	return rand.New(rand.NewPCG(r.Seed, h.Sum64()))
+}
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+func upTo(rng *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(rng.Int64N(int64(d) + 1))
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,172 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/promises/witness"
+)
+
+const (
+	deposit    = 100_000 // what each bank starts with
+	blocksPage = 128     // of ballast, in one call
+	ledgerPage = 2000    // entries, in one call
+)
+
+// build runs go build, as the documents tell a user to.
+func build(ctx context.Context, pkg, out string, wasm bool) error {
+	cmd := exec.CommandContext(ctx, "go", "build", "-o", out, pkg)
+	if wasm {
+		cmd = exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-o", out, pkg)
+		cmd.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm")
+	}
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("building %s: %w\n%s", pkg, err, output)
+	}
+	return nil
+}
+
+// deploy creates the services, and gives them their first state.
+func (r *run) deploy() error {
+	for _, class := range []struct {
+		kind, pkg string
+		count     int
+	}{
+		{kindAnchor, "meridian/internal/promises/witness/module", r.Groups},
+		{kindWitness, "meridian/internal/promises/witness/module", 4 * r.Groups},
+		{kindCounter, "meridian/examples/counter", r.Groups},
+		{kindBank, "meridian/examples/bank", r.Groups + 1},
+	} {
+		file := filepath.Join(r.Dir, filepath.Base(class.pkg)+".wasm")
+		if err := build(r.alive, class.pkg, file, true); err != nil {
+			return err
+		}
+		code, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		q := &apiv1.DeployRequest{Key: class.kind, Module: &apiv1.Module{Code: code}}
+		for i := range class.count {
+			address, s := fmt.Sprint(class.kind, "-", i), &Service{Kind: class.kind, Home: uint32(i % r.Groups)}
+			if class.kind == kindWitness && i < 4 {
+				s.Blocks = r.Largest / witness.BlockSize >> (2 * i)
+			}
+			r.record.Services[address] = s
+			r.addresses, r.byKind[s.Kind] = append(r.addresses, address), append(r.byKind[s.Kind], address)
+			q.Services = append(q.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(s.Home)})
+		}
+		if _, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, q); err != nil {
+			return fmt.Errorf("deploying %s: %w", class.pkg, err)
+		}
+	}
+	if _, err := invoke(r.alive, r, apiv1connect.GridClient.Pin, &apiv1.PinRequest{Addresses: r.byKind[kindAnchor], Pinned: true}); err != nil {
+		return err
+	}
+	return r.eachService(r.endow)
+}
+
+func (r *run) eachService(do func(address string, s *Service) error) error {
+	var all errgroup.Group
+	for address, s := range r.record.Services {
+		all.Go(func() error { return do(address, s) })
+	}
+	return all.Wait()
+}
+
+func (r *run) endow(address string, s *Service) error {
+	if s.Kind == kindBank {
+		c, err := r.ask(address, "deposit", fmt.Sprint("main ", deposit))
+		r.keep(c)
+		return err
+	}
+	for from := 0; from < s.Blocks; from += blocksPage {
+		if _, err := r.ask(address, "fill", fmt.Sprint(from, " ", min(from+blocksPage, s.Blocks))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// quiet waits until no witness expects an outcome or a timer, and none has changed between two rounds of asking.
+func (r *run) quiet() error {
+	for last := ""; ; {
+		heads, waiting := "", ""
+		for _, address := range append(r.byKind[kindAnchor], r.byKind[kindWitness]...) {
+			for method, into := range map[string]*string{"pending": &waiting, "peek": &heads} {
+				c, err := r.ask(address, method, "")
+				if err != nil {
+					return err
+				}
+				*into += c.outcome().Body
+			}
+		}
+		if waiting == "" && heads == last {
+			return nil
+		}
+		if last = heads; !sleep(r.alive, 200*time.Millisecond) {
+			return fmt.Errorf("the witnesses still wait for %s", waiting)
+		}
+	}
+}
+
+// readBack reads a service's final state.
+func (r *run) readBack(address string, s *Service) error {
+	c, err := r.ask(address, map[string]string{kindCounter: "get", kindBank: "total", kindWitness: "peek", kindAnchor: "peek"}[s.Kind], "")
+	if err != nil {
+		return err
+	}
+	s.Owner = c.outcome().Group
+	if s.Kind == kindBank {
+		s.Total, err = strconv.ParseInt(c.outcome().Body, 10, 64)
+	} else if r.keep(c); s.Kind != kindCounter {
+		err = readWitness(s, func(method, args string) (string, error) {
+			c, err := r.ask(address, method, args)
+			return c.Attempts[0].Body, err
+		})
+	}
+	s.Read = err == nil
+	return err
+}
+
+func readWitness(s *Service, call func(method, args string) (string, error)) error {
+	for from := 1; ; from += ledgerPage {
+		page, err := call("read", fmt.Sprint(from, " ", from+ledgerPage))
+		if err != nil {
+			return err
+		} else if page == "" {
+			break
+		}
+		for line := range strings.Lines(page) {
+			e, err := witness.ParseEntry(strings.TrimSuffix(line, "\n"))
+			if err != nil {
+				return err
+			}
+			s.Ledger = append(s.Ledger, e)
+		}
+	}
+	for from := 0; from < s.Blocks; from += blocksPage {
+		page, err := call("audit", fmt.Sprint(from, " ", min(from+blocksPage, s.Blocks)))
+		if err != nil {
+			return err
+		}
+		for word := range strings.FieldsSeq(page) {
+			version, err := strconv.Atoi(word)
+			if err != nil {
+				return err
+			}
+			s.Ballast = append(s.Ballast, version)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+// Package witness is a service that writes down everything that happens to it, in a ledger of chained entries.
+//
+// Each reply is a receipt for the ledger so far. So one reading of the ledger at the end shows whether every
+// reply came from the same history, and what ran, how often and in what order. A body begins "ID ATTEMPT":
+//
+//	note                                 enters the call
+//	peek                                 changes nothing
+//	fail, trap                           write, call and set a timer, and then return an error, or panic
+//	later  MS                            replies from a timer
+//	never                                defers its reply, and gives none
+//	relay  ADDRESS COUNT METHOD [MORE]   makes COUNT calls, and replies on the outcome of the last
+package witness
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+
+	"meridian/sdk"
+)
+
+// Service is the witness.
+var Service = sdk.Service{
+	Calls: sdk.Calls{
+		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
+		"fill": fill, "audit": audit, "read": read, "pending": pending,
+	},
+	Outcomes: sdk.Outcomes{"outcome": outcome},
+	Timers:   sdk.Timers{"fire": fire},
+}
+
+// Excuse is in the reason of each reject that the witness itself asks for.
+const Excuse = "as-asked"
+
+func head(c *sdk.Context) Receipt {
+	stored, _ := c.Get("head")
+	r, _ := ParseReceipt(string(stored))
+	return r
+}
+
+func enter(c *sdk.Context, kind, id, peer, detail string) Receipt {
+	e := Entry{kind, id, peer, c.Now(), c.Random(), strings.ReplaceAll(detail, "\n", " ")}
+	r := head(c).After(e)
+	c.Put(key("e", r.Position), []byte(e.String()))
+	c.Put("head", []byte(r.String()))
+	churn(c, r)
+	return r
+}
+
+// begin enters the current call, and returns the words of its body that follow the attempt.
+func begin(c *sdk.Context, body []byte) (id, receipt string, more []string) {
+	words := strings.Fields(string(body))
+	return words[0], enter(c, Ran, words[0], c.Caller(), words[1]).String(), words[2:]
+}
+
+func note(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, _ := begin(c, body)
+	return []byte(receipt), nil
+}
+
+func peek(c *sdk.Context, _ []byte) ([]byte, error) { return []byte(head(c).String()), nil }
+
+func fail(c *sdk.Context, body []byte) ([]byte, error) {
+	id, _, _ := begin(c, body)
+	c.SetTimer(id, c.Now(), "fire", []byte(id+"-undone"))
+	return nil, errors.Join(errors.New(Excuse), c.Send(c.Self(), "note", []byte(id+"-undone 0")))
+}
+
+func trap(c *sdk.Context, body []byte) ([]byte, error) {
+	_, _ = fail(c, body)
+	panic(Excuse)
+}
+
+func never(c *sdk.Context, body []byte) ([]byte, error) {
+	begin(c, body)
+	c.Defer()
+	return nil, nil
+}
+
+// later also sets two timers that must never fire: one is cancelled, and one replaced.
+func later(c *sdk.Context, body []byte) ([]byte, error) {
+	id, receipt, more := begin(c, body)
+	ms, _ := strconv.ParseInt(more[0], 10, 64)
+	at := c.Now() + ms*1e6
+	enter(c, Set, id, "", strconv.FormatInt(at, 10))
+	c.SetTimer(id+"-decoy", at+1e6, "fire", []byte(id+"-decoy"))
+	c.SetTimer(id, c.Now(), "fire", []byte(id+"-replaced"))
+	c.SetTimer(id, at, "fire", []byte(id+" "+postpone(c, receipt)))
+	c.Put("p"+id, nil)
+	return nil, nil
+}
+
+func fire(c *sdk.Context, body []byte) error {
+	id, promise, _ := strings.Cut(string(body), " ")
+	enter(c, Fired, id, "", "")
+	c.CancelTimer(id + "-decoy")
+	c.Delete("p" + id)
+	answer(c, promise)
+	return nil
+}
+
+// relay names each call after the position of its entry, so the names of one caller's calls give their order.
+func relay(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, more := begin(c, body)
+	to, method := more[0], more[2]
+	count, _ := strconv.Atoi(more[1])
+	promise := postpone(c, receipt)
+	for i := 1; i <= count; i++ {
+		id := c.Self() + "#" + strconv.Itoa(head(c).Position+1)
+		mine := ""
+		if i == count {
+			mine = promise
+		}
+		err := c.Call(to, method, []byte(id+" 0 "+strings.Join(more[3:], " ")), "outcome", []byte(id+" "+mine))
+		if err != nil {
+			enter(c, Refused, id, to, err.Error())
+			answer(c, mine)
+			continue
+		}
+		enter(c, Sent, id, to, method)
+		c.Put("p"+id, nil)
+	}
+	return nil, nil
+}
+
+func outcome(c *sdk.Context, o sdk.Outcome) error {
+	id, promise, _ := strings.Cut(string(o.Context), " ")
+	kinds := [...]string{sdk.Replied: Replied, sdk.Rejected: Rejected, sdk.NoReply: NoReply}
+	enter(c, kinds[o.Status], id, c.Caller(), string(o.Body))
+	c.Delete("p" + id)
+	answer(c, promise)
+	return nil
+}
+
+// postpone defers the current call, and returns what answer needs to give it this reply.
+func postpone(c *sdk.Context, reply string) string {
+	return strconv.FormatUint(uint64(c.Defer()), 10) + " " + reply
+}
+
+func answer(c *sdk.Context, promise string) {
+	if number, reply, ok := strings.Cut(promise, " "); ok {
+		ticket, _ := strconv.ParseUint(number, 10, 64)
+		_ = c.ReplyTo(sdk.Ticket(ticket), []byte(reply)) // after the deadline the caller has its outcome already
+	}
+}
+
+// pending replies with the name of a call or timer that the witness still waits for, if there is one.
+func pending(c *sdk.Context, _ []byte) ([]byte, error) {
+	for name := range c.Scan("p", "q") {
+		return []byte(name[1:]), nil
+	}
+	return nil, nil
+}
+
+// read takes "FROM TO", and replies with the entries at those positions, a line each.
+func read(c *sdk.Context, body []byte) (reply []byte, _ error) {
+	from, to := span(body)
+	for _, line := range c.Scan(key("e", from), key("e", to)) {
+		reply = append(append(reply, line...), '\n')
+	}
+	return reply, nil
+}
