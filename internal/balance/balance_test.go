@@ -175,6 +175,14 @@ func TestWatchIgnoresBurstsAndRecoveries(t *testing.T) {
 	}
 }
 
+func TestWatchSeesCallsPileUp(t *testing.T) {
+	var w Watch
+	w.Look(Grid{{Busy: 0.4, Waiting: 2000}}, DefaultHot)
+	if got := w.Look(Grid{{Busy: 0.7, Waiting: 6000}}, DefaultHot); len(got) != 1 {
+		t.Errorf("found %v", got)
+	}
+}
+
 func TestDuration(t *testing.T) {
 	pace := Pace{MoveBytesPerSecond: 10, GroupBytesPerSecond: 20, Slots: 2, Overhead: time.Second}
 	one := Move{Service: Service{Bytes: 100}, To: 1}

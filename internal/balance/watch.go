@@ -14,7 +14,7 @@ type look struct {
 const (
 	// patience is how many looks in a row must find a group hot. Loads are averages of a few seconds already.
 	patience = 2
-	// A backlog is being worked off if it is at least this long, and has shrunk by a twentieth.
+	// minBacklog is the least number of waiting calls whose rise or fall means anything.
 	minBacklog = 1000
 )
 
@@ -23,7 +23,10 @@ func (w *Watch) Look(g Grid, hot float64) (overloaded []uint32) {
 	looks := make(map[uint32]look)
 	for _, group := range g {
 		last, now := w.last[group.ID], look{waiting: group.Waiting}
-		if recovering := last.waiting >= minBacklog && now.waiting < last.waiting-last.waiting/20; group.Busy > hot && !recovering {
+		// A backlog shows an overload seconds before the average of the load does.
+		backlogged, step := max(last.waiting, now.waiting) >= minBacklog, last.waiting/20
+		piling, recovering := backlogged && now.waiting > last.waiting+step, backlogged && now.waiting < last.waiting-step
+		if piling || group.Busy > hot && !recovering {
 			now.streak = last.streak + 1
 		}
 		if looks[group.ID] = now; now.streak >= patience {
