@@ -1,0 +1,197 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/promises/witness"
+	"meridian/sdk/sdktest"
+)
+
+// A story makes the record of a faultless run, in which witness a moves from group 0 to group 1.
+type story struct {
+	*Record
+	t     *testing.T
+	grid  *sdktest.Grid
+	clock time.Duration
+	epoch uint32 // of a
+	named map[string]*Call
+}
+
+func tell(t *testing.T) *story {
+	s := &story{t: t, grid: sdktest.New(), epoch: 1, named: map[string]*Call{}, Record: &Record{Services: map[string]*Service{
+		"a": {Kind: kindWitness, Blocks: 4, Owner: 1, Read: true}, "b": {Kind: kindWitness, Read: true},
+		"n": {Kind: kindCounter, Read: true}, "east": {Kind: kindBank, Total: 70, Read: true}, "west": {Kind: kindBank, Total: 30, Read: true},
+	}}}
+	s.grid.Deploy("a", witness.Service)
+	s.grid.Deploy("b", witness.Service)
+	if _, err := s.grid.Call("a", "fill", "0 4"); err != nil {
+		t.Fatal(err)
+	}
+	s.call("first", "note", "")
+	s.call("look", "peek", "")
+	s.call("second", "note", "")
+	s.call("failure", "fail", "")
+	s.call("relay", "relay", "b 2 note")
+	s.move()
+	s.call("timer", "later", "10")
+	s.call("third", "note", "")
+	s.call("look again", "peek", "")
+	s.add("add", "n", "add", "5", Attempt{Result: Reply, Body: "5", Epoch: 1})
+	s.add("get", "n", "get", "", Attempt{Result: Reply, Body: "5", Epoch: 1})
+	s.add("deposit", "east", "deposit", "main 100", Attempt{Result: Reply, Body: "100", Epoch: 1})
+	s.add("transfer", "east", "transfer", "main 30 west main", Attempt{Result: Reply, Body: "sent", Epoch: 1})
+	for _, address := range []string{"a", "b"} {
+		read := func(method, args string) (string, error) { return s.grid.Call(address, method, args) }
+		if err := readWitness(s.Services[address], read); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return s
+}
+
+func (s *story) call(name, method, args string) {
+	pending := s.grid.Start("a", method, fmt.Sprint("s/", len(s.Calls)+1, " 0 ", args))
+	s.grid.Run()
+	s.grid.Advance(time.Second)
+	reply, err := pending.Result()
+	a := Attempt{Result: Reply, Body: reply, Group: s.epoch - 1, Epoch: s.epoch}
+	if reason, ok := errors.AsType[sdktest.Reject](err); ok {
+		a.Result, a.Body = Reject, string(reason)
+	} else if err != nil {
+		s.t.Fatal(err)
+	}
+	s.add(name, "a", method, args, a)
+}
+
+func (s *story) add(name, service, method, args string, a Attempt) {
+	number := uint64(len(s.Calls) + 1)
+	a.Sent, a.Ended, s.clock = s.clock+1, s.clock+2, s.clock+3
+	s.named[name] = &Call{ID: fmt.Sprint("s/", number), Service: service, Method: method, Args: args, Session: "s", Number: number, Attempts: []Attempt{a}}
+	s.Calls = append(s.Calls, s.named[name])
+}
+
+func (s *story) move() {
+	s.epoch = 2
+	s.Moves = []*apiv1.Move{{Id: 1, Order: 1, Address: "a", Destination: 1, Phase: apiv1.Phase_PHASE_DONE, Receipt: &apiv1.Receipt{Epoch: 2, Version: 9}}}
+	s.Orders = []Order{{Number: 1, Again: 1, Moves: []uint64{1}}}
+	s.Glimpses = []Glimpse{{1, apiv1.Phase_PHASE_COMMITTED, s.clock}}
+	s.Lookups = []Lookup{{"a", s.clock + 1, s.clock + 1, 9, false, 1, 2}, {"a", s.clock + 1, s.clock + 1, 8, true, 0, 1}}
+}
+
+func (s *story) got(name string) *Attempt { return &s.named[name].Attempts[0] }
+
+// resend adds a later response to a call.
+func (s *story) resend(name string, change func(*Attempt)) {
+	a := *s.got(name)
+	a.Sent, a.Ended = s.clock, s.clock+1
+	change(&a)
+	s.named[name].Attempts = append(s.named[name].Attempts, a)
+}
+
+// entry returns a ledger's first entry of a kind.
+func (s *story) entry(address, kind string) *witness.Entry {
+	ledger := s.Services[address].Ledger
+	return &ledger[slices.IndexFunc(ledger, func(e witness.Entry) bool { return e.Kind == kind })]
+}
+
+func (s *story) append(address string, e witness.Entry) {
+	e.Time = s.grid.Now().UnixNano()
+	s.Services[address].Ledger = append(s.Services[address].Ledger, e)
+}
+
+func TestAFaultlessRecordPasses(t *testing.T) {
+	s := tell(t)
+	s.resend("first", func(*Attempt) {})
+	s.resend("second", func(a *Attempt) { a.Result = Refusal })
+	s.add("in doubt", "n", "add", "7", Attempt{Result: Doubt})
+	s.named["in doubt"].Session = ""
+	if violations := Judge(s.Record); len(violations) > 0 {
+		t.Fatal(violations)
+	}
+}
+
+func TestPlantedViolationsAreCaught(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		want  Promise
+		plant func(s *story)
+	}{
+		{"a confirmed call is lost", Saved, func(s *story) { a := s.Services["a"]; a.Ledger = a.Ledger[:len(a.Ledger)-1] }},
+		{"a service's call is lost", Saved, func(s *story) { s.Services["b"].Ledger = s.Services["b"].Ledger[:1] }},
+		{"a call runs twice", NeverTwice, func(s *story) { s.append("a", *s.entry("a", witness.Ran)) }},
+		{"a call too old for a record runs", NeverTwice, func(s *story) { s.named["first"].Ancient = true }},
+		{"a client's calls change places", InOrder, func(s *story) { s.named["first"].Number = 99 }},
+		{"a service's calls change places", InOrder, func(s *story) { slices.Reverse(s.Services["b"].Ledger) }},
+		{"a reply comes from a fork", OneHistory, func(s *story) { s.entry("a", witness.Ran).Nonce++ }},
+		{"a read comes from a fork", OneHistory, func(s *story) { s.got("look").Body = "1:abc" }},
+		{"a call that nobody sent runs", OneHistory, func(s *story) { s.append("b", witness.Entry{Kind: witness.Ran, ID: "a#99", Peer: "a"}) }},
+		{"a read is stale", NeverStale, func(s *story) { s.got("look again").Body = s.got("look").Body }},
+		{"a counter is stale", NeverStale, func(s *story) { s.got("get").Body = "0" }},
+		{"a counter adds twice", NeverStale, func(s *story) { s.got("get").Body = "10" }},
+		{"a call has no outcome", OneOutcome, func(s *story) { s.got("first").Result = Doubt }},
+		{"a resend gets another outcome", OneOutcome, func(s *story) { s.resend("first", func(a *Attempt) { a.Result = Reject }) }},
+		{"an outcome is left behind", OneOutcome, func(s *story) { s.resend("first", func(a *Attempt) { a.Result = Expired }) }},
+		{"a service gets two outcomes", OneOutcome, func(s *story) { s.append("a", *s.entry("a", witness.Replied)) }},
+		{"a service gets no outcome", OneOutcome, func(s *story) { s.append("b", witness.Entry{Kind: witness.Sent, ID: "b#3", Peer: "a"}) }},
+		{"money is made", OneOutcome, func(s *story) { s.Services["west"].Total += 30 }},
+		{"a transfer is undone", Saved, func(s *story) { s.Services["east"].Total, s.Services["west"].Total = 100, 0 }},
+		{"a rejected call ran", HonestError, func(s *story) { s.got("first").Result = Reject }},
+		{"a refused request ran", HonestError, func(s *story) { s.resend("first", func(*Attempt) {}); s.got("first").Result = Refusal }},
+		{"a service's refused call ran", HonestError, func(s *story) { s.entry("a", witness.Sent).Kind = witness.Refused }},
+		{"a timer's reply is lost", HonestError, func(s *story) { s.got("timer").Result = NoReply }},
+		{"a relay's reply is lost", HonestError, func(s *story) { s.got("relay").Result = NoReply }},
+		{"a move rejects a call", NoReject, func(s *story) {
+			s.add("x", "a", "note", "", Attempt{Result: Reject, Body: "moving", Group: 1, Epoch: 2})
+		}},
+		{"a failed handler's write stays", Atomic, func(s *story) {
+			s.append("a", witness.Entry{Kind: witness.Ran, ID: s.named["failure"].ID, Detail: "0"})
+		}},
+		{"a failed handler's call runs", Atomic, func(s *story) { s.append("a", witness.Entry{Kind: witness.Ran, ID: "s/4-undone", Peer: "a"}) }},
+		{"a timer fires twice", Timers, func(s *story) { s.append("a", *s.entry("a", witness.Fired)) }},
+		{"a timer fires early", Timers, func(s *story) { s.entry("a", witness.Fired).Time -= 1e6 }},
+		{"a timer is lost", Timers, func(s *story) { s.append("b", witness.Entry{Kind: witness.Set, ID: "x", Detail: "1"}) }},
+		{"a cancelled timer fires", Timers, func(s *story) { s.append("b", witness.Entry{Kind: witness.Fired, ID: "x-decoy"}) }},
+		{"the clock goes back", Clock, func(s *story) { s.Services["b"].Ledger[1].Time-- }},
+		{"a block misses a change", Whole, func(s *story) { s.Services["a"].Ballast[2]++ }},
+		{"two groups share an epoch", OneOwner, func(s *story) { s.got("third").Group = 0 }},
+		{"the source runs on after the commit", OneOwner, func(s *story) { s.got("third").Group, s.got("third").Epoch = 0, 1 }},
+		{"the destination runs after an abort", OneOwner, func(s *story) { s.Moves[0].Phase = apiv1.Phase_PHASE_ABORTED }},
+		{"a move starts from a group that isn't the owner", OneOwner, func(s *story) { s.Moves[0].Source = 2 }},
+		{"where is stale", OneOwner, func(s *story) { s.Lookups[1].Past = false }},
+		{"the table's history changes", OneOwner, func(s *story) { s.Lookups[1].Group = 1 }},
+		{"a cancelled move is done", Decisions, func(s *story) { s.Glimpses[0].Phase = apiv1.Phase_PHASE_ABORTED }},
+		{"an order is forgotten", Decisions, func(s *story) { s.Orders[0].Moves = []uint64{2} }},
+		{"an order is given twice", Decisions, func(s *story) { s.Orders[0].Again = 2 }},
+		{"a move never ends", Recovery, func(s *story) { s.Moves[0].Phase = apiv1.Phase_PHASE_COMMITTED }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := tell(t)
+			c.plant(s)
+			if got := Judge(s.Record); !slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == c.want }) {
+				t.Errorf("want %s broken, got %v", c.want, got)
+			}
+		})
+	}
+}
+
+func TestErrorsMustMatchTheirTable(t *testing.T) {
+	for body, want := range map[string]Result{
+		`{"code": "busy", "kind": "refusal", "retryable": true}`:    Refusal,
+		`{"code": "busy", "kind": "reject", "retryable": true}`:     Garbled,
+		`{"code": "busy", "kind": "refusal"}`:                       Garbled,
+		`{"code": "rejected", "kind": "reject"}`:                    Garbled,
+		`{"code": "unknown", "kind": "refusal", "retryable": true}`: Garbled,
+		`busy`: Garbled,
+	} {
+		resp := &http.Response{StatusCode: 503, Header: http.Header{"Content-Type": {"application/problem+json"}}}
+		if got := interpret(resp, []byte(body), true).Result; got != want {
+			t.Errorf("%s is taken for %s, want %s", body, got, want)
+		}
+	}
+}
