@@ -7,10 +7,11 @@ import (
 
 // An axis maps values onto [0, 1]. Its ends are always ticks.
 type axis struct {
-	title string
-	log   bool
-	bytes bool // on a log axis: ticks at powers of two, labelled KiB, MiB and so on
-	ticks []float64
+	title  string
+	log    bool
+	bytes  bool // on a log axis: ticks at powers of two, labelled KiB, MiB and so on
+	millis bool // labelled ms or s
+	ticks  []float64
 }
 
 // shows reports whether v has a place on the axis.
@@ -85,6 +86,8 @@ func (a *axis) label(v float64) string {
 	base, units := 1000.0, []string{"", "k", "M", "G"}
 	if a.bytes {
 		base, units = 1024, []string{" B", " KiB", " MiB", " GiB", " TiB"}
+	} else if a.millis {
+		units = []string{" ms", " s"}
 	} else if a.ticks[len(a.ticks)-1] <= 10_000 {
 		units = units[:1]
 	}

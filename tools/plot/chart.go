@@ -36,7 +36,7 @@ type span struct {
 
 const (
 	width, plotHeight = 760.0, 300.0
-	left, right       = 70.0, width - 30
+	left, right       = 84.0, width - 30
 	rowHeight         = 20.0
 	letterWidth       = 7.4 // on the wide side, as the reader's font is unknown
 	ink, rule         = "#24292f", "#e3e6ea"

@@ -52,7 +52,7 @@ func TestDrawsWhatBenchWrites(t *testing.T) {
 		t.Fatal(err)
 	}
 	for kind, wanted := range map[string][]string{
-		"p99":   {"a &lt; b (failed), no moves", "an order", ">100<"},
+		"p99":   {"a &lt; b (failed), no moves", "an order", ">100 ms<"},
 		"stall": {"same window with no move", "1 of 2 moves are not shown", "4 KiB"},
 	} {
 		svg, err := draw([]string{kind, "a < b=" + path})

@@ -69,7 +69,7 @@ func (s seconds) points() (points []point) {
 }
 
 func p99Chart(reports []report) *chart {
-	c := &chart{title: "p99 wait, second by second", x: axis{title: "seconds"}, y: axis{title: "p99, ms", log: true}}
+	c := &chart{title: "p99 wait, second by second", x: axis{title: "seconds"}, y: axis{title: "p99", log: true, millis: true}}
 	for i, r := range reports {
 		c.series = append(c.series, series{label: r.label, colour: i, points: r.Series.points(), line: true})
 		if r.Control != nil {
@@ -86,7 +86,7 @@ func stallChart(reports []report) *chart {
 	c := &chart{
 		title: "Each move's stall, by the size of its state",
 		x:     axis{title: "state moved", log: true, bytes: true},
-		y:     axis{title: "longest wait, ms", log: true},
+		y:     axis{title: "longest wait", log: true, millis: true},
 	}
 	for i, r := range reports {
 		stalls := series{label: r.label, colour: i, dots: true}
