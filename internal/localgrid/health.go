@@ -26,7 +26,7 @@ const (
 var adminClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.admin+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Admin()+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -28,11 +28,11 @@ type Node struct {
 	grid    *Grid
 	folder  topology.Folder
 	data    string
-	admin   string
 	cpus    []int
 	changes sync.Mutex // held while the node is started or ended, or its disk is touched
 
 	mu     sync.Mutex
+	admin  string
 	child  *child // the last process that this program started
 	spent  Usage  // by children that have ended
 	paused bool
@@ -56,7 +56,11 @@ func (c *child) running() bool {
 }
 
 // Admin returns the URL of the node's /healthz, /readyz, /metrics and /debug/pprof.
-func (n *Node) Admin() string { return n.admin }
+func (n *Node) Admin() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.admin
+}
 
 // DataDir returns where a replica keeps its log and state. A gateway has neither.
 func (n *Node) DataDir() string { return n.data }

@@ -185,7 +185,9 @@ func (n *Node) prepare(ports *claims) error {
 		if public, err = ports.claim(wanted, config.Public); err != nil {
 			return err
 		}
+		n.mu.Lock()
 		n.admin = "http://" + public
+		n.mu.Unlock()
 	}
 	if tuning == config.Tuning && public == config.Public {
 		return nil

@@ -78,16 +78,26 @@ func TestAReplicaIsFoundedOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestTheHeapsSlackFollowsTheLoad(t *testing.T) {
+func TestTheHeapsSlackFollowsTheLoadButNotABurst(t *testing.T) {
 	const live = 16 << 20
-	p := &pacer{slack: minHeapSlack, most: replicaHeapSlack}
-	for range 10 {
-		p.percent(live, 20*time.Millisecond)
-	}
-	if got := p.percent(live, time.Second); got != 100*replicaHeapSlack/live {
-		t.Errorf("busy: %d%%", got)
-	}
-	if got := p.percent(live, 2*time.Minute); got != 100 {
-		t.Errorf("idle: %d%%", got)
+	p := &pacer{most: 96 << 20}
+	var now time.Time
+	var allocated uint64
+	for _, step := range []struct {
+		name    string
+		took    time.Duration
+		mib     uint64
+		percent int
+	}{
+		{"a burst", 100 * time.Millisecond, 60, 100},
+		{"its end", time.Minute, 16, 100},
+		{"a load", 2 * time.Second, 192, 300},
+		{"a flood", 2 * time.Second, 4000, 600},
+		{"rest", 2 * time.Minute, 5, 100},
+	} {
+		now, allocated = now.Add(step.took), allocated+step.mib<<20
+		if got := p.percent(now, live, allocated); got != step.percent {
+			t.Errorf("%s: %d%%, want %d%%", step.name, got, step.percent)
+		}
 	}
 }
