@@ -195,6 +195,5 @@ func (t *target) cure() {
 	if sick := t.marked(t.damaged, t.nodes()); len(sick) > 0 {
 		t.wipe(sick...)
 		t.mend(t.nodes()...)
-		t.struck = 0
 	}
 }

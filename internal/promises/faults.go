@@ -210,10 +210,11 @@ func replace(t *target) {
 	}
 }
 
-// hurtGateways leaves at least one gateway alone.
+// hurtGateways spares the first gateway, through which the anchors are called.
 func hurtGateways(t *target) {
 	stop := func(n ...*node) { t.end("stop", n, (*node).Stop) }
-	for _, n := range t.shuffled()[:1+t.rng.IntN(2)] {
+	others := t.nodes()[1:]
+	for _, n := range pick(t.rng, [][]*node{others, others[:1], others[1:]}) {
 		pick(t.rng, []func(...*node){t.kill, t.pause, t.cut, stop})(n)
 	}
 	t.hold(spell)

@@ -30,7 +30,14 @@ type havoc struct {
 	copied  map[grid.NodeID]bool
 }
 
-// A target is a group, or the gateways.
+// The names of the targets that have no number.
+const (
+	registry   = "registry"
+	gateways   = "gateways"
+	everything = "all"
+)
+
+// A target is a group, the gateways or the whole grid.
 type target struct {
 	*havoc
 	id     grid.GroupID
@@ -45,7 +52,7 @@ func newHavoc(r *run) *havoc {
 	for i := range r.Groups {
 		h.targets = append(h.targets, h.target(grid.GroupID(i), fmt.Sprint(i)))
 	}
-	h.targets = append(h.targets, h.target(grid.Registry, "registry"))
+	h.targets = append(h.targets, h.target(grid.Registry, registry))
 	ctx, cancel := context.WithCancel(context.Background())
 	var supervisor sync.WaitGroup
 	supervisor.Go(func() {
@@ -105,7 +112,11 @@ func (h *havoc) wreak(stop context.Context) {
 					if !sleep(stop, upTo(rng, 50*time.Millisecond)) {
 						return
 					}
-					if f, t := groupFaults[i], pick(rng, h.targets); h.wants(f) && t.busy.TryLock() {
+					if f := groupFaults[i]; h.wants(f) {
+						t := pick(rng, h.targets)
+						for !t.busy.TryLock() {
+							t = pick(rng, h.targets)
+						}
 						t.suffer(stop, f, h.turn.RLocker())
 						t.busy.Unlock()
 					}
@@ -113,8 +124,8 @@ func (h *havoc) wreak(stop context.Context) {
 			}
 		})
 	}
-	h.every(stop, &all, 10*time.Second, h.target(grid.Gateways, "gateways"), gatewayFault, h.turn.RLocker())
-	h.every(stop, &all, min(time.Minute, h.Duration*2/3), h.target(grid.Gateways, "all"), gridFault, &h.turn)
+	h.every(stop, &all, 10*time.Second, h.target(grid.Gateways, gateways), gatewayFault, h.turn.RLocker())
+	h.every(stop, &all, min(time.Minute, h.Duration*2/3), h.target(grid.Gateways, everything), gridFault, &h.turn)
 	all.Wait()
 }
 
@@ -139,7 +150,7 @@ func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 	t.struck = 0
 	f.deal(t)
 	healed := t.now()
-	if t.name == "all" {
+	if t.name == everything {
 		t.mend(t.grid.Nodes()...)
 	} else {
 		t.mend(t.nodes()...)

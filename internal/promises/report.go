@@ -70,40 +70,35 @@ func (r *Report) printFaults(w io.Writer) {
 	probes := slices.DeleteFunc(slices.Clone(r.Record.Calls), func(c *Call) bool {
 		return r.Record.Services[c.Service].Kind != kindAnchor || c.outcome() == nil
 	})
-	fmt.Fprintf(w, "%-15s %5s %17s  %s\n", "fault", "times", "longest recovery", "longest wait of a caller, each time, in ms (promised for a lost leader: 1000)")
-	for _, name := range FaultNames() {
-		var times int
-		var recovery time.Duration
-		var waits []int64
-		for _, f := range r.Record.Faults {
-			if f.Name != name {
-				continue
-			}
-			times, recovery = times+1, max(recovery, f.Mended-f.Healed)
-			if wait, ok := r.Record.cost(f, probes); ok {
-				waits = append(waits, wait.Milliseconds())
-			}
+	waits, recovery := map[string][]int64{}, map[string]time.Duration{}
+	for _, f := range r.Record.Faults {
+		row := f.Name
+		if f.Group == registry {
+			row = "(registry)"
 		}
-		if slices.Sort(waits); times > 0 {
-			fmt.Fprintf(w, "%-15s %5d %15.1f s  %v\n", name, times, recovery.Seconds(), waits)
+		waits[row] = append(waits[row], r.Record.cost(f, probes).Milliseconds())
+		recovery[row] = max(recovery[row], f.Mended-f.Healed)
+	}
+	fmt.Fprintf(w, "%-15s %5s %17s  %s\n", "fault", "times", "longest recovery", "longest wait of a caller, in ms (promised for a lost leader: 1000)")
+	for _, row := range append(FaultNames(), "(registry)") {
+		if slices.Sort(waits[row]); len(waits[row]) > 0 {
+			fmt.Fprintf(w, "%-15s %5d %15.1f s  %v\n", row, len(waits[row]), recovery[row].Seconds(), waits[row])
 		}
 	}
 }
 
-// cost returns the longest wait of a call to the anchor of a fault's group. It isn't known if a gateway failed
-// meanwhile, as the wait might be for that.
-func (r *Record) cost(f Fault, probes []*Call) (longest time.Duration, known bool) {
+// cost returns the longest wait of a call to the anchor of a fault's group. For a fault of the registry, which
+// should cost callers nothing, it looks at the groups that had no fault of their own at the time.
+func (r *Record) cost(f Fault, probes []*Call) (longest time.Duration) {
 	for _, c := range probes {
-		sent, ended := c.sent(), c.outcome().Ended
-		if c.Service != kindAnchor+"-"+f.Group || ended < f.Began || sent > f.Mended {
+		group, sent, ended := strings.TrimPrefix(c.Service, kindAnchor+"-"), c.sent(), c.outcome().Ended
+		if ended < f.Began || sent > f.Mended || ended-sent <= longest {
 			continue
 		}
-		for _, other := range r.Faults {
-			if other.Name == gatewayFault.name && other.Began < ended && other.Mended > sent {
-				return 0, false
-			}
+		excuse := func(o Fault) bool { return o.Group == group && o.Began < ended && o.Mended > sent }
+		if f.Group == group || f.Group == everything || f.Group == gateways || f.Group == registry && !slices.ContainsFunc(r.Faults, excuse) {
+			longest = ended - sent
 		}
-		longest, known = max(longest, ended-sent), true
 	}
-	return longest, known
+	return longest
 }

@@ -10,6 +10,7 @@ package promises
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -46,6 +47,9 @@ type Options struct {
 
 // patience is how long the check waits for something that must happen in the end. It is no promise of speed.
 const patience = 3 * time.Minute
+
+// tight is the tuning of even seeds. It must change no answer, and makes checkpoints, cache misses and cut logs common.
+const tight = `{"cache_bytes": 1048576, "checkpoint_bytes": 262144, "keep_log_bytes": 262144}`
 
 type run struct {
 	Options
@@ -107,9 +111,13 @@ func (r *run) open() (err error) {
 	}
 	ctx, cancel := context.WithTimeout(r.alive, patience)
 	defer cancel()
-	r.grid, err = localgrid.Start(ctx, localgrid.Options{
-		Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3})
-	if err != nil {
+	o := localgrid.Options{Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3}
+	if r.Seed%2 == 0 {
+		if err := json.Unmarshal([]byte(tight), &o.Tuning); err != nil {
+			return err
+		}
+	}
+	if r.grid, err = localgrid.Start(ctx, o); err != nil {
 		return err
 	}
 	r.gateways = r.grid.Gateways()

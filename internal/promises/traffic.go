@@ -44,6 +44,9 @@ func (r *run) traffic(stop context.Context) {
 func (s *session) drive(stop context.Context, gap time.Duration) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	if s.plain {
+		gap = 10 * time.Millisecond // how much of a stall its waits may miss
+	}
 	rng, slots := s.random(s.name), make(chan struct{}, s.window)
 	for number := uint64(1); ; number++ {
 		if int(number)%s.window == 0 { // a burst, whose calls overtake each other
@@ -143,7 +146,9 @@ func (s *session) insist(c *Call, rng *rand.Rand, stamp time.Time) {
 func (s *session) request(c *Call, rng *rand.Rand, stamp time.Time) request {
 	q := request{gateway: pick(rng, s.gateways), timeout: 8 * time.Second}
 	q.identity = fmt.Sprint(c.Session, "/", c.Number, "/", stamp.UnixMilli())
-	if !s.plain && rng.IntN(3) == 0 {
+	if s.plain {
+		q.gateway = s.gateways[0]
+	} else if rng.IntN(3) == 0 {
 		q.timeout, q.hangUp = time.Millisecond+upTo(rng, time.Second>>rng.IntN(8)), rng.IntN(4) == 0
 	}
 	if s.acknowledges {
