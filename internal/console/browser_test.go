@@ -16,23 +16,15 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
-	"meridian/internal/cli"
 	"meridian/internal/guestbuild"
 	"meridian/internal/localgrid"
+	"meridian/internal/localgrid/gridtest"
 )
 
-// asProgram, in the environment, makes this binary the meridian program, for the grid's processes.
-const asProgram = "MERIDIAN_TEST_PROGRAM"
-
 // patience only keeps a broken test from hanging.
-const patience = 2 * time.Minute
+const patience = 20 * time.Second
 
-func TestMain(m *testing.M) {
-	if os.Getenv(asProgram) != "" {
-		os.Exit(cli.Main(os.Args[1:]))
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { gridtest.Main(m) }
 
 func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 	p := openBrowser(t)
@@ -83,11 +75,7 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 
 // startGrid returns a grid with 30,000 idle services and, on group 0, a busy one.
 func startGrid(t *testing.T) (*localgrid.Grid, apiv1connect.GridClient) {
-	g, err := localgrid.Start(t.Context(), localgrid.Options{Dir: t.TempDir(), Groups: 2, Replicas: 1, Env: []string{asProgram + "=1"}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { g.Stop() })
+	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
 	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token()})
 	if err != nil {
 		t.Fatal(err)

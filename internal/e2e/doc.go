@@ -1,6 +1,4 @@
 // Package e2e tests Meridian from outside, as its users meet it: the command
 // line and HTTP, against grids of real processes. It also runs the commands
 // that the README and the guides show, so those pages can't go stale.
-//
-// It has only tests. The test binary doubles as the meridian program.
 package e2e

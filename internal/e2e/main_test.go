@@ -15,34 +15,28 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/cli"
+	_ "meridian/internal/cli" // so that go test runs these again when the program has changed
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
+	"meridian/internal/localgrid/gridtest"
 	"meridian/internal/topology"
 )
 
-// asProgram, in the environment, makes this binary the meridian program.
-const asProgram = "MERIDIAN_TEST_PROGRAM"
-
 // patience only keeps a broken test from hanging. Nothing that passes comes near it.
-const patience = 3 * time.Minute
+const patience = 20 * time.Second
 
 func TestMain(m *testing.M) {
-	switch {
-	case os.Getenv(asProgram) == "":
-		os.Setenv(asProgram, "1")
-		for _, name := range []string{"MERIDIAN_DIR", "MERIDIAN_ENDPOINT", "MERIDIAN_TOKEN", "MERIDIAN_CA"} {
-			os.Unsetenv(name)
-		}
-		os.Exit(m.Run())
-	case filepath.Base(os.Args[0]) == "fault":
+	if filepath.Base(os.Args[0]) == "fault" { // in a page's script
 		if err := fault(localgrid.DefaultDir, os.Args[1], os.Args[2:]...); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}
-	default:
-		os.Exit(cli.Main(os.Args[1:]))
+		return
 	}
+	for _, name := range []string{"MERIDIAN_DIR", "MERIDIAN_ENDPOINT", "MERIDIAN_TOKEN", "MERIDIAN_CA"} {
+		os.Unsetenv(name)
+	}
+	gridtest.Main(m)
 }
 
 // fault does something to nodes, which are named as 2/4, or as 2 for a whole group.
@@ -119,10 +113,8 @@ func (u user) fault(what string, names ...string) {
 func (u user) try(stdin io.Reader, line string) (stdout, stderr string, err error) {
 	ctx, cancel := context.WithTimeout(u.Context(), patience)
 	defer cancel()
-	program, err := os.Executable()
-	u.must(err)
 	var out, errOut bytes.Buffer
-	cmd := exec.CommandContext(ctx, program, strings.Fields(line)...)
+	cmd := exec.CommandContext(ctx, gridtest.Binary(u), strings.Fields(line)...)
 	cmd.Dir, cmd.Stdin, cmd.Stdout, cmd.Stderr = u.home, stdin, &out, &errOut
 	err = cmd.Run()
 	return strings.TrimSpace(out.String()), errOut.String(), err

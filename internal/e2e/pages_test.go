@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"meridian/internal/localgrid/gridtest"
 )
 
 // pages are those whose sh blocks are run, each page as one script in a new folder. In a page:
@@ -99,7 +101,7 @@ func (u user) runScript(script string) {
 	program, err := os.Executable()
 	u.must(err)
 	bin := u.TempDir()
-	u.must(os.Symlink(program, filepath.Join(bin, "meridian")))
+	u.must(os.Symlink(gridtest.Binary(u), filepath.Join(bin, "meridian")))
 	u.must(os.Symlink(program, filepath.Join(bin, "fault")))
 
 	ctx, cancel := context.WithTimeout(u.Context(), patience)
