@@ -35,6 +35,7 @@ import (
 type Options struct {
 	Control   bool
 	Autopilot bool
+	SpareCPU  bool   // calibrate work to the CPU time that the machine has to spare: for showing, not for measuring
 	Gateways  int    // 0 chooses by the load
 	Dir       string // where the grids' folder is made; default: with temporary files
 	Keep      bool   // keep the grids' logs, which a failed run does anyway
@@ -47,18 +48,22 @@ type Options struct {
 	Linger func(*localgrid.Grid, *Report) error
 }
 
-// A Guest is the services' code, and how fast this machine runs its work.
-type Guest struct {
-	Module          []byte
-	RoundsPerSecond float64
+// A guest is the services' code, and how fast its work is taken to run.
+type guest struct {
+	module          []byte
+	roundsPerSecond float64
 }
 
-// BuildGuest builds the module, and calibrates it if any of the plan's calls has work.
-func BuildGuest(ctx context.Context, plan *workload.Plan) (g Guest, err error) {
-	if g.Module, err = witness.Build(ctx); err == nil && HasWork(plan) {
-		g.RoundsPerSecond, err = witness.Calibrate(g.Module)
+func (o Options) buildGuest(ctx context.Context, plan *workload.Plan) (guest, error) {
+	module, err := witness.Build(ctx)
+	if err != nil || !HasWork(plan) {
+		return guest{module: module}, err
 	}
-	return g, err
+	speed, err := witness.Calibrate(module)
+	if o.SpareCPU {
+		return guest{module, speed.Sustained}, err
+	}
+	return guest{module, speed.Best}, err
 }
 
 // HasWork reports whether any of a plan's calls computes.
@@ -69,7 +74,7 @@ func HasWork(plan *workload.Plan) bool {
 // Run runs a plan on a grid of its own. An error means that there is no verdict.
 func Run(ctx context.Context, plan *workload.Plan, o Options) (r *Report, err error) {
 	o.Say("building the services' module")
-	guest, err := BuildGuest(ctx, plan)
+	guest, err := o.buildGuest(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +111,7 @@ func Run(ctx context.Context, plan *workload.Plan, o Options) (r *Report, err er
 type trial struct {
 	Options
 	plan      *workload.Plan
-	guest     Guest
+	guest     guest
 	dir       string
 	controlOf *Report
 
@@ -125,11 +130,11 @@ func (t *trial) run(ctx context.Context) (r *Report, err error) {
 
 	target := Target{Gateways: t.grid.Gateways(), Token: t.grid.Token()}
 	t.Say("loading %d services with %s", len(t.plan.Services), sizeText(t.plan.Bytes()))
-	if err := timed(&t.setup.Load, func() error { return Load(ctx, t.plan, target, t.guest.Module, t.Say) }); err != nil {
+	if err := timed(&t.setup.Load, func() error { return Load(ctx, t.plan, target, t.guest.module, t.Say) }); err != nil {
 		return nil, t.explain(err)
 	}
 	g := &Generator{
-		Plan: t.plan, Target: target, Share: workload.Whole, RoundsPerSecond: t.guest.RoundsPerSecond,
+		Plan: t.plan, Target: target, Share: workload.Whole, RoundsPerSecond: t.guest.roundsPerSecond,
 		Autopilot: t.Autopilot, ControlOf: t.controlOf, Say: t.Say, Tick: func(tick Tick) { t.Tick(t.grid, tick) },
 	}
 	defer g.Close()

@@ -1,15 +1,21 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
 	"meridian/internal/history"
 	"meridian/internal/localgrid"
 	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/witness"
 	"meridian/internal/workload"
 )
 
@@ -18,11 +24,12 @@ import (
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
 
-func run(t *testing.T, plan *workload.Plan, control bool) *Report {
+func run(t *testing.T, plan *workload.Plan, o Options) *Report {
 	t.Helper()
-	r, err := Run(t.Context(), plan, Options{
-		Control: control, Dir: t.TempDir(), Binary: gridtest.Binary(t), Say: t.Logf, Tick: func(*localgrid.Grid, Tick) {},
-	})
+	if o.Dir, o.Binary, o.Say = t.TempDir(), gridtest.Binary(t), t.Logf; o.Tick == nil {
+		o.Tick = func(*localgrid.Grid, Tick) {}
+	}
+	r, err := Run(t.Context(), plan, o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,45 +51,72 @@ func TestSmoke(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r := run(t, workload.NewPlan(w), false); r.Moves.Done != 20 || r.CPUPerCall == nil || r.PeakDisk == nil {
+	if r := run(t, workload.NewPlan(w), Options{}); r.Moves.Done != 20 || r.CPUPerCall == nil || r.PeakDisk == nil {
 		t.Error("want 20 moves, and their cost")
 	}
 }
 
-const oneMove = `
-duration = "4s"
-grid = {groups = 2, replicas = 3}
-services = [{name = "caller", count = 4, on = [1]}, {name = "mover", count = 1, state = "8MiB", value = "1KiB", on = [0]}]
-traffic = [{from = "caller", to = "mover", rate = 40, burst = 1, writes = 1}]
-moves = [{at = "500ms", class = "mover", count = 1}]
-`
-
-// stallOf runs oneMove with a fault, and returns the move, which has been probed in both runs.
-func stallOf(t *testing.T, fault string) Move {
-	r := run(t, planOf(t, oneMove+"faults = ["+fault+"]"), true)
-	m := r.Moves.Each[0]
-	if r.Faults != 1 || !m.Probed || m.Stall == nil || m.Control == nil || r.Control.Calls.Probes != r.Calls.Probes {
-		t.Fatalf("want one fault, and the same probes in the run and the control: %+v", m)
+func TestPausedGroupAndLongFreezeShowInTheStall(t *testing.T) {
+	t.Parallel()
+	const paused, longer = time.Second, 200 * ms
+	plan := planOf(t, `
+duration = "7s"
+grid = {groups = 3, replicas = 1}
+services = [{name = "paused", count = 1, on = [0]}, {name = "frozen", count = 1, on = [0]}, {name = "idle", count = 2, on = [1, 2]}]
+traffic = [{from = "client", to = "paused", rate = 40, writes = 1}, {from = "client", to = "frozen", rate = 40, writes = 1}]
+moves = [{at = "200ms", class = "paused", count = 1, to = 2}, {at = "2s", class = "frozen", count = 1, to = 1}]
+faults = [{when = "committed", do = "pause", group = 2, who = "all", for = "1s"}]`)
+	var once sync.Once // the control is left alone
+	var stretching errgroup.Group
+	r := run(t, plan, Options{Control: true, Tick: func(g *localgrid.Grid, _ Tick) {
+		once.Do(func() { stretching.Go(func() error { return stretchFreeze(t.Context(), g, longer) }) })
+	}})
+	if err := stretching.Wait(); err != nil || r.Moves.Each[1].Freeze.D() < longer {
+		t.Errorf("the freeze was not stretched: %v", err)
 	}
-	if *r.Moves.AboveControl != *m.Stall-*m.Control || *m.Stall <= *m.Control {
-		t.Errorf("the fault doesn't show above the control")
+	for i, held := range []time.Duration{paused, longer} {
+		m := r.Moves.Each[i]
+		if !m.Probed || m.Stall == nil || m.Control == nil || r.Control.Calls.Probes != r.Calls.Probes {
+			t.Fatalf("want the same probes in the run and the control: %+v", m)
+		}
+		if m.Stall.D() < held-2*probeGap {
+			t.Errorf("holding %s for %v gave a stall of %v", m.Address, held, m.Stall.D())
+		}
 	}
-	return m
+	if *r.Moves.AboveControl != *r.Moves.StallP99-*r.Moves.ControlP99 || r.Control.Calls.Offered != r.Calls.Offered {
+		t.Errorf("the control is not that of the run: %+v", r.Control.Calls)
+	}
 }
 
-func TestPausedGroupShowsInTheStall(t *testing.T) {
-	t.Parallel()
-	m := stallOf(t, `{at = "600ms", do = "pause", group = 1, who = "all", for = "1s"}`)
-	if m.Stall.D() < 900*ms { // its callers' calls fall due every 25 ms
-		t.Errorf("a pause of 1 s gave a stall of %v", m.Stall.D())
+// stretchFreeze makes the freeze of the next move to group 1 longer, with nothing but signals. A freeze
+// ends only when the destination has taken the seal and then the registry has decided. So the two get to
+// run by turns, and after each of the destination's neither runs for a while.
+func stretchFreeze(ctx context.Context, g *localgrid.Grid, longer time.Duration) (err error) {
+	const turn = 100 * ms
+	c, err := dial(ctx, Target{Gateways: g.Gateways(), Token: g.Token()})
+	if err != nil {
+		return err
 	}
-}
-
-func TestLongFreezeShowsInTheStall(t *testing.T) {
-	t.Parallel()
-	// The source freezes, and has to wait for the registry's decision.
-	m := stallOf(t, `{at = "500ms", when = "copying", do = "pause", group = "registry", who = "all", for = "1s"}`)
-	t.Log("freeze", m.Freeze.D())
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	f := newFollower(c.Grid())
+	go f.follow(ctx, 0)
+	destination, registry := g.Group(1)[0], g.Group(grid.Registry)[0]
+	step := func(do func() error, then time.Duration) {
+		err = errors.Join(err, do())
+		pause(ctx, then)
+	}
+	step(destination.Pause, 0)
+	arrived := func(m *apiv1.Move) bool { return m.Destination == 1 && committed(m) }
+	for moves, _ := f.list(); err == nil && !slices.ContainsFunc(moves, arrived); moves, _ = f.list() {
+		step(registry.Pause, 0)
+		step(destination.Resume, turn)
+		step(destination.Pause, longer)
+		step(registry.Resume, turn)
+		step(ctx.Err, 0)
+	}
+	return errors.Join(err, destination.Resume())
 }
 
 func TestEveryKindOfFault(t *testing.T) {
@@ -99,7 +133,7 @@ faults = [
 	{at = "1s", do = "wipe", group = 2, who = "follower", for = "200ms"},
 	{at = "1s", do = "rewind", group = "registry", for = "200ms"},
 	{at = "2s", do = "pause", group = "random", who = "majority", for = "200ms", every = "1s"},
-]`), false)
+]`), Options{})
 	if len(r.FaultLog) == 0 {
 		t.Error("no fault was injected")
 	}
@@ -115,11 +149,11 @@ traffic = [{from = "app", to = "app", rate = 400, writes = 1}, {from = "client",
 moves = [{at = "500ms", class = "app", count = 4, to = "swap"}]`)
 	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
 	target := Target{Gateways: g.Gateways(), Token: g.Token()}
-	guest, err := BuildGuest(t.Context(), plan)
+	module, err := witness.Build(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := Load(t.Context(), plan, target, guest.Module, t.Logf); err != nil {
+	if err := Load(t.Context(), plan, target, module, t.Logf); err != nil {
 		t.Fatal(err)
 	}
 	connect := func(share workload.Share) (*Generator, error) {

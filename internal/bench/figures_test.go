@@ -91,7 +91,9 @@ func near[D ~int64](t *testing.T, name string, got *D, want time.Duration) {
 	}
 }
 
-func during(due time.Duration, from, to float64) bool { return from <= due.Seconds() && due.Seconds() < to }
+func during(due time.Duration, from, to float64) bool {
+	return from <= due.Seconds() && due.Seconds() < to
+}
 
 func TestFigures(t *testing.T) {
 	r := reportOf(t, func(callee string, due time.Duration) time.Duration {

@@ -111,7 +111,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) (*Part, error) {
 func (g *Generator) run(ctx context.Context, start time.Time, beside func(context.Context) error, drained func()) (*Part, error) {
 	t := g.traffic
 	t.start = time.Now().Add(time.Until(start)) // from here on the clock is monotonic
-	prober := &prober{traffic: t}
+	prober := newProber(t)
 	orderer := &orderer{clock: t.clock, plan: g.Plan, follower: g.follower, prober: prober, say: g.Say, due: map[uint64]time.Duration{}, refused: map[string]int{}}
 	background, stop := context.WithCancel(ctx)
 	var following sync.WaitGroup

@@ -26,6 +26,7 @@ type Probe struct {
 // A prober sends the probes.
 type prober struct {
 	traffic *traffic
+	wake    chan struct{} // tells of a new probe
 
 	mu      sync.Mutex
 	all     []*probing
@@ -38,12 +39,18 @@ type probing struct {
 	next    time.Duration
 }
 
+func newProber(t *traffic) *prober { return &prober{traffic: t, wake: make(chan struct{}, 1)} }
+
 func (p *prober) add(probe Probe) *probing {
 	service, _ := p.traffic.plan.Find(probe.Address)
 	// Probes that start together are spread over their gap.
 	offset := probeGap * time.Duration(len(p.all)%maxProbes) / maxProbes
 	pr := &probing{probe, service, probe.From.D() + offset}
 	p.all, p.running = append(p.all, pr), append(p.running, pr)
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
 	return pr
 }
 
@@ -82,10 +89,18 @@ func (p *prober) end(probe *probing, until time.Duration) {
 }
 
 func (p *prober) run(ctx context.Context) {
-	for end := p.traffic.plan.Duration.D(); ; {
-		now := p.traffic.now()
-		if next := p.sendDue(now); now >= end || !p.traffic.pace(ctx, next) {
-			return
+	for now := time.Duration(0); now < p.traffic.plan.Duration.D() && ctx.Err() == nil; {
+		now = p.traffic.now()
+		next := p.sendDue(now)
+		if next-now <= probeGap {
+			// A nap in the kernel can't be cut short for a new probe, so it has to be short.
+			p.traffic.pace(ctx, min(next, now+time.Millisecond))
+			continue
+		}
+		select {
+		case <-p.wake:
+		case <-time.After(next - now - probeGap):
+		case <-ctx.Done():
 		}
 	}
 }
@@ -94,7 +109,7 @@ func (p *prober) run(ctx context.Context) {
 func (p *prober) sendDue(now time.Duration) (next time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	next = now + time.Millisecond // a new probe must not wait long for its first call
+	next = p.traffic.plan.Duration.D()
 	p.running = slices.DeleteFunc(p.running, func(pr *probing) bool {
 		for ; pr.next <= now && pr.next < pr.Until.D(); pr.next += probeGap {
 			p.traffic.probe(pr.service, pr.next)

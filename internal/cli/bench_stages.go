@@ -111,9 +111,11 @@ func generate(ctx context.Context, g *bench.Generator, moduleFile, startText, ou
 		if err != nil {
 			return err
 		}
-		if g.RoundsPerSecond, err = witness.Calibrate(module); err != nil {
+		speed, err := witness.Calibrate(module)
+		if err != nil {
 			return err
 		}
+		g.RoundsPerSecond = speed.Best
 	}
 	collectRarely()
 	defer g.Close()

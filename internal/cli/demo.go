@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,8 +23,8 @@ import (
 // The demo's story, in seconds of traffic.
 const (
 	demoHot   = 5
-	demoOrder = 11
-	demoEnd   = 24
+	demoOrder = 10
+	demoEnd   = 26
 )
 
 // demoWorkload offers group 0 work for 1.2 cores, and a replica has one. The work is calibrated to the
@@ -38,7 +39,7 @@ services = [
 ]
 traffic = [
 	{from = "shop", to = "shop", rate = 800, skew = 0.5, payload = "32B..256B", writes = 1},
-	{from = "shop", to = "tickets", rate = 3000, skew = 0.15, payload = "64B", writes = 1, work = "400us", at = "%[3]ds"},
+	{from = "shop", to = "tickets", rate = 3000, skew = 0.1, payload = "64B", writes = 1, work = "400us", at = "%[3]ds"},
 ]
 moves = [{at = "%[4]ds", class = "tickets", count = 15, from = 0, to = "spread"}]
 `
@@ -72,6 +73,7 @@ type demo struct {
 	replicas int
 	out      io.Writer
 	client   *client.Client
+	telling  atomic.Bool // the story is under way, and needs no other commentary
 	moved    bool
 }
 
@@ -96,7 +98,12 @@ func (d *demo) run(cmd *cobra.Command) error {
 		}
 	}()
 	report, err := bench.Run(ctx, plan, bench.Options{
-		Say:  func(format string, args ...any) { d.say("  "+format, args...) },
+		SpareCPU: true,
+		Say: func(format string, args ...any) {
+			if !d.telling.Load() {
+				d.say("  "+format, args...)
+			}
+		},
 		Tick: func(g *localgrid.Grid, t bench.Tick) { d.tick(ctx, g, t) },
 		Linger: func(g *localgrid.Grid, r *bench.Report) error {
 			if d.conclude(r); !d.stay {
@@ -120,7 +127,7 @@ func (d *demo) say(format string, args ...any) { fmt.Fprintf(d.out, format+"\n",
 
 func (d *demo) tick(ctx context.Context, g *localgrid.Grid, t bench.Tick) {
 	second := int(t.At.Round(time.Second) / time.Second)
-	if second == 1 {
+	if d.telling.Store(second < demoEnd-1); second == 1 {
 		d.say("\nAll is calm. The bars show how busy each group is.\n")
 		d.say("       %-17s%-17s%-17s%9s", "group 0", "group 1", "group 2", "p99 wait")
 	}
@@ -128,7 +135,7 @@ func (d *demo) tick(ctx context.Context, g *localgrid.Grid, t bench.Tick) {
 	switch {
 	case second == demoHot:
 		d.say("\nTickets go on sale. Group 0 is now offered more work than it can do.\n")
-	case second == demoOrder-1:
+	case second == demoOrder:
 		d.say("\nThe operator moves its 15 busiest services to the other groups, while they run.\n")
 	case !d.moved && t.Moves > 0 && t.MovesEnded == t.Moves:
 		d.moved = true

@@ -8,32 +8,39 @@ import (
 	"meridian/internal/sandbox"
 )
 
-// Calibrate measures how many of a Request's rounds this machine computes in a second, in the sandbox
-// that replicas use.
-//
-// It takes the fastest of several runs. Whatever else is running can only slow a run down, and a rate
-// that is too low would give the grid less work than was asked for.
-func Calibrate(module []byte) (roundsPerSecond float64, err error) {
+// A Speed is how many of a Request's rounds a machine computes in a second.
+type Speed struct {
+	// Best is that of the fastest of many short runs. Whatever else is running can only slow a run down, so
+	// this is the machine's own, and by it a grid never gets less work than was asked for.
+	Best float64
+	// Sustained is that of all the runs together: what the machine has to spare as it is now.
+	Sustained float64
+}
+
+// Calibrate measures this machine's Speed, in the sandbox that replicas use.
+func Calibrate(module []byte) (speed Speed, err error) {
 	engine, err := sandbox.NewEngine("")
 	if err != nil {
-		return 0, err
+		return speed, err
 	}
 	defer engine.Close()
 	program, err := engine.Load(module)
 	if err != nil {
-		return 0, err
+		return speed, err
 	}
-	const rounds, runs = 200_000, 100
+	const rounds, runs = 200_000, 300
 	request := Request{ID: 1, Rounds: rounds, Keys: []uint32{0}}
 	message := sandbox.Message{Method: []byte(MethodCall), Body: request.Append(nil)}
+	began := time.Now()
 	for range runs {
 		start := time.Now()
 		if _, err := program.Run(blankHost{}, &message, sandbox.MaxFuel); err != nil {
-			return 0, fmt.Errorf("calibrating the work of a call: %w", err)
+			return speed, fmt.Errorf("calibrating the work of a call: %w", err)
 		}
-		roundsPerSecond = max(roundsPerSecond, rounds/time.Since(start).Seconds())
+		speed.Best = max(speed.Best, rounds/time.Since(start).Seconds())
 	}
-	return roundsPerSecond, nil
+	speed.Sustained = runs * rounds / time.Since(began).Seconds()
+	return speed, nil
 }
 
 // blankHost holds a blank head, keeps nothing, and allows no more than a plain call needs.
