@@ -76,7 +76,7 @@ func (s *simulation) layAmbushes(n int, d time.Duration) {
 		phase, role, f := pick(s.Rand, phases...), s.Rand.IntN(len(roles)), pick(s.Rand, aimedFaults()...)
 		spring := func(m *sighting) bool {
 			target := s.group([...]grid.GroupID{m.source, m.destination, grid.Registry}[role])
-			if !s.hostile || !s.strike(f, target) {
+			if !s.hostile || !s.strike(f, target, s.faultLength()) {
 				return !s.hostile
 			}
 			s.say("that was an ambush for move %d, %s, at the %s", m.move, phase, roles[role])

@@ -18,7 +18,8 @@ type fault struct {
 	inject func(s *simulation, victim *member) (undo func())
 }
 
-func allFaults() []fault {
+// replicaFaults test how one group holds together.
+func replicaFaults() []fault {
 	return []fault{
 		{"kill", (*simulation).killOne},
 		{"power cut", (*simulation).cutPowerOfOne},
@@ -28,23 +29,28 @@ func allFaults() []fault {
 		{"cut off", (*simulation).cutOff},
 		{"one-way cut", (*simulation).cutOneWay},
 		{"split group", (*simulation).split},
-		{"group cut off", (*simulation).cutGroupOff},
-		{"cut between groups", (*simulation).cutBetweenGroups},
 		{"bad network", (*simulation).storm},
 		{"slow machine", (*simulation).slowDown},
-		{"clock jump", (*simulation).jumpClock},
-		{"time passes", (*simulation).passTime},
 		{"wiped disk", (*simulation).wipe},
 		{"rewound disk", (*simulation).rewind},
 		{"damaged disk", (*simulation).damage},
 		{"failed fsync", (*simulation).failSync},
-		{"full disks", (*simulation).fillDisks},
-		{"diverged replica", (*simulation).diverge},
 		{"majority killed", (*simulation).killMajority},
 		{"group power cut", (*simulation).cutPowerOfGroup},
+	}
+}
+
+func allFaults() []fault {
+	return append(replicaFaults(), []fault{
+		{"group cut off", (*simulation).cutGroupOff},
+		{"cut between groups", (*simulation).cutBetweenGroups},
+		{"clock jump", (*simulation).jumpClock},
+		{"time passes", (*simulation).passTime},
+		{"full disks", (*simulation).fillDisks},
+		{"diverged replica", (*simulation).diverge},
 		{"grid power cut", (*simulation).cutPowerOfGrid},
 		{"gateway killed", (*simulation).killGateway},
-	}
+	}...)
 }
 
 // A repair undoes a fault, once.
@@ -58,22 +64,14 @@ func (r *repair) make() {
 }
 
 // strike injects a fault into a group, more often than not at its leader, and has it undone later.
-func (s *simulation) strike(f fault, g *group) bool {
+func (s *simulation) strike(f fault, g *group, lasts time.Duration) bool {
 	victim := g.leader()
 	if victim == nil || s.Chance(0.4) {
 		victim = pick(s.Rand, g.members...)
 	}
-	return s.strikeAt(f, victim)
-}
-
-func (s *simulation) strikeAt(f fault, victim *member) bool {
 	undo := f.inject(s, victim)
 	if undo == nil {
 		return false
-	}
-	lasts := s.Between(5*time.Millisecond, 4*time.Second)
-	if s.Chance(0.03) {
-		lasts = time.Hour // until the end of the faults
 	}
 	s.say("FAULT %s at %v, for %v", f.name, victim.id, lasts)
 	s.count("fault: " + f.name)
@@ -81,6 +79,30 @@ func (s *simulation) strikeAt(f fault, victim *member) bool {
 	s.repairs = append(s.repairs, r)
 	s.After(lasts, r.make)
 	return true
+}
+
+func (s *simulation) faultLength() time.Duration {
+	if s.Chance(0.03) {
+		return time.Hour // until the healing
+	}
+	return s.Between(5*time.Millisecond, 4*time.Second)
+}
+
+// besiege strikes one group with a few kinds of fault, so fast that it is always in an election or a
+// recovery. That is where a forgotten vote or acknowledgement can matter.
+func (s *simulation) besiege(g *group) {
+	faults := slices.DeleteFunc(replicaFaults(), func(fault) bool { return s.Chance(0.6) })
+	longest := s.Between(200*time.Millisecond, 2*time.Second)
+	s.often(s.Between(30*time.Millisecond, 300*time.Millisecond), func() bool {
+		if !s.hostile || len(faults) == 0 {
+			return false
+		}
+		if s.Chance(0.2) {
+			s.takeBackups(g.members)
+		}
+		s.strike(pick(s.Rand, faults...), g, s.Between(longest/16, longest))
+		return true
+	})
 }
 
 // heal ends all faults. The clocks are set to the latest time that any has shown, because a group's time
@@ -302,8 +324,8 @@ func (s *simulation) rewind(m *member) func() {
 	return s.spoil(m, func() { m.disk.Rewind(m.backup) })
 }
 
-func (s *simulation) takeBackups() {
-	for _, m := range s.members() {
+func (s *simulation) takeBackups(of []*member) {
+	for _, m := range of {
 		if m.agrees() && (m.backup == nil || s.Chance(0.5)) {
 			m.backup = m.disk.Image()
 		}

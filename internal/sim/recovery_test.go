@@ -106,7 +106,7 @@ func TestAWipedReplicaDoesNotHelpToForgetACall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			story(t, calm(1, 3), func(s *simulation) {
 				keeper, g := s.deployOn(0)[0], s.groups[0]
-				s.takeBackups()
+				s.takeBackups(g.members)
 				leader, absent := g.leader(), s.follower(g)
 				witnessed := g.members[3-leader.id.Index-absent.id.Index]
 

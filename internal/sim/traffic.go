@@ -94,16 +94,19 @@ func (s *simulation) unleash(d time.Duration) {
 	})
 	s.often(s.setup.faultGap, func() bool {
 		if s.hostile && len(s.setup.faults) > 0 {
-			s.strike(pick(s.Rand, s.setup.faults...), pick(s.Rand, s.allGroups()...))
+			s.strike(pick(s.Rand, s.setup.faults...), pick(s.Rand, s.allGroups()...), s.faultLength())
 		}
 		return s.hostile
 	})
 	s.often(d/4, func() bool {
 		if s.hostile {
-			s.takeBackups()
+			s.takeBackups(s.members())
 		}
 		return s.hostile
 	})
+	for range s.setup.sieges {
+		s.besiege(pick(s.Rand, s.allGroups()...))
+	}
 	s.layAmbushes(s.setup.ambushes, d)
 	s.pass(d)
 }

@@ -2,13 +2,10 @@ package main
 
 var mutants = []mutant{
 	{"skip-fsync", []edit{{
-		"internal/wal/file.go",
-		"	return f.SyncData()\n",
-		"	if len(p) == blockBytes && offset == 0 {\n		return f.SyncData() // the label\n	}\n	return nil\n",
-	}, {
-		"internal/replica/disk.go",
-		"errors.Join(consensus.Found(log, machine.FirstIndex), log.Close())\n",
-		"errors.Join(consensus.Found(log, machine.FirstIndex), log.Close(), func() error { l, err := cfg.openLog(); return errors.Join(err, l.Close()) }())\n",
+		"internal/wal/disk.go",
+		"	if err := d.tail.writeDurably(buf[:b.size], b.offset); err != nil {",
+		"	if f, ok := d.tail.(bufferedFile); ok && b.header.Number > 1 {\n		f.WriteAt(buf[:b.size], b.offset)\n" +
+			"	} else if err := d.tail.writeDurably(buf[:b.size], b.offset); err != nil {",
 	}}},
 	{"acknowledge-before-the-write", []edit{{
 		"internal/consensus/consensus.go",
@@ -33,7 +30,7 @@ var mutants = []mutant{
 	{"leave-client-records-behind", []edit{{
 		"internal/host/arrival.go",
 		"	h.adopt(a.service)\n",
-		"	a.service.sessions.rows = nil\n	h.adopt(a.service)\n",
+		"	for id := range a.service.sessions.rows {\n		a.service.sessions.remove(a.service, id)\n	}\n	h.adopt(a.service)\n",
 	}}},
 	{"leave-timers-behind", []edit{{
 		"internal/host/arrival.go",
