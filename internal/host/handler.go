@@ -345,11 +345,11 @@ func (t *handler) importPage(page []byte) error {
 func (t *handler) endImport(digest []byte) error {
 	s := t.service
 	switch {
-	case !s.importing || len(digest) != 8:
+	case len(digest) != 8:
 		return errBadImport
 	case binary.LittleEndian.Uint64(digest) != s.data.Digest:
 		return errImportHash
 	}
-	s.importing = false
+	s.importing = false // or it was already: an import may be repeated if its answer was lost
 	return nil
 }

@@ -38,7 +38,8 @@ func (h *Host) Tidy() (done bool) {
 
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
-	b := wire.Uint(wire.Uint(wire.Uint([]byte{savedFormat}, h.version), h.pumpedAt), h.freeBytes)
+	b := append(make([]byte, 0, 64<<10+h.waitingBytes+h.waitingBytes/8), savedFormat)
+	b = wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.freeBytes)
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))

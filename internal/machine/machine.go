@@ -58,6 +58,7 @@ type Frame struct {
 type Output struct {
 	Streams []stream.Update
 	Frames  []Frame
+	Now     grid.Time
 	Wake    grid.Time
 }
 
@@ -223,7 +224,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	for entry.inputs.More() {
 		m.input(&entry.inputs)
 	}
-	out := Output{Wake: m.logic.Advance(entry.Facts)}
+	out := Output{Now: e.Now, Wake: m.logic.Advance(entry.Facts)}
 	out.Streams, out.Frames = e.Streams.End(), append(e.answers, e.frames...)
 	e.answers, e.frames = nil, nil
 	for _, u := range out.Streams {

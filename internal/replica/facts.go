@@ -86,11 +86,12 @@ func (r *Replica) onDiverged(index uint64) {
 
 // facts is a leader's summary of its replicas' standings.
 type facts struct {
-	r         *Replica
-	standings []*control.Standing
-	offsets   []time.Duration // of each replica's wall clock from our Elapsed
-	offset    time.Duration   // their median, or 0 until a majority has spoken
-	traces    map[uint64][]uint64
+	r          *Replica
+	standings  []*control.Standing
+	offsets    []time.Duration // of each replica's wall clock from our Elapsed
+	offset     time.Duration   // their median, or 0 until a majority has spoken
+	slowOffset time.Duration
+	traces     map[uint64][]uint64
 
 	news            *control.Facts // for the next entry
 	agreed          map[chore]agreement
@@ -129,11 +130,18 @@ func (f *facts) take(from int, s *control.Standing) {
 
 // clock returns the stamp for an entry. Time never goes back in a state machine, so one wrong clock could
 // do lasting harm: the stamp is the median of the group's clocks.
+// If the machine's time is ahead even of that, it goes on at half speed, so that its timeouts still come.
 func (f *facts) clock() grid.Time {
+	now := f.r.world.Elapsed()
 	if f.offset == 0 {
 		return f.r.world.Now()
 	}
-	return grid.Time(f.r.world.Elapsed() + f.offset)
+	return grid.Time(max(now+f.offset, now/2+f.slowOffset))
+}
+
+// saw takes the machine's time.
+func (f *facts) saw(t grid.Time) {
+	f.slowOffset = max(f.slowOffset, time.Duration(t)-f.r.world.Elapsed()/2)
 }
 
 // ofMajority returns the highest value that a majority of the replicas reach.

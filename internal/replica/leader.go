@@ -60,6 +60,7 @@ func (l *leader) onOutput(out *machine.Output) {
 		return
 	}
 	l.wake = out.Wake
+	l.facts.saw(out.Now)
 	l.courier.update(out.Streams)
 	for _, f := range out.Frames {
 		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
