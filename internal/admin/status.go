@@ -134,10 +134,8 @@ func describeGroup(healths []*control.Health, load *control.Load) *apiv1.GroupSt
 		if h.GetRole() == "leader" && h.Term >= leader.GetTerm() {
 			leader, status.Leader = h, new(uint32(i))
 		}
-		if h.GetWaitingFor() != "" {
-			status.Stuck = append(status.Stuck, fmt.Sprintf("replica %d waits for %s", i, h.WaitingFor))
-		}
 	}
+	status.Stuck = append(status.Stuck, replicasWaits(healths)...)
 	switch majority := grid.Majority(len(healths)); {
 	case leader == nil || ready < majority:
 		status.Condition = apiv1.Condition_CONDITION_DOWN
@@ -156,6 +154,24 @@ func describeGroup(healths []*control.Health, load *control.Load) *apiv1.GroupSt
 		}
 	}
 	return status
+}
+
+// replicasWaits says each thing once, however many replicas wait for it.
+func replicasWaits(healths []*control.Health) (lines []string) {
+	waiters := make(map[string][]int)
+	for i, h := range healths {
+		waiters[h.GetWaitingFor()] = append(waiters[h.GetWaitingFor()], i)
+	}
+	for i, h := range healths {
+		switch who := waiters[h.GetWaitingFor()]; {
+		case h.GetWaitingFor() == "" || who[0] != i:
+		case len(who) == 1:
+			lines = append(lines, fmt.Sprintf("replica %d waits for %s", i, h.WaitingFor))
+		default:
+			lines = append(lines, fmt.Sprintf("replicas %v wait for %s", who, h.WaitingFor))
+		}
+	}
+	return lines
 }
 
 func describeReplica(index uint32, h *control.Health) *apiv1.ReplicaStatus {

@@ -58,7 +58,7 @@ func follow(ctx context.Context, r *remote, filter *apiv1.ListMovesRequest) ([]*
 
 // progressLines prints a plain line now and then, for a log.
 func progressLines(w io.Writer) func([]*apiv1.Move) {
-	var last time.Time
+	last := time.Now()
 	return func(moves []*apiv1.Move) {
 		if time.Since(last) < linePause {
 			return

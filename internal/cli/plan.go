@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -154,6 +155,9 @@ func writeForecast(w io.Writer, dry *apiv1.OrderResponse) {
 	f := dry.Forecast
 	t := newTable(w, "GROUP", "CPU", "SERVICES", "STATE")
 	for _, g := range f.GetGroups() {
+		if !slices.ContainsFunc(dry.Moves, func(m *apiv1.Move) bool { return m.Source == g.Group || m.Destination == g.Group }) {
+			continue
+		}
 		t.row(g.Group, change(percentText(g.BusyBefore), percentText(g.BusyAfter)),
 			change(countText(float64(g.ServicesBefore)), countText(float64(g.ServicesAfter))),
 			change(sizeText(g.BytesBefore), sizeText(g.BytesAfter)))

@@ -88,7 +88,7 @@ It may be interrupted and run again.`,
 
 // drain may need several orders, as services that were on their way to the group still arrive.
 func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
-	var said time.Time
+	said := time.Now()
 	for {
 		state, err := ask(ctx, r, r.api.Drain, &apiv1.DrainRequest{Group: group})
 		if err != nil {

@@ -22,8 +22,9 @@ func statusCommand() *cobra.Command {
 		Long: `Status shows every group, or the replicas and streams of one.
 
 CPU is the share of its time that a group spends running calls: near 100%, calls queue.
-WAITING counts the calls that have not run yet. BACKLOG is what other groups have not
-yet taken from it, with the age of the oldest.`,
+WAITING counts the calls that have not run yet: a group that is more than a second
+behind is "queueing". BACKLOG is what other groups have not yet taken from it, with
+the age of the oldest.`,
 		Example: `  meridian status
   meridian status registry
   meridian status --watch`,
@@ -118,6 +119,8 @@ func writeGroups(w io.Writer, groups ...*apiv1.GroupStatus) {
 
 func groupNotes(g *apiv1.GroupStatus) (notes phrases) {
 	l := g.Load
+	// More than a second's calls behind. Its CPU may not show it, if it waits for its disks or its network.
+	notes.addIf(float64(l.GetWaiting()) > max(l.GetCallsPerSecond(), 100), "queueing")
 	notes.addIf(g.Draining, "draining")
 	notes.addIf(l.GetLeaving() > 0, "%d leaving", l.GetLeaving())
 	notes.addIf(l.GetArriving() > 0, "%d arriving", l.GetArriving())

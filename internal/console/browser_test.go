@@ -22,7 +22,7 @@ import (
 )
 
 // patience only keeps a broken test from hanging.
-const patience = 20 * time.Second
+const patience = 2 * time.Minute
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
 

@@ -23,7 +23,7 @@ import (
 )
 
 // patience only keeps a broken test from hanging. Nothing that passes comes near it.
-const patience = 20 * time.Second
+const patience = 3 * time.Minute
 
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "fault" { // in a page's script

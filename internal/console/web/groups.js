@@ -54,19 +54,25 @@ export function showHeatmap({ status, measure, group }) {
     h("span", {}, m.text(0)), h("span.ramp"), h("span", {}, m.text(full)));
 }
 
+// A group that is a second's calls behind is as hot as can be, whatever its CPU: it may be waiting for its
+// disks or its network.
+const queues = (load) => num(load?.waiting) > Math.max(num(load?.callsPerSecond), 100);
+
 function tile(g, measure, full, chosen) {
   const value = num(g.load?.[measure.field]);
-  const heat = Math.min(value / full, 1);
+  const queueing = measure.full && queues(g.load);
+  const heat = queueing ? 1 : Math.min(value / full, 1);
   const condition = word(g.condition);
   const leaving = num(g.load?.leaving), arriving = num(g.load?.arriving);
-  return h(`button.tile.${condition}${heat > 0.6 ? ".hot" : ""}`, {
+  return h(`button.tile.${condition}${heat > 0.8 ? ".hot" : ""}`, {
     ...does("group", g.name),
     style: `--share:${heat.toFixed(3)}`,
     "aria-pressed": `${chosen}`,
-    title: [`Group ${g.name}: ${condition}`, ...(g.stuck ?? [])].join("\n"),
+    title: [`Group ${g.name}: ${condition}, ${counted(g.load?.waiting, "call")} waiting`, ...(g.stuck ?? [])].join("\n"),
   },
   h("span.name", {}, h("span", {}, h("span.wide", {}, "Group "), g.name),
     h("span", {}, leaving > 0 && `↑${leaving}`, arriving > 0 && ` ↓${arriving}`, g.draining && " draining")),
+  queueing && h("span.queue", {}, "queueing"),
   h("b", {}, condition === "down" ? "down" : measure.text(value)),
   h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`),
   dots(g));

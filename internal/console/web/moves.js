@@ -54,6 +54,7 @@ function row(m, shown) {
 export function note(m) {
   if (m.abortReason) return m.abortReason;
   if (m.receipt?.freeze) return `frozen for ${time(ms(m.receipt.freeze))}`;
+  if (ended(m)) return "";
   const parts = [
     num(m.bytesPerSecond) > 0 && `${size(m.bytesPerSecond)}/s`,
     m.timeLeft && `${time(ms(m.timeLeft))} left`,
