@@ -26,7 +26,7 @@ func (s *simulation) conclude() {
 	s.await(patience, s.operator.pending)
 	s.resumeMoves()
 	s.awaitMoves(patience)
-	s.await(s.callPatience(), s.clients.pending)
+	s.awaitOutcomes(s.clients.pending)
 	s.readDiaries()
 	s.await(freedWithin, s.unfinishedBusiness)
 	s.await(patience, s.unreadyReplicas)
@@ -40,12 +40,15 @@ func (s *simulation) conclude() {
 	s.reached["calls checked"] += len(a.outcomes)
 }
 
-// callPatience allows for the deadline of a reply that will never be given, if there is one.
-func (s *simulation) callPatience() time.Duration {
+// awaitOutcomes allows for the deadline of a deferred reply, but only if one will never be given.
+func (s *simulation) awaitOutcomes(pending func() string) {
+	s.await(patience, func() string {
+		what := pending()
+		return unless(s.clients.forgot, what)
+	})
 	if s.clients.forgot {
-		return patience + grid.MaxReplyWait
+		s.await(patience+grid.MaxReplyWait, pending)
 	}
-	return patience
 }
 
 // excusable reports whether the run has given the platform this reason to stop a handler.
@@ -109,7 +112,7 @@ func (s *simulation) awaitMoves(limit time.Duration) {
 
 // readDiaries reads until every service waits for nothing, and none has written since it was last read.
 func (s *simulation) readDiaries() {
-	s.await(s.callPatience(), func() (pending string) {
+	s.awaitOutcomes(func() (pending string) {
 		for _, c := range s.services {
 			if c.doomed {
 				continue

@@ -30,6 +30,7 @@ type member struct {
 	replica *replica.Replica
 	stop    atomic.Pointer[error] // what this life has passed to Stopped
 	applied uint64
+	drafts  []draft
 
 	wasReady bool // in this life
 	spoiled  bool // its disk was wiped, rewound or damaged, and it has not been ready since
@@ -150,7 +151,8 @@ func (m *member) stoppedBy(err error) {
 // checkTrace holds each replica, in each life, to what the first to reach an index did there. So it also
 // catches a committed entry that was lost, and its index used again.
 func (m *member) checkTrace(index, trace uint64) {
-	if !m.running() {
+	drafts := m.drafts
+	if m.drafts = drafts[:0]; !m.running() {
 		return
 	}
 	m.applied = index
@@ -159,6 +161,7 @@ func (m *member) checkTrace(index, trace uint64) {
 		m.agrees()
 		return
 	}
+	m.checkLines(drafts)
 	if first, ok := m.group.traces[index]; !ok {
 		m.group.traces[index] = trace
 	} else if first != trace {
@@ -193,16 +196,30 @@ func (m *member) ask(q *control.Question) (report *control.Report) {
 	return report
 }
 
-// Wrote implements witness.Observer. It catches a fork in the act, even in a service that is later deleted.
+// A draft is a line that a handler has written in an entry that the replica may yet abandon.
+type draft struct {
+	step    uint64 // of the universe
+	service string
+	head    witness.Mark
+}
+
+// Wrote implements witness.Observer.
 func (m *member) Wrote(service string, head witness.Mark) {
-	if !m.running() || m.stray.since != 0 || m.stop.Load() != nil {
-		return
-	}
-	id, here := lineID{service, head.Line}, authorship{m.id.Group, head}
-	if first, ok := m.s.lines[id]; !ok {
-		m.s.lines[id] = here
-	} else if first != here {
-		m.s.fail("promise 3: %s has forked: group %v wrote its line %d, and replica %v another", service, first.group, head.Line, m.id)
+	m.drafts = append(m.drafts, draft{m.s.Steps(), service, head})
+}
+
+// checkLines catches a fork in the act, even in a service that is later deleted. It is called at the end of
+// an entry, so drafts from an earlier step belong to one that was abandoned.
+func (m *member) checkLines(drafts []draft) {
+	for _, d := range drafts {
+		id, here := lineID{d.service, d.head.Line}, authorship{m.id.Group, d.head}
+		switch first, ok := m.s.lines[id]; {
+		case d.step != m.s.Steps():
+		case !ok:
+			m.s.lines[id] = here
+		case first != here:
+			m.s.fail("promise 3: %s has forked: group %v wrote its line %d, and replica %v another", d.service, first.group, id.line, m.id)
+		}
 	}
 }
 
@@ -218,6 +235,7 @@ func (m *member) Failed(address string, number uint64, kind sandbox.Kind, err er
 	if !m.s.excusable(err.Error()) {
 		m.s.fail("promise 1: a handler of %s was stopped: %w", address, err)
 	}
+	m.s.count("outcome or timer lost to a full disk")
 	m.s.clients.forgot = true // the handler may have owed a reply
 	m.s.service(address).unwritten[loose{kind, number}] = true
 }
