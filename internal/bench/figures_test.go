@@ -2,7 +2,10 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -139,6 +142,26 @@ func TestReliefThatDoesNotLastIsNone(t *testing.T) {
 	}
 }
 
+func TestProbesAreFewAndShared(t *testing.T) {
+	plan := planOf(t, `duration = "1h"
+grid.groups = 2
+services = [{name = "quiet", count = 60}]
+moves = [{at = "1m", class = "quiet", count = 60}]`)
+	p := newProber(&traffic{clock: clock{time.Now()}, plan: plan})
+	choices, _ := plan.Choose(plan.Orders()[0], plan.Placement())
+	first, second := p.cover(time.Minute, choices), p.cover(2*time.Minute, choices)
+	if len(first) != maxProbes || !maps.Equal(first, second) {
+		t.Fatalf("%d probes, and then %d", len(first), len(second))
+	}
+	probe := first["quiet-0"]
+	if p.release(probe, 3*time.Minute); probe.Until.D() != time.Hour {
+		t.Error("a probe ended while an order still held it")
+	}
+	if p.release(probe, 0); probe.Until.D() != 3*time.Minute {
+		t.Errorf("the probe ends at %v", probe.Until.D())
+	}
+}
+
 func TestPartsMustBeComplete(t *testing.T) {
 	plan := planOf(t, scripted)
 	parts := play(t, plan, func(string, time.Duration) time.Duration { return ms })
@@ -228,4 +251,20 @@ func BenchmarkGenerator(b *testing.B) {
 		calls += len(f.Calls)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(calls), "ns/call")
+}
+
+// BenchmarkPacing measures how late each way of waiting is, for waits of up to 2 ms.
+func BenchmarkPacing(b *testing.B) {
+	for name, wait := range map[string]func(clock, context.Context, time.Duration) bool{"kernel": clock.pace, "timer": clock.sleep} {
+		b.Run(name, func(b *testing.B) {
+			var late Histogram
+			for c := (clock{time.Now()}); b.Loop(); {
+				due := c.now() + rand.N(2*ms)
+				wait(c, b.Context(), due)
+				late.add(c.now()-due, 1)
+			}
+			b.ReportMetric(float64(late.quantile(0.5).Microseconds()), "µs-late-p50")
+			b.ReportMetric(float64(late.quantile(0.9).Microseconds()), "µs-late-p90")
+		})
+	}
 }

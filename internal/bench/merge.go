@@ -203,7 +203,7 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 		if m.Freeze != nil {
 			freezes = append(freezes, *m.Freeze)
 		}
-		m.Probed, m.Stall = probed(plan, *m, total.Probes), nil
+		m.Probed, m.Stall = probed(*m, total.Probes), nil
 		if stall := Millis(total.Stalls[m.ID]); stall > 0 && measured(plan, *m) {
 			m.Stall, stalls = &stall, append(stalls, stall)
 			if m.Ended.D()+afterMove > plan.Duration.D() {
@@ -222,11 +222,8 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 	}
 }
 
-// probed reports whether a probe ran from before a move had got anywhere until it had ended.
-func probed(plan *workload.Plan, m Move, probes []Probe) bool {
-	return slices.ContainsFunc(probes, func(p Probe) bool {
-		return p.Address == m.Address && p.From >= m.Ordered && p.From <= m.Ended && p.Until >= min(m.Ended, Seconds(plan.Duration))
-	})
+func probed(m Move, probes []Probe) bool {
+	return slices.ContainsFunc(probes, func(p Probe) bool { return p.Address == m.Address && slices.Contains(p.Orders, m.Ordered) })
 }
 
 // measured reports whether enough calls went to or from a service, all through its move, to show a stall.

@@ -63,7 +63,7 @@ func (o *orderer) give(ctx, later context.Context, order workload.Order) error {
 		o.refused[refusal.Reason]++
 	}
 	o.say("ordered %d moves: %d accepted, %d refused", len(choices), len(response.Moves), len(response.Refusals))
-	o.followUps.Go(func() { o.endProbes(later, probes, response.Moves) })
+	o.followUps.Go(func() { o.releaseProbes(later, probes, response.Moves) })
 	for after, ids := range o.cancels(choices, response.Moves) {
 		o.followUps.Go(func() { o.cancel(later, order.At+after, ids) })
 	}
@@ -109,8 +109,8 @@ func (o *orderer) cancel(ctx context.Context, at time.Duration, ids []uint64) {
 	}
 }
 
-// endProbes gives each probe its end as soon as that of its move is known.
-func (o *orderer) endProbes(ctx context.Context, probes map[string]*probing, accepted []*apiv1.Move) {
+// releaseProbes releases each probe as soon as the end of its move is known.
+func (o *orderer) releaseProbes(ctx context.Context, probes map[string]*probing, accepted []*apiv1.Move) {
 	byMove, refused := map[uint64]*probing{}, maps.Clone(probes)
 	for _, m := range accepted {
 		if probe := probes[m.Address]; probe != nil {
@@ -119,12 +119,12 @@ func (o *orderer) endProbes(ctx context.Context, probes map[string]*probing, acc
 		}
 	}
 	for _, probe := range refused {
-		o.prober.end(probe, 0)
+		o.prober.release(probe, 0)
 	}
 	o.follower.await(ctx, func(moves []*apiv1.Move) bool {
 		for _, m := range moves {
 			if at, ok := ended(m); ok && byMove[m.Id] != nil {
-				o.prober.end(byMove[m.Id], at.Sub(o.start)+afterMove)
+				o.prober.release(byMove[m.Id], at.Sub(o.start)+afterMove)
 				delete(byMove, m.Id)
 			}
 		}

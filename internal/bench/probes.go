@@ -18,9 +18,10 @@ const (
 
 // A Probe is a steady stream of client's calls to one service, from an order until the end of its move's window.
 type Probe struct {
-	Address string  `json:"address"`
-	From    Seconds `json:"from_s"`
-	Until   Seconds `json:"until_s"`
+	Address string    `json:"address"`
+	From    Seconds   `json:"from_s"`
+	Until   Seconds   `json:"until_s"`
+	Orders  []Seconds `json:"orders_s"` // those whose move of this service it covers, by when they were due
 }
 
 // A prober sends the probes.
@@ -37,6 +38,8 @@ type probing struct {
 	Probe
 	service int
 	next    time.Duration
+	holds   int           // orders that have not released it
+	needed  time.Duration // by those that have
 }
 
 func newProber(t *traffic) *prober { return &prober{traffic: t, wake: make(chan struct{}, 1)} }
@@ -45,7 +48,7 @@ func (p *prober) add(probe Probe) *probing {
 	service, _ := p.traffic.plan.Find(probe.Address)
 	// Probes that start together are spread over their gap.
 	offset := probeGap * time.Duration(len(p.all)%maxProbes) / maxProbes
-	pr := &probing{probe, service, probe.From.D() + offset}
+	pr := &probing{Probe: probe, service: service, next: probe.From.D() + offset}
 	p.all, p.running = append(p.all, pr), append(p.running, pr)
 	select {
 	case p.wake <- struct{}{}:
@@ -61,31 +64,41 @@ func (p *prober) replay(probes []Probe) {
 	}
 }
 
-// cover starts probes for those of an order's services that need them, as far as the limit allows. They
-// go on until the end of the run, or until end is called.
+// cover probes those of an order's services that need it, as far as the limit allows. A probe goes on
+// until each order that it covers has released it.
 func (p *prober) cover(at time.Duration, choices []workload.Choice) map[string]*probing {
-	plan := p.traffic.plan
-	var quiet []string
-	for _, c := range choices {
-		if plan.LeastRate(c.Service, at, at+2*afterMove) < measurableRate {
-			quiet = append(quiet, plan.Services[c.Service].Address)
-		}
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	from := Seconds(max(at, p.traffic.now()))
-	probes, room := map[string]*probing{}, min(len(quiet), maxProbes-len(p.running))
+	plan, probes := p.traffic.plan, map[string]*probing{}
+	var quiet []string
+	for _, c := range choices {
+		address := plan.Services[c.Service].Address
+		if i := slices.IndexFunc(p.running, func(pr *probing) bool { return pr.service == c.Service }); i >= 0 {
+			probes[address] = p.running[i]
+		} else if plan.LeastRate(c.Service, at, at+2*afterMove) < measurableRate {
+			quiet = append(quiet, address)
+		}
+	}
+	room := min(len(quiet), maxProbes-len(p.running))
 	for i := range room {
 		address := quiet[i*len(quiet)/room] // from all over the order, not just its head
-		probes[address] = p.add(Probe{address, from, Seconds(plan.Duration)})
+		probes[address] = p.add(Probe{Address: address, From: Seconds(max(at, p.traffic.now()))})
+	}
+	for _, pr := range probes {
+		pr.Orders, pr.Until = append(pr.Orders, Seconds(at)), Seconds(plan.Duration)
+		pr.holds++
 	}
 	return probes
 }
 
-func (p *prober) end(probe *probing, until time.Duration) {
+// release says until when one order needs a probe.
+func (p *prober) release(pr *probing, until time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	probe.Until = min(probe.Until, Seconds(max(until, probe.next)))
+	pr.needed = max(pr.needed, until, pr.next)
+	if pr.holds--; pr.holds == 0 {
+		pr.Until = min(pr.Until, Seconds(pr.needed))
+	}
 }
 
 func (p *prober) run(ctx context.Context) {
