@@ -64,6 +64,8 @@ type errorRule struct {
 	result    Result
 }
 
+const unknownAddress = "unknown_address"
+
 // errorRules has the errors that this check's requests may get. It never earns the others.
 var errorRules = map[string]errorRule{
 	"rejected":        {"reject", 422, false, Reject},
@@ -72,6 +74,7 @@ var errorRules = map[string]errorRule{
 	"rate_limited":    {"refusal", 429, true, Refusal},
 	"gap":             {"refusal", 409, true, Refusal},
 	"unknown_session": {"refusal", 409, false, Refusal},
+	unknownAddress:    {"refusal", 404, false, Refusal},
 	"bad_stamp":       {"refusal", 400, false, Refusal},
 	"timeout":         {"outcome_unknown", 504, true, Doubt},
 	"expired":         {"outcome_unknown", 410, false, Expired},

@@ -17,6 +17,9 @@ type fault struct {
 	deal func(*target)
 }
 
+// intolerable is the one exception. It is dealt only when it is asked for, to see the check fail.
+const intolerable = "rewind-all"
+
 const spell = 3 * time.Second // several elections long
 
 var groupFaults = []fault{
@@ -37,6 +40,7 @@ var groupFaults = []fault{
 	{"power-cut", powerCut},
 	{"laggards-first", laggardsFirst},
 	{"replace", replace},
+	{intolerable, rewindAll},
 }
 
 var (
@@ -195,6 +199,14 @@ func laggardsFirst(t *target) {
 	t.hold(2 * spell)
 	t.restart(holders[1])
 	t.hold(spell)
+}
+
+// rewindAll takes a whole group back in time, which no system could survive.
+func rewindAll(t *target) {
+	t.remember(t.nodes()...)
+	t.hold(spell)
+	t.kill(t.nodes()...)
+	t.rewind(t.nodes()...)
 }
 
 // replace gives a dead replica's place to a new machine.

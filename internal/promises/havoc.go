@@ -137,7 +137,9 @@ func (h *havoc) every(stop context.Context, all *sync.WaitGroup, period time.Dur
 	})
 }
 
-func (h *havoc) wants(f fault) bool { return len(h.Faults) == 0 || slices.Contains(h.Faults, f.name) }
+func (h *havoc) wants(f fault) bool {
+	return len(h.Faults) == 0 && f.name != intolerable || slices.Contains(h.Faults, f.name)
+}
 
 // suffer deals one fault, heals it, and waits for the recovery.
 func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {

@@ -6,7 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
+
+	"meridian/internal/promises/witness"
 )
 
 // maxEvidence bounds the violations kept for each promise: one fork would otherwise give thousands.
@@ -54,19 +57,23 @@ func (j *judge) broken(p Promise, format string, args ...any) {
 
 // responses checks that the responses to one call tell one story.
 func (j *judge) responses(c *Call) {
-	first := c.outcome()
-	if first == nil && c.Session != "" && !c.Ancient {
+	first, service := c.outcome(), j.Services[c.Service]
+	if first == nil && c.Session != "" && !c.Ancient && !slices.ContainsFunc(c.Attempts, Attempt.isLast) {
 		j.broken(OneOutcome, "no outcome, though it was resent until long after the last fault: %v", c)
 	}
 	for _, a := range c.Attempts {
 		switch {
 		case a.Result == Garbled:
 			j.broken(HonestError, "a response that the documents don't allow: %+v for %v", a, c)
+		case a.Code == unknownAddress && !service.doomedBy(a.Ended):
+			j.broken(HonestError, "a live service's address was unknown: %v", c)
 		case a.Result == Expired && !c.Ancient && !(c.Acknowledges && first != nil && first.Ended < a.Ended):
-			if a.Ended-c.sent() < outcomeLife {
+			if a.Ended-c.sent() < outcomeLife && !service.doomedBy(a.Ended) {
 				j.broken(OneOutcome, "the outcome was dropped early: %v", c)
 			}
-		case a.Result.isOutcome() && c.Ancient:
+		case a.Result == Reject && service.Kind == kindMortal && !service.doomedBy(a.Ended) && !strings.Contains(a.Body, witness.Excuse):
+			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
+		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
 		case a.Result.isOutcome() && (a.Result != first.Result || a.Body != first.Body):
 			j.broken(OneOutcome, "two outcomes, %+v and %+v, for %v", *first, a, c)

@@ -213,7 +213,7 @@ func (j *judge) departures(l *ledger) {
 		if e.Kind == witness.Sent && l.ended[e.ID] == 0 {
 			j.broken(OneOutcome, "%s has %q at %d, and no outcome", l.address, e, i+1)
 		}
-		if e.Kind == witness.Refused && !strings.Contains(e.Detail, "no room") {
+		if e.Kind == witness.Refused && !strings.Contains(e.Detail, "no room") && j.Services[e.Peer].Doomed == 0 {
 			j.broken(NoReject, "%s has %q at %d", l.address, e, i+1)
 		}
 		result, isOutcome := results[e.Kind]

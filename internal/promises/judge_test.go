@@ -144,6 +144,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a rejected call ran", HonestError, func(s *story) { s.got("first").Result = Reject }},
 		{"a refused request ran", HonestError, func(s *story) { s.resend("first", func(*Attempt) {}); s.got("first").Result = Refusal }},
 		{"a service's refused call ran", HonestError, func(s *story) { s.entry("a", witness.Sent).Kind = witness.Refused }},
+		{"a live address is unknown", HonestError, func(s *story) { s.resend("first", func(a *Attempt) { a.Result, a.Code = Refusal, unknownAddress }) }},
 		{"a timer's reply is lost", HonestError, func(s *story) { s.got("timer").Result = NoReply }},
 		{"a relay's reply is lost", HonestError, func(s *story) { s.got("relay").Result = NoReply }},
 		{"a move rejects a call", NoReject, func(s *story) {

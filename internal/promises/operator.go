@@ -44,6 +44,10 @@ func (r *run) operate(stop context.Context) {
 			_ = r.lookUp(stop, pick(rng, r.addresses), nil) // one that fails shows nothing
 		}
 	})
+	all.Go(func() { r.upgrade(stop) })
+	for _, address := range r.byKind[kindMortal] {
+		all.Go(func() { r.doom(stop, address) })
+	}
 	for i := range 3 {
 		all.Go(func() {
 			rng := r.random(fmt.Sprint("operator", i))
@@ -58,7 +62,7 @@ func (r *run) operate(stop context.Context) {
 // order gives one order twice. It cancels a third of the orders, at any moment of their moves.
 func (r *run) order(rng *rand.Rand, key string) {
 	q := &apiv1.OrderRequest{Key: key}
-	movable := slices.Concat(r.byKind[kindWitness], r.byKind[kindCounter], r.byKind[kindBank])
+	movable := slices.Concat(r.byKind[kindWitness], r.byKind[kindMortal], r.byKind[kindCounter], r.byKind[kindBank])
 	for range 1 + rng.IntN(3) {
 		if rng.IntN(3) == 0 {
 			q.Swaps = append(q.Swaps, &apiv1.Swap{A: pick(rng, movable), B: pick(rng, movable)})
@@ -89,6 +93,33 @@ func (r *run) order(rng *rand.Rand, key string) {
 			o.Moves = append(o.Moves, m.Id)
 		}
 		r.write(func(rec *Record) { rec.Orders = append(rec.Orders, o) })
+	}
+}
+
+// upgrade switches witnesses between two modules that differ only in their hash.
+func (r *run) upgrade(stop context.Context) {
+	for rng := r.random("upgrades"); sleep(stop, upTo(rng, 2*time.Second)); {
+		q := &apiv1.UpgradeRequest{Address: pick(rng, r.byKind[kindWitness]), Module: &apiv1.Module{Hash: pick(rng, r.versions)}}
+		_, _ = invoke(r.alive, r, apiv1connect.GridClient.Upgrade, q) // it may be refused during a move
+	}
+}
+
+// doom deletes a service at some time of the run, in a race with a move of it.
+func (r *run) doom(stop context.Context, address string) {
+	rng := r.random("doom of " + address)
+	if !sleep(stop, upTo(rng, r.Duration)) {
+		return
+	}
+	move := &apiv1.Placement{Address: address, Group: rng.Uint32N(uint32(r.Groups))}
+	_, _ = invoke(r.alive, r, apiv1connect.GridClient.Order, &apiv1.OrderRequest{Key: address, Moves: []*apiv1.Placement{move}})
+	sleep(stop, upTo(rng, 500*time.Millisecond>>rng.IntN(6)))
+	r.write(func(rec *Record) { rec.Services[address].Doomed = r.now() })
+	for {
+		_, err := invoke(r.alive, r, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: address})
+		if connect.CodeOf(err) != connect.CodeFailedPrecondition || !sleep(stop, 20*time.Millisecond) {
+			r.logf("deleted %s, with the error %v", address, err)
+			return
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ type Record struct {
 const (
 	kindWitness = "witness"
 	kindAnchor  = "anchor" // a witness that never moves, and shows what a fault costs its group's callers
+	kindMortal  = "mortal" // a witness that is deleted during the run, so its ledger is never read
 	kindCounter = "counter"
 	kindBank    = "bank"
 )
@@ -33,12 +34,17 @@ type Service struct {
 	Home   uint32 // its first group
 	Blocks int    // of ballast
 
+	Doomed time.Duration // when its deletion was first asked for, or 0
+
 	Read    bool // the rest is filled in
 	Ledger  []witness.Entry
 	Ballast []int // each block's version
 	Total   int64 // of a bank
 	Owner   uint32
 }
+
+// doomedBy reports whether the service may have been deleted by then.
+func (s *Service) doomedBy(t time.Duration) bool { return s.Doomed != 0 && s.Doomed < t }
 
 // A Call is one call of a client, with every request that was made for it.
 type Call struct {
@@ -56,6 +62,11 @@ type Attempt struct {
 	Result       Result
 	Code, Body   string
 	Group, Epoch uint32
+}
+
+// isLast reports whether resending can tell no more.
+func (a Attempt) isLast() bool {
+	return a.Result.isOutcome() || a.Result == Expired || a.Code == unknownAddress
 }
 
 // A Result is what a response says about its call.

@@ -87,16 +87,17 @@ func (r *Report) printFaults(w io.Writer) {
 	}
 }
 
-// cost returns the longest wait of a call to the anchor of a fault's group. For a fault of the registry, which
-// should cost callers nothing, it looks at the groups that had no fault of their own at the time.
+// cost returns the longest wait of a call to the anchor of a fault's group. A fault of the registry or of other
+// gateways should cost callers nothing: for those it looks at the groups that had no fault of their own at the time.
 func (r *Record) cost(f Fault, probes []*Call) (longest time.Duration) {
+	bystander := f.Group == registry || f.Group == gateways
 	for _, c := range probes {
 		group, sent, ended := strings.TrimPrefix(c.Service, kindAnchor+"-"), c.sent(), c.outcome().Ended
 		if ended < f.Began || sent > f.Mended || ended-sent <= longest {
 			continue
 		}
 		excuse := func(o Fault) bool { return o.Group == group && o.Began < ended && o.Mended > sent }
-		if f.Group == group || f.Group == everything || f.Group == gateways || f.Group == registry && !slices.ContainsFunc(r.Faults, excuse) {
+		if f.Group == group || f.Group == everything || bystander && !slices.ContainsFunc(r.Faults, excuse) {
 			longest = ended - sent
 		}
 	}

@@ -56,7 +56,7 @@ type run struct {
 	alive       context.Context // done when the check has given up
 	giveUp      context.CancelFunc
 	start       time.Time
-	lastSilence time.Duration
+	lastSilence time.Duration // no call after this is left unanswered, lest the run have to wait for it
 
 	grid      *localgrid.Grid
 	gateways  []string
@@ -65,6 +65,7 @@ type run struct {
 	asked     atomic.Uint64
 	addresses []string
 	byKind    map[string][]string
+	versions  [][]byte         // the hashes of two modules of the witness
 	steps     chan *apiv1.Move // moves that have just changed, for a fault that lies in wait
 
 	mu     sync.Mutex
@@ -137,7 +138,7 @@ func (r *run) patiently(step func() error) error {
 // storm runs clients, moves and faults together. The clients outlast the last fault's recovery.
 func (r *run) storm(h *havoc) {
 	if r.Silences {
-		r.lastSilence = r.now() + r.Duration*2/3
+		r.lastSilence = r.now() + max(r.Duration/4, r.Duration-2*time.Minute)
 	}
 	faults, endFaults := context.WithTimeout(r.alive, r.Duration)
 	defer endFaults()
@@ -233,13 +234,16 @@ func (r *run) readMoves() error {
 		return err
 	}
 	r.record.Moves = resp.Moves
-	return r.eachService(func(address string, _ *Service) error {
+	return r.eachService(func(address string, s *Service) error {
 		for _, m := range resp.Moves {
 			if v := m.Receipt.GetVersion(); m.Address == address && committed(m.Phase) {
 				if err := errors.Join(r.lookUp(r.alive, address, &v), r.lookUp(r.alive, address, proto.Uint64(v-1))); err != nil {
 					return err
 				}
 			}
+		}
+		if s.Doomed != 0 {
+			return nil
 		}
 		return r.lookUp(r.alive, address, nil)
 	})

@@ -39,41 +39,62 @@ func build(ctx context.Context, pkg, out string, wasm bool) error {
 
 // deploy creates the services, and gives them their first state.
 func (r *run) deploy() error {
-	for _, class := range []struct {
-		kind, pkg string
-		count     int
+	counts := map[string]int{kindAnchor: r.Groups, kindWitness: 4 * r.Groups, kindMortal: 2 * r.Groups, kindCounter: r.Groups, kindBank: r.Groups + 1}
+	for _, module := range []struct {
+		pkg   string
+		kinds []string
 	}{
-		{kindAnchor, "meridian/internal/promises/witness/module", r.Groups},
-		{kindWitness, "meridian/internal/promises/witness/module", 4 * r.Groups},
-		{kindCounter, "meridian/examples/counter", r.Groups},
-		{kindBank, "meridian/examples/bank", r.Groups + 1},
+		{"meridian/internal/promises/witness/module", []string{kindAnchor, kindWitness, kindMortal}},
+		{"meridian/examples/counter", []string{kindCounter}},
+		{"meridian/examples/bank", []string{kindBank}},
 	} {
-		file := filepath.Join(r.Dir, filepath.Base(class.pkg)+".wasm")
-		if err := build(r.alive, class.pkg, file, true); err != nil {
+		file := filepath.Join(r.Dir, filepath.Base(module.pkg)+".wasm")
+		if err := build(r.alive, module.pkg, file, true); err != nil {
 			return err
 		}
 		code, err := os.ReadFile(file)
 		if err != nil {
 			return err
 		}
-		q := &apiv1.DeployRequest{Key: class.kind, Module: &apiv1.Module{Code: code}}
-		for i := range class.count {
-			address, s := fmt.Sprint(class.kind, "-", i), &Service{Kind: class.kind, Home: uint32(i % r.Groups)}
-			if class.kind == kindWitness && i < 4 {
-				s.Blocks = r.Largest / witness.BlockSize >> (2 * i)
-			}
-			r.record.Services[address] = s
-			r.addresses, r.byKind[s.Kind] = append(r.addresses, address), append(r.byKind[s.Kind], address)
-			q.Services = append(q.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(s.Home)})
+		q := &apiv1.DeployRequest{Key: module.pkg, Module: &apiv1.Module{Code: code}}
+		for _, kind := range module.kinds {
+			q.Services = append(q.Services, r.plan(kind, counts[kind])...)
 		}
-		if _, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, q); err != nil {
-			return fmt.Errorf("deploying %s: %w", class.pkg, err)
+		resp, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, q)
+		if err == nil && r.versions == nil {
+			err = r.storeTwin(code, resp.Module)
+		}
+		if err != nil {
+			return fmt.Errorf("deploying %s: %w", module.pkg, err)
 		}
 	}
 	if _, err := invoke(r.alive, r, apiv1connect.GridClient.Pin, &apiv1.PinRequest{Addresses: r.byKind[kindAnchor], Pinned: true}); err != nil {
 		return err
 	}
 	return r.eachService(r.endow)
+}
+
+// plan enters so many services in the record, dealt out over the groups.
+func (r *run) plan(kind string, count int) (services []*apiv1.NewService) {
+	for i := range count {
+		address, s := fmt.Sprint(kind, "-", i), &Service{Kind: kind, Home: uint32(i % r.Groups)}
+		if kind == kindWitness && i < 4 {
+			s.Blocks = r.Largest / witness.BlockSize >> (2 * i)
+		}
+		r.record.Services[address] = s
+		r.addresses, r.byKind[kind] = append(r.addresses, address), append(r.byKind[kind], address)
+		services = append(services, &apiv1.NewService{Address: address, Group: proto.Uint32(s.Home)})
+	}
+	return services
+}
+
+// storeTwin stores the witness again with a custom section added, as something to upgrade to.
+func (r *run) storeTwin(code, hash []byte) error {
+	twin, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, &apiv1.DeployRequest{Module: &apiv1.Module{Code: append(code, 0, 2, 1, '2')}})
+	if err == nil {
+		r.versions = [][]byte{hash, twin.Module}
+	}
+	return err
 }
 
 func (r *run) eachService(do func(address string, s *Service) error) error {
@@ -122,6 +143,9 @@ func (r *run) quiet() error {
 
 // readBack reads a service's final state.
 func (r *run) readBack(address string, s *Service) error {
+	if s.Kind == kindMortal {
+		return nil
+	}
 	c, err := r.ask(address, map[string]string{kindCounter: "get", kindBank: "total", kindWitness: "peek", kindAnchor: "peek"}[s.Kind], "")
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ type session struct {
 func (r *run) traffic(stop context.Context) {
 	var sessions []*session
 	for _, address := range r.addresses {
-		windows := map[string][]int{kindAnchor: {1}, kindWitness: {1, 4, 16}, kindCounter: {1, 1, 3}, kindBank: {4}}
+		windows := map[string][]int{kindAnchor: {1}, kindWitness: {1, 4, 16}, kindMortal: {4}, kindCounter: {1, 1, 3}, kindBank: {4}}
 		kind := r.record.Services[address].Kind
 		for i, window := range windows[kind] {
 			sessions = append(sessions, &session{run: r, name: fmt.Sprintf("%s.%d", address, i), service: address,
@@ -52,6 +52,9 @@ func (s *session) drive(stop context.Context, gap time.Duration) {
 		if int(number)%s.window == 0 { // a burst, whose calls overtake each other
 			sleep(stop, upTo(rng, 2*gap*time.Duration(s.window)))
 		}
+		if s.forsaken() {
+			return
+		}
 		select {
 		case slots <- struct{}{}:
 		case <-stop.Done():
@@ -66,6 +69,12 @@ func (s *session) drive(stop context.Context, gap time.Duration) {
 			calls.Go(func() { s.stray(c.ID+"x", mine) })
 		}
 	}
+}
+
+// forsaken reports whether the session's service has been deleted for long enough that more calls show nothing.
+func (s *session) forsaken() (yes bool) {
+	s.write(func(rec *Record) { yes = rec.Services[s.service].doomedBy(s.now() - 5*time.Second) })
+	return yes
 }
 
 func (s *session) choose(rng *rand.Rand) (method, args string) {
@@ -89,7 +98,11 @@ func (s *session) errand(rng *rand.Rand, depth int) (method, args string) {
 	switch n := rng.IntN(100); {
 	case n < 25 && depth < 2:
 		method, args = s.errand(rng, depth+1)
-		return "relay", fmt.Sprint(pick(rng, s.byKind[kindWitness]), " ", 1+rng.IntN(4), " ", method, " ", args)
+		kind := kindWitness
+		if n < 3 {
+			kind = kindMortal
+		}
+		return "relay", fmt.Sprint(pick(rng, s.byKind[kind]), " ", 1+rng.IntN(4), " ", method, " ", args)
 	case n >= 25 && n < 40 && depth == 0:
 		return "peek", ""
 	case n >= 40 && n < 48:
@@ -136,7 +149,7 @@ func (s *session) call(stop context.Context, c *Call, rng *rand.Rand, free func(
 
 func (s *session) insist(c *Call, rng *rand.Rand, stamp time.Time) {
 	for wait := 5 * time.Millisecond; s.alive.Err() == nil; wait = min(2*wait, 200*time.Millisecond) {
-		if a := s.attempt(c, s.request(c, rng, stamp)); a.Result.isOutcome() || a.Result == Expired {
+		if a := s.attempt(c, s.request(c, rng, stamp)); a.isLast() {
 			return
 		}
 		sleep(s.alive, wait)
@@ -194,7 +207,7 @@ func (r *run) attempt(c *Call, q request) Attempt {
 		c.Attempts = append(c.Attempts, Attempt{Sent: sent, Result: Doubt})
 	})
 	q.service, q.method, q.body = c.Service, c.Method, c.Args
-	if kind := r.record.Services[c.Service].Kind; kind == kindWitness || kind == kindAnchor {
+	if kind := r.record.Services[c.Service].Kind; kind != kindCounter && kind != kindBank {
 		q.body = fmt.Sprint(c.ID, " ", n, " ", c.Args)
 	}
 	a := r.post(r.alive, q)
