@@ -37,11 +37,12 @@ const (
 
 // Frames between replicas.
 const (
-	FrameSlices    FrameKind = iota + 16 // leader to leader: part of a stream
-	FrameConsensus                       // inside a group
-	FrameStanding                        // inside a group: what a replica has done
-	FrameFetch                           // asks for a page of a copy
-	FramePage                            // answers a FrameFetch
+	FrameSlices      FrameKind = iota + 16 // leader to leader: part of a stream
+	FrameConsensus                         // inside a group
+	FrameStanding                          // inside a group: what a replica has done
+	FrameFetch                             // asks for a page of a copy
+	FramePage                              // answers a FrameFetch
+	FrameTranscripts                       // inside a group: what an entry's handlers did, or a digest of that
 )
 
 // AppendExchange encodes a request or its response, which the asker's id ties together.

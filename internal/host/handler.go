@@ -28,10 +28,11 @@ var (
 // A handler is the sandbox.Host of one run, and makes it atomic. Writes go straight to the store, so that
 // reads and scans see them for free, and are undone if the run fails. All else waits for it to succeed.
 type handler struct {
-	service *service
-	asker   *asker
-	message sandbox.Message
-	caller  asker
+	service   *service
+	asker     *asker
+	message   sandbox.Message
+	caller    asker
+	recording bool
 
 	arena   []byte // holds every slice below
 	key     []byte
@@ -117,12 +118,7 @@ func (t *handler) invoke() (used int64, err error) {
 	case s.importing:
 		return 0, errImporting
 	}
-	if s.program == nil {
-		if s.program, err = s.host.program(s.module); err != nil {
-			return 0, err
-		}
-	}
-	return s.program.Run(t, m, sandbox.MaxFuel)
+	return t.runProgram()
 }
 
 func (t *handler) commit() {
@@ -224,6 +220,9 @@ func (t *handler) change(key, value []byte, present bool) error {
 	}
 	t.grown = grown
 	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
+	if t.recording {
+		h.transcript = appendWrite(h.transcript, key, value, present, existed)
+	}
 	if present {
 		h.env.Store.Set(s.space, key, value)
 	} else {

@@ -20,6 +20,7 @@ import (
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
+	"meridian/internal/wire"
 )
 
 // The spaces of the store. A service's is named for what brought it, so that neither A → B → A nor a
@@ -62,6 +63,9 @@ type Host struct {
 	tidied        int
 	meters        meters
 	handler       handler
+	mode          mode
+	transcript    []byte
+	reading       wire.Reader
 	key, value    []byte // scratch for records
 	message       []byte // scratch for sending
 }

@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
@@ -23,7 +24,13 @@ type meter struct {
 
 type meters struct {
 	calls, rejects, forwarded uint64
+	fuel                      int64
 	busy                      float64
+}
+
+// Work returns about how long all handlers have run since the host was loaded.
+func (h *Host) Work() time.Duration {
+	return time.Duration(h.meters.fuel/sandbox.FuelPerMicrosecond) * time.Microsecond
 }
 
 // smoothing is the weight of the newest sample.

@@ -44,6 +44,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			used := h.step(s)
 			s.debt, budget, idle = s.debt+used, budget-used, used == 0
 			s.meter.fuel += used
+			h.meters.fuel += used
 		}
 		s.debt = max(s.debt, 0)
 		switch {

@@ -34,6 +34,7 @@ type applier struct {
 	compiling map[[sha256.Size]byte]bool // true when done
 
 	checkpoints
+	transcripts
 	busy      time.Duration
 	sampledAt time.Duration
 }
@@ -45,7 +46,8 @@ type progress struct {
 	trace      uint64
 	checkpoint uint64
 	blocked    bool
-	chores     *host.Chores // if they have changed
+	work       time.Duration // of all handlers so far
+	chores     *host.Chores  // if they have changed
 	leader     *leader
 	output     *machine.Output
 }
@@ -99,6 +101,7 @@ func (a *applier) lead(l *leader) {
 	}
 	a.machine.Lead(l != nil)
 	a.stock()
+	defer a.run() // a leader waits for no transcript
 	if l != nil {
 		streams := a.machine.Streams()
 		a.r.control.Do(func() {
@@ -117,40 +120,60 @@ func (a *applier) take(generation int, entries []wal.Entry) {
 	}
 }
 
+// runTime is how long the applier keeps its lane to itself, if it has more entries.
+const runTime = 2 * time.Millisecond
+
 // run applies the entries in the queue, until one has to wait.
 func (a *applier) run() {
+	began, unreported := a.r.world.Elapsed(), false
 	for len(a.queue) > 0 && a.machine != nil && !a.overfull() {
-		data := a.queue[0].Data
-		entry, err := machine.OpenEntry(data)
+		if a.r.world.Elapsed()-began > runTime {
+			a.lane.Do(a.run)
+			break
+		}
+		entry, err := machine.OpenEntry(a.queue[0].Data)
 		if err != nil {
 			a.r.fail(err)
 			return
 		}
-		if a.waitsForCopy(entry) {
-			return
+		if a.waitsForCopy(entry) || a.waitsForTranscript(entry) {
+			break
 		}
-		a.queue[0] = wal.Entry{}
-		a.queue = a.queue[1:]
-		began := a.r.world.Elapsed()
-		output, err := a.machine.Apply(entry)
-		a.busy += a.r.world.Elapsed() - began
-		if err != nil {
-			a.abandon(err)
-			return
-		}
-		index := a.machine.Index()
-		if a.r.cfg.Applied != nil {
-			a.r.cfg.Applied(index, a.machine.Trace())
-		}
-		if chores := a.takeChores(); chores != nil || a.leader != nil || len(a.queue) == 0 || index%auditEntries == 0 {
-			a.report(chores, &output)
-		}
-		a.applied(len(data))
+		unreported = !a.apply(entry)
 	}
+	if unreported && a.machine != nil {
+		a.report(nil, nil)
+	}
+	a.busy += a.r.world.Elapsed() - began
+}
+
+// apply applies the first entry in the queue, and says whether it has reported that.
+func (a *applier) apply(entry machine.Opened) (reported bool) {
+	size := len(a.queue[0].Data)
+	a.queue[0] = wal.Entry{}
+	a.queue = a.queue[1:]
+	output, err := a.applyWithTranscript(entry)
+	if err != nil {
+		a.abandon(err)
+		return false
+	}
+	index := a.machine.Index()
+	if a.r.cfg.Applied != nil {
+		a.r.cfg.Applied(index, a.machine.Trace())
+	}
+	chores := a.takeChores()
+	if reported = chores != nil || a.leader != nil || index%auditEntries == 0; reported {
+		a.report(chores, &output)
+	}
+	a.applied(size)
+	return reported
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, 0, chores, a.leader, output}
+	if a.host != nil {
+		p.work = a.host.Work()
+	}
 	a.r.control.Do(func() { a.r.onProgress(p) })
 }
 
@@ -247,13 +270,13 @@ func (a *applier) compile(hash [sha256.Size]byte) {
 func (a *applier) abandon(err error) {
 	index, generation := a.machine.Index(), a.generation
 	a.drop()
-	if !errors.Is(err, host.ErrMissedCopy) || a.r.store.Err() != nil {
+	if !errors.Is(err, host.ErrMissedCopy) && !errors.Is(err, host.ErrTranscript) || a.r.store.Err() != nil {
 		a.r.fail(err)
 		return
 	}
 	a.r.control.Do(func() {
 		if a.r.state.generation == generation {
-			a.r.restore(index, host.ErrMissedCopy.Error())
+			a.r.restore(index, err.Error())
 			a.r.settle()
 		}
 	})
@@ -261,7 +284,7 @@ func (a *applier) abandon(err error) {
 
 func (a *applier) drop() {
 	a.machine, a.host, a.queue, a.blocked, a.chores, a.copies = nil, nil, nil, false, host.Chores{}, nil
-	a.saved, a.sound = 0, false
+	a.saved, a.sound, a.transcripts = 0, false, transcripts{}
 	clear(a.compiling)
 	a.stock()
 }

@@ -48,6 +48,9 @@ type Tuning struct {
 	CheckpointAge   time.Duration // after which any change is due for one
 	KeepLogBytes    int64         // kept behind the checkpoint for replicas that lag
 
+	// ScribeAbove is the share of a core that handlers must take for five followers to be spared them.
+	ScribeAbove float64
+
 	PageBytes          int   // of one page of a copy
 	CopyBytesPerSecond int64 // that a replica takes in, for moves that name no rate
 }
@@ -62,6 +65,7 @@ func DefaultTuning() Tuning {
 		CheckpointBytes:    64 << 20,
 		CheckpointAge:      20 * time.Second,
 		KeepLogBytes:       256 << 20,
+		ScribeAbove:        0.004,
 		PageBytes:          256 << 10,
 		CopyBytesPerSecond: 80 << 20,
 	}

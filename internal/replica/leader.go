@@ -29,6 +29,7 @@ type leader struct {
 	r       *Replica
 	courier courier
 	facts   facts
+	scribes scribes
 
 	batches     []machine.Inputs // each for one entry
 	queuedBytes int
@@ -181,6 +182,9 @@ func (l *leader) gatherFacts() *control.Facts {
 	if reach := l.r.state.chores.Reach; len(reach) > 0 {
 		note().Reachable = l.courier.reachable(reach)
 	}
+	if l.scribes.appointed {
+		note().Scribe = new(uint32(l.scribes.index))
+	}
 	// If entries are far apart, each must be allowed more work, or the group could not use its core.
 	if l.commitTime > 3*time.Millisecond {
 		note().WorkMicros = uint32(min(l.commitTime, 20*time.Millisecond).Microseconds())
@@ -192,6 +196,7 @@ func (l *leader) tick() {
 	r := l.r
 	l.courier.tick()
 	l.facts.review()
+	l.appointScribe()
 	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
 	if !r.fit() || stuck || r.leaving {
 		l.handOver()

@@ -151,6 +151,10 @@ func (r *Replica) Receive(from grid.NodeID, frame []byte) {
 	case kind >= grid.FrameSlices && !fromReplica:
 	case kind == grid.FrameFetch:
 		r.server.Lane.Do(func() { r.server.Receive(from, content) })
+	case kind == grid.FrameTranscripts:
+		if from.Group == r.cfg.Self.Group {
+			r.applier.lane.Do(func() { r.applier.onTranscripts(from.Index, content) })
+		}
 	case kind == grid.FramePage:
 		r.puller.Lane.Do(func() { r.puller.Receive(from, content) })
 	default:
@@ -313,6 +317,7 @@ func (r *Replica) onProgress(p progress) {
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
 		r.leader.onOutput(p.output)
+		r.leader.scribes.work = p.work
 	}
 	if news {
 		r.stand()

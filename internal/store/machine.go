@@ -61,6 +61,12 @@ func (s *Store) Set(sp SpaceID, key, value []byte) {
 	s.cache.write(s.cache.find(sp, key), sp, key, value, false, false)
 }
 
+// Insert is Set for a key that is known to have no value. If it is deleted before the next checkpoint,
+// it never reaches the disk.
+func (s *Store) Insert(sp SpaceID, key, value []byte) {
+	s.cache.write(s.cache.find(sp, key), sp, key, value, false, true)
+}
+
 // Unset is Delete for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Unset(sp SpaceID, key []byte) {
 	if p := s.cache.find(sp, key); p.record == nil || !p.absent {

@@ -18,6 +18,9 @@ type Unsigned interface {
 // Uint appends v as a varint.
 func Uint[T Unsigned](b []byte, v T) []byte { return binary.AppendUvarint(b, uint64(v)) }
 
+// Int appends v as a varint that is short for small negative numbers too.
+func Int(b []byte, v int64) []byte { return binary.AppendVarint(b, v) }
+
 // Fixed appends v as eight bytes, which suits digests.
 func Fixed(b []byte, v uint64) []byte { return binary.LittleEndian.AppendUint64(b, v) }
 
@@ -56,6 +59,12 @@ func (r *Reader) Uint() uint64 {
 	}
 	r.rest = r.rest[n:]
 	return v
+}
+
+// Int reads what Int wrote.
+func (r *Reader) Int() int64 {
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
 }
 
 // Count reads the length of a list whose items take at least a byte each.

@@ -1513,7 +1513,9 @@ type Facts struct {
 	// The disk space that a majority has free.
 	FreeBytes *int64 `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	// How long this entry's handlers may run, if entries are far apart.
-	WorkMicros    uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
+	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
+	// The follower that runs this entry's handlers beside the leader, and tells the others what they did.
+	Scribe        *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,6 +1602,13 @@ func (x *Facts) GetFreeBytes() int64 {
 func (x *Facts) GetWorkMicros() uint32 {
 	if x != nil {
 		return x.WorkMicros
+	}
+	return 0
+}
+
+func (x *Facts) GetScribe() uint32 {
+	if x != nil && x.Scribe != nil {
+		return *x.Scribe
 	}
 	return 0
 }
@@ -2717,7 +2726,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\aCOPYING\x10\x00\x12\r\n" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
-	"\x06FROZEN\x10\x02\"\x99\x02\n" +
+	"\x06FROZEN\x10\x02\"\xc1\x02\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -2728,8 +2737,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
-	"workMicrosB\r\n" +
-	"\v_free_bytes\"\x8b\x02\n" +
+	"workMicros\x12\x1b\n" +
+	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
+	"\v_free_bytesB\t\n" +
+	"\a_scribe\"\x8b\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +

@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"meridian/internal/grid"
+	"meridian/internal/machine"
+	"meridian/internal/wire"
+)
+
+// Running each handler on seven replicas is most of what a call costs, and five of those runs tell nobody
+// anything. So a busy leader names one follower as scribe. Both run the handlers and record what they did
+// (host/transcript.go). The leader sends the scribe a digest of its transcript; if the scribe's matches, it
+// sends that on to the other followers, who read it instead of running the handlers.
+//
+// Two runs must agree, so one replica that has diverged never spreads its state: the others hear nothing,
+// run the handlers themselves, and outvote it. The same goes for any transcript that is lost or late, so
+// nothing depends on one. The scribe changes twice a second, so each follower's state is put to the test,
+// and its caches are warm should it have to lead.
+const (
+	scribeTerm         = 500 * time.Millisecond
+	scribeMaxLag       = 3 * auditEntries // standings are up to auditEntries old
+	vouchInterval      = 8 * time.Millisecond
+	transcriptPatience = 80 * time.Millisecond // of silence from the scribe, after which a follower stops waiting
+	maxTranscriptBytes = 16 << 20              // that a replica keeps; an entry with a longer one is run by all
+	maxTranscripts     = 4096
+)
+
+// scribes is a leader's choice of scribe.
+type scribes struct {
+	appointed bool
+	index     int
+	since     time.Duration
+	work      time.Duration // of all handlers
+	workSince time.Duration // that, at since
+}
+
+func (l *leader) appointScribe() {
+	r, s := l.r, &l.scribes
+	able := func(i int) bool {
+		standing := l.facts.standings[i]
+		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && standing.Applied+scribeMaxLag >= r.state.applied
+	}
+	now := r.world.Elapsed()
+	if now-s.since < scribeTerm && (!s.appointed || able(s.index)) {
+		return
+	}
+	busy := s.since != 0 && s.work > s.workSince && float64(s.work-s.workSince) >= r.cfg.ScribeAbove*float64(now-s.since)
+	s.appointed, s.since, s.workSince = false, now, s.work
+	for i := 0; busy && r.cfg.Replicas > 2 && i < r.cfg.Replicas && !s.appointed; i++ {
+		s.index = (s.index + 1) % r.cfg.Replicas
+		s.appointed = able(s.index)
+	}
+}
+
+// A transcript is what one entry's handlers did, from one state. A leader's has no data.
+type transcript struct {
+	index  uint64
+	before uint64 // the machine's trace
+	digest uint64 // of the data and the trace afterwards
+	data   []byte
+}
+
+// A shelf holds transcripts in order of index.
+type shelf struct {
+	items []transcript
+	bytes int
+}
+
+func (s *shelf) put(t transcript) {
+	i, found := slices.BinarySearchFunc(s.items, t.index, func(t transcript, index uint64) int { return cmp.Compare(t.index, index) })
+	if found || len(s.items) >= maxTranscripts || s.bytes+len(t.data) > maxTranscriptBytes {
+		return
+	}
+	s.items, s.bytes = slices.Insert(s.items, i, t), s.bytes+len(t.data)
+}
+
+// from drops the transcripts below an index, and returns the first that is left.
+func (s *shelf) from(index uint64) (transcript, bool) {
+	for len(s.items) > 0 && s.items[0].index < index {
+		s.bytes -= len(s.items[0].data)
+		s.items[0] = transcript{}
+		s.items = s.items[1:]
+	}
+	if len(s.items) == 0 {
+		return transcript{}, false
+	}
+	return s.items[0], true
+}
+
+// transcripts is the applier's part, in any of the three roles.
+type transcripts struct {
+	// As leader:
+	vouchers  []transcript // not yet sent
+	vouchTo   uint16
+	vouchSoon bool
+	// As scribe:
+	written, vouched shelf
+	voucher          uint16
+	// As any other follower:
+	received     shelf
+	heardAt      time.Duration // from a scribe
+	waitingSince time.Duration
+	impatientAt  time.Duration // when the timer for that is due
+	deserted     bool          // the last wait was in vain, so it doesn't wait until it hears again
+}
+
+func scribeOf(entry machine.Opened) (index uint16, ok bool) {
+	return uint16(entry.Facts.GetScribe()), entry.Facts != nil && entry.Facts.Scribe != nil
+}
+
+// waitsForTranscript holds an entry back for a moment, if that is likely to save running it.
+func (a *applier) waitsForTranscript(entry machine.Opened) bool {
+	scribe, ok := scribeOf(entry)
+	if _, heard := a.received.from(a.machine.Index() + 1); heard || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index {
+		a.waitingSince = 0
+		return false
+	}
+	now := a.r.world.Elapsed()
+	if a.waitingSince == 0 {
+		a.waitingSince = now
+	}
+	left := max(a.waitingSince, a.heardAt) + transcriptPatience - now
+	if left <= 0 {
+		a.r.cfg.Event("ran the handlers for want of a transcript")
+		a.waitingSince, a.deserted = 0, true
+		return false
+	}
+	if a.impatientAt <= now {
+		a.impatientAt = now + left
+		a.lane.After(left, a.run)
+	}
+	return true
+}
+
+func (a *applier) applyWithTranscript(entry machine.Opened) (machine.Output, error) {
+	scribe, ok := scribeOf(entry)
+	if !ok || a.host == nil {
+		return a.machine.Apply(entry)
+	}
+	own := transcript{index: a.machine.Index() + 1, before: a.machine.Trace()}
+	theirs, _ := a.received.from(own.index)
+	reads, records := theirs.index == own.index && theirs.before == own.before, a.leader != nil || scribe == a.r.cfg.Self.Index
+	switch {
+	case reads:
+		a.host.Read(theirs.data)
+	case records:
+		a.host.Record()
+	}
+	output, err := a.machine.Apply(entry)
+	data, misread := a.host.Transcribed()
+	if reads {
+		a.r.cfg.Event("read a transcript")
+	}
+	if err = errors.Join(err, misread); err != nil || reads || !records {
+		return output, err
+	}
+	if own.digest = xxh3.HashSeed(data, a.machine.Trace()); a.leader != nil {
+		a.vouch(scribe, own)
+	} else {
+		own.data = slices.Clone(data)
+		a.written.from(own.index - min(own.index, maxTranscripts/8))
+		a.written.put(own)
+		a.publish()
+	}
+	return output, nil
+}
+
+// vouch sends the scribe our digests, a few at a time: each frame costs it five more.
+func (a *applier) vouch(scribe uint16, t transcript) {
+	if scribe != a.vouchTo {
+		a.sendVouchers()
+	}
+	a.vouchTo, a.vouchers = scribe, append(a.vouchers, t)
+	// While a move is being settled, the group waits for its followers.
+	if len(a.chores.Reached) > 0 {
+		a.sendVouchers()
+	} else if !a.vouchSoon {
+		a.vouchSoon = true
+		a.lane.After(vouchInterval, func() {
+			a.vouchSoon = false
+			a.sendVouchers()
+		})
+	}
+}
+
+func (a *applier) sendVouchers() {
+	if len(a.vouchers) == 0 {
+		return
+	}
+	if a.vouchTo != a.r.cfg.Self.Index {
+		a.sendToPeer(a.vouchTo, transcriptsFrame(false, a.vouchers))
+	}
+	a.vouchers = a.vouchers[:0]
+}
+
+func (a *applier) sendToPeer(index uint16, frame []byte) {
+	a.r.world.Send(grid.NodeID{Group: a.r.cfg.Self.Group, Index: index}, grid.Urgent, frame)
+}
+
+// publish sends on those of our transcripts that the leader has vouched for, once we have all of a batch.
+func (a *applier) publish() {
+	waiting := a.vouched.items
+	if len(waiting) == 0 || waiting[len(waiting)-1].index > a.machine.Index() && len(a.written.items) < 8 {
+		return
+	}
+	var agreed []transcript
+	for _, voucher := range waiting {
+		if voucher.index > a.machine.Index() {
+			break
+		}
+		if own, _ := a.written.from(voucher.index); own.index == voucher.index && own.digest == voucher.digest && own.before == voucher.before {
+			agreed = append(agreed, own)
+		}
+	}
+	a.vouched.from(a.machine.Index() + 1)
+	if len(agreed) == 0 {
+		return
+	}
+	a.written.from(agreed[len(agreed)-1].index + 1)
+	frame := transcriptsFrame(true, agreed)
+	for i := range uint16(a.r.cfg.Replicas) {
+		if i != a.r.cfg.Self.Index && i != a.voucher {
+			a.sendToPeer(i, frame)
+		}
+	}
+}
+
+func (a *applier) onTranscripts(from uint16, content []byte) {
+	agreed, transcripts, err := decodeTranscripts(content)
+	if err != nil || a.host == nil {
+		return
+	}
+	if !agreed {
+		for _, t := range transcripts {
+			a.vouched.put(t)
+		}
+		a.voucher = from
+		a.publish()
+		return
+	}
+	for _, t := range transcripts {
+		if t.index > a.machine.Index() {
+			a.received.put(t)
+		}
+	}
+	a.heardAt, a.deserted = a.r.world.Elapsed(), false
+	a.run()
+}
+
+func transcriptsFrame(agreed bool, transcripts []transcript) []byte {
+	size := 2
+	for _, t := range transcripts {
+		size += 32 + len(t.data)
+	}
+	b := wire.Bool(append(make([]byte, 0, size), byte(grid.FrameTranscripts)), agreed)
+	for _, t := range transcripts {
+		b = wire.Bytes(wire.Fixed(wire.Fixed(wire.Uint(b, t.index), t.before), t.digest), t.data)
+	}
+	return b
+}
+
+func decodeTranscripts(content []byte) (agreed bool, transcripts []transcript, err error) {
+	r := wire.Read(content)
+	for agreed = r.Bool(); r.More(); {
+		transcripts = append(transcripts, transcript{r.Uint(), r.Fixed(), r.Fixed(), r.Bytes()})
+	}
+	return agreed, transcripts, r.Err()
+}
