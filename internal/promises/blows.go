@@ -60,7 +60,7 @@ func (t *target) ambush() {
 
 // strike does the same to all the nodes at once.
 func (t *target) strike(what string, nodes []*node, do func(*node) error) {
-	if len(nodes) == 0 {
+	if len(nodes) == 0 || t.stuck.Load() && what != "restart" {
 		return
 	}
 	if t.struck == 0 {
@@ -148,6 +148,9 @@ func (t *target) spoil(nodes ...*node) {
 // damage flips a bit in, overwrites a part of, cuts short or removes a few of each node's files.
 func (t *target) damage(nodes ...*node) {
 	t.kill(nodes...)
+	if t.stuck.Load() {
+		return
+	}
 	t.mark(t.damaged, true, nodes...)
 	for _, n := range nodes {
 		var files []string

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/grid"
@@ -23,6 +24,7 @@ type havoc struct {
 	targets []*target    // the groups, then the registry
 	turn    sync.RWMutex // held to write by a fault of the whole grid
 	close   func()
+	stuck   atomic.Bool // a replica hasn't recovered, so one more blow might be too many
 
 	mu      sync.Mutex
 	held    map[grid.NodeID]bool // down on purpose
@@ -145,7 +147,7 @@ func (h *havoc) wants(f fault) bool {
 func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 	turn.Lock()
 	defer turn.Unlock()
-	if stop.Err() != nil {
+	if stop.Err() != nil || t.stuck.Load() {
 		return
 	}
 	t.logf("%s: %s", t.name, f.name)
@@ -170,12 +172,11 @@ func (t *target) mend(nodes ...*localgrid.Node) {
 	defer cancel()
 	for _, n := range nodes {
 		for err := n.WaitReady(ctx); err != nil; err = n.WaitReady(ctx) {
-			if sleep(ctx, 100*time.Millisecond) {
+			if sleep(ctx, 100*time.Millisecond) && !t.stuck.Load() {
 				continue
 			}
-			if t.alive.Err() == nil {
+			if !t.stuck.Swap(true) && t.alive.Err() == nil {
 				t.broken(Recovery, "%v isn't ready %v after its fault was healed: %v", n.ID, patience, err)
-				t.giveUp()
 			}
 			return
 		}

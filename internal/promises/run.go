@@ -182,7 +182,7 @@ func (r *run) settle(ctx context.Context) {
 		{Recovery, r.readMoves}, {Recovery, func() error { return r.eachService(r.readBack) }},
 	} {
 		if r.alive.Err() != nil {
-			limit = patience / 10
+			limit = patience / 3
 		}
 		alive, cancel := context.WithTimeout(ctx, limit)
 		r.alive = alive
