@@ -123,7 +123,6 @@ func (s *session) call(stop context.Context, c *Call, rng *rand.Rand, free func(
 	if trick == 0 && s.window > 1 {
 		sleep(stop, 6*time.Second) // longer than the numbers behind it will wait
 	}
-	s.keep(c)
 	stamp := time.Now()
 	if trick >= 10 && trick < 20 {
 		s.attempt(c, s.request(c, rng, stamp.Add(time.Hour)))
@@ -187,11 +186,9 @@ func (s *session) stray(id string, rng *rand.Rand) {
 		if rng.IntN(2) == 0 {
 			c.Method, c.Args = "relay", pick(rng, s.byKind[kindWitness])+" 2 never"
 		}
-		s.keep(c)
 		own.insist(c, rng, time.Now())
 		return
 	}
-	s.keep(c)
 	s.attempt(c, q)
 }
 
@@ -202,8 +199,10 @@ func (r *run) keep(c *Call) { r.write(func(rec *Record) { rec.Calls = append(rec
 func (r *run) attempt(c *Call, q request) Attempt {
 	var n int
 	var sent time.Duration
-	r.write(func(*Record) {
-		n, sent = len(c.Attempts), r.now()
+	r.write(func(rec *Record) {
+		if n, sent = len(c.Attempts), r.now(); n == 0 {
+			rec.Calls = append(rec.Calls, c)
+		}
 		c.Attempts = append(c.Attempts, Attempt{Sent: sent, Result: Doubt})
 	})
 	q.service, q.method, q.body = c.Service, c.Method, c.Args
