@@ -116,7 +116,7 @@ func moveNotes(m *apiv1.Move) (notes phrases) {
 	notes.addIf(m.TimeLeft != nil, "%s left", durationText(m.TimeLeft.AsDuration()))
 	notes.addIf(m.RateLimit > 0, "held to %s/s", sizeText(m.RateLimit))
 	notes.addIf(m.Slowdown > 0, "service slowed by %s", counted(int(m.Slowdown), "step"))
-	notes.addIf(m.WaitingFor != "", "waiting for %s", m.WaitingFor)
+	notes.addIf(m.WaitingFor != "" && m.TimeLeft == nil, "waiting for %s", m.WaitingFor)
 	return notes
 }
 
@@ -167,7 +167,7 @@ func steering(cmd *cobra.Command, steer func(ctx context.Context, r *remote, ids
 			return err
 		}
 		if refused := errorOf(refusalTexts(answer.GetRefusals())); refused != nil {
-			return advise(refused, `A move that has been committed is undone by another: "meridian move --back ORDER".`)
+			return advise(refused, `"meridian moves" shows where each stands, and "meridian move --back ORDER" undoes those that are done.`)
 		}
 		return nil
 	})
