@@ -143,7 +143,7 @@ func report(plan *workload.Plan, total *Part) *Report {
 	r.addMoves(plan, total)
 	r.addOrders(total)
 	r.addRelief(total.Stayers)
-	r.addUsage(total.Nodes)
+	r.addUsage(plan, total.Nodes)
 	r.Generator = GeneratorReport{
 		Count: total.Share.Of, LateP50: Millis(total.Lateness.quantile(0.5)), LateP99: Millis(total.Lateness.p99()),
 		LateMax: Millis(total.Lateness.Max), CPUPerCall: perCall(total.Used.CPU, total.Offered),
@@ -272,23 +272,28 @@ func (r *Report) addRelief(s Stayers) {
 	}
 }
 
-func (r *Report) addUsage(nodes []NodeUsage) {
+func (r *Report) addUsage(plan *workload.Plan, nodes []NodeUsage) {
 	if len(nodes) == 0 || r.Calls.Answered == 0 {
 		return
 	}
 	var all time.Duration
 	var peak int64
+	replicas := 0
 	byRole := map[string]time.Duration{}
 	for _, n := range nodes {
 		all += n.CPU
 		byRole[n.Role] += n.CPU
 		if n.Role != roleGateway {
-			peak = max(peak, n.PeakRSS)
+			peak, replicas = max(peak, n.PeakRSS), replicas+1
 		}
 	}
 	r.CPUPerCall, r.PeakRSS, r.CPUByRole = new(perCall(all, r.Calls.Answered)), new(mebibytes(peak)), map[string]float64{}
 	for role, cpu := range byRole {
 		r.CPUByRole[role] = perCall(cpu, r.Calls.Answered)
+	}
+	if want := (plan.Grid.Groups + 1) * plan.Grid.Replicas; replicas < want || replicas == len(nodes) {
+		r.note("only %d of %d replicas and %d gateways were metered, and they used %.1f µs of CPU a call", replicas, want, len(nodes)-replicas, *r.CPUPerCall)
+		r.CPUPerCall = nil
 	}
 }
 

@@ -105,6 +105,8 @@ func format(layout string) func(float64) string {
 func durationText[D ~int64](d D) string {
 	ms := float64(d) / float64(time.Millisecond)
 	switch {
+	case ms < 0:
+		return "-" + durationText(-d)
 	case ms == 0:
 		return "0 s"
 	case ms >= 1000:

@@ -161,17 +161,28 @@ for "merge". A replica's URL is that of its admin port, and a gateway's is as in
 --endpoint. One meter may read all nodes, or each machine may run one for its own.`,
 		Example: "  meridian bench meter full-grid.toml --start 1800000000 --out usage $(cat urls)",
 		Args:    arguments("WORKLOAD", "URL..."),
-		RunE: stage(func(ctx context.Context, _ *remote, plan *workload.Plan, target bench.Target, urls []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, err := readPlan(cmd, args[0])
+			if err != nil {
+				return err
+			}
 			start, err := parseStart(startText)
 			if err != nil {
 				return err
 			}
-			part, err := bench.Meter(ctx, plan, urls, target, start)
-			if err != nil {
+			var target bench.Target // only a gateway's metrics need one
+			if r, err := dial(cmd); err == nil {
+				defer r.close()
+				target = r.config
+			} else if setting(cmd, "endpoint", "MERIDIAN_ENDPOINT") != "" {
 				return err
 			}
+			part, err := bench.Meter(cmd.Context(), plan, args[1:], target, start)
+			if err != nil {
+				return interrupted(cmd.Context(), err)
+			}
 			return part.Write(out)
-		}),
+		},
 	}
 	addPartFlags(cmd, &startText, &out)
 	return cmd
