@@ -31,7 +31,7 @@ func (h *Host) hasRoom(s *service, to grid.ServiceID, sent tally) bool {
 	total := s.pending.len() + sent.calls
 	return c.calls+sent.calls < maxCallsToOne && c.bytes+sent.bytes < maxBytesToOne &&
 		r.owed.calls < maxGroupCallsToOne && r.owed.bytes < maxGroupBytesToOne &&
-		h.env.Streams.Backlog(r.Owner) < h.limits.BacklogBytes &&
+		h.env.Streams.Backlog(r.Owner) < h.limits.BacklogBytes && h.freeBytes >= reserveBytes &&
 		(total < manyCalls || total < maxCalls && c.calls < fewCalls && h.env.Streams.Waited(r.Owner) < stalled)
 }
 
@@ -101,7 +101,8 @@ func (h *Host) onCall(s *service, m *grid.Message, message []byte) int64 {
 		}
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: h.rows[m.From].address}
-	return h.run(s, call, &asker{service: m.From, number: m.Number})
+	used, _ := h.run(s, call, &asker{service: m.From, number: m.Number})
+	return used
 }
 
 func (h *Host) keepEarly(s *service, key earlyKey, message []byte) {
@@ -123,10 +124,11 @@ func (h *Host) onOutcome(s *service, m *grid.Message) int64 {
 	if p.handler == 0 {
 		return 0
 	}
-	return h.run(s, sandbox.Message{
+	used, _ := h.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: p.note[:p.handler], Context: p.note[p.handler:],
 		Status: sandbox.Status(m.Status), Body: m.Body, Caller: h.rows[m.From].address,
 	}, nil)
+	return used
 }
 
 // conclude gives a call its one outcome.

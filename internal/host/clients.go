@@ -105,7 +105,8 @@ func (h *Host) runClientCall(s *service, c *grid.ClientCall, known session) int6
 		delete(s.earlyClients, next)
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
-	return h.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
+	used, _ := h.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
+	return used
 }
 
 func (h *Host) holdEarly(s *service, id clientCallID, message []byte, until grid.Time) {

@@ -68,8 +68,8 @@ type stagedTimer struct {
 	cancel bool
 }
 
-// run runs one handler, gives a call its outcome, and returns the fuel used.
-func (h *Host) run(s *service, m sandbox.Message, from *asker) int64 {
+// run runs one handler, gives a call its outcome, and returns the fuel used. An error is the handler's.
+func (h *Host) run(s *service, m sandbox.Message, from *asker) (int64, error) {
 	t := &h.handler
 	t.begin(s, from)
 	m.Self, m.Now = h.rows[s.id].address, int64(s.clock)
@@ -81,14 +81,14 @@ func (h *Host) run(s *service, m sandbox.Message, from *asker) int64 {
 	}
 	if err == nil {
 		t.commit()
-		return used
+		return used, nil
 	}
 	t.rollBack()
 	if from != nil {
 		h.meters.rejects++
 		h.conclude(s, t.asker, grid.Rejected, []byte(err.Error()))
 	}
-	return used
+	return used, err
 }
 
 func (t *handler) begin(s *service, from *asker) {
@@ -214,7 +214,8 @@ func (t *handler) change(key, value []byte, present bool) error {
 		return errTooMuch
 	case grown.Bytes > 0 && s.data.Bytes+grown.Bytes > h.limits.StoredBytes:
 		return errStoreFull
-	case grown.Bytes > 0 && h.freeBytes < minFreeBytes:
+	case grown.Bytes > 0 && h.freeBytes < minFreeBytes && t.message.Kind != sandbox.KindOutcome:
+		// A call is rejected and a timer put off. An outcome comes only once, so it may use the reserve.
 		h.env.Note("disk full")
 		return errDiskFull
 	}

@@ -119,7 +119,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 		}
 	}
 	h.ringAlarms()
-	wake := h.takeTurns(max(defaultWork, int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
+	wake := h.takeTurns(max(DefaultWork.Microseconds(), int64(facts.GetWorkMicros())) * sandbox.FuelPerMicrosecond)
 	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm())
 }
 

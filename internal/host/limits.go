@@ -39,14 +39,17 @@ const (
 	maxMailboxBytes    = 32 << 20
 	maxWaitingBytes    = 128 << 20
 
-	minFreeBytes = 256 << 20 // with less on the disk, no service may grow
+	minFreeBytes = 256 << 20 // with less on the disk, no service may grow but by an outcome
+	reserveBytes = 64 << 20  // and with less than this, none may make a call, and so get more outcomes
 )
 
-// How an entry's time is shared, in fuel.
+// DefaultWork is how long, by their fuel, the handlers of one entry may run. A leader may allow more.
+const DefaultWork = 3 * time.Millisecond
+
+// How that is shared, in fuel.
 const (
-	defaultWork = 3000 * sandbox.FuelPerMicrosecond // for all its handlers; a leader may allow more
-	turnWork    = 100 * sandbox.FuelPerMicrosecond  // for one service before the next has its turn
-	stepWork    = 1 * sandbox.FuelPerMicrosecond    // charged for each message beside its handler
+	turnWork = 100 * sandbox.FuelPerMicrosecond // for one service before the next has its turn
+	stepWork = 1 * sandbox.FuelPerMicrosecond   // charged for each message beside its handler
 )
 
 // How a move is paced.
@@ -56,7 +59,7 @@ const (
 	maxJournalKeys = 1 << 21
 	paceInterval   = 250 * time.Millisecond // between looks at whether the journal is shrinking
 	maxSlowdown    = 10                     // steps, each of which halves a service's share
-	lingerTime     = 20 * time.Second       // that an old copy is kept for replicas that missed it
+	lingerTime     = 35 * time.Second       // that an old copy is kept for replicas that missed it
 )
 
 // Limits are those that a grid may set. All replicas must have the same. Zero means the default.

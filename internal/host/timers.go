@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
@@ -57,10 +58,16 @@ func (s *service) cancelTimer(name timerName) {
 	}
 }
 
-// fireTimer runs the earliest timer. It fires once, whether or not its handler succeeds.
+// fireTimer runs the earliest timer. It fires once, whether or not its handler succeeds, unless a full
+// disk may be what made that fail.
 func (h *Host) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
-	return h.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
+	used, err := h.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
+	if err != nil && h.freeBytes < minFreeBytes {
+		t.at = s.clock.Add(time.Second)
+		s.setTimer(name, t)
+	}
+	return used
 }

@@ -35,8 +35,9 @@ type applier struct {
 
 	checkpoints
 	transcripts
-	busy      time.Duration
-	sampledAt time.Duration
+	busy        time.Duration
+	sampledAt   time.Duration
+	sampledBusy time.Duration
 }
 
 // progress is what the machine lane tells the control lane.
@@ -46,7 +47,8 @@ type progress struct {
 	trace      uint64
 	checkpoint uint64
 	blocked    bool
-	work       time.Duration // of all handlers so far
+	work       time.Duration // of all handlers so far, by their fuel
+	busy       time.Duration // spent applying so far
 	chores     *host.Chores  // if they have changed
 	leader     *leader
 	output     *machine.Output
@@ -144,7 +146,6 @@ func (a *applier) run() {
 	if unreported && a.machine != nil {
 		a.report(nil, nil)
 	}
-	a.busy += a.r.world.Elapsed() - began
 }
 
 // apply applies the first entry in the queue, and says whether it has reported that.
@@ -152,7 +153,9 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	size := len(a.queue[0].Data)
 	a.queue[0] = wal.Entry{}
 	a.queue = a.queue[1:]
+	began := a.r.world.Elapsed()
 	output, err := a.applyWithTranscript(entry)
+	a.busy += a.r.world.Elapsed() - began
 	if err != nil {
 		a.abandon(err)
 		return false
@@ -170,7 +173,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, 0, chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, chores, a.leader, output}
 	if a.host != nil {
 		p.work = a.host.Work()
 	}
@@ -323,8 +326,8 @@ func through(lanes []world.Lane, f func()) {
 func (a *applier) everySecond() {
 	now := a.r.world.Elapsed()
 	if period := now - a.sampledAt; a.host != nil && period > time.Second/2 {
-		a.host.Sample(period, min(1, float64(a.busy)/float64(period)))
-		a.busy, a.sampledAt = 0, now
+		a.host.Sample(period, min(1, float64(a.busy-a.sampledBusy)/float64(period)))
+		a.sampledBusy, a.sampledAt = a.busy, now
 	}
 	a.maybeCheckpoint()
 }

@@ -26,6 +26,7 @@ const (
 	// to make up for than one that is slow to apply.
 	copyGrace  = 10 * time.Second
 	applyGrace = 500 * time.Millisecond
+	chaseGrace = 3 * time.Minute
 
 	progressInterval = 400 * time.Millisecond
 )
@@ -45,7 +46,7 @@ func (r *Replica) stand() {
 	}
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
-		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(r.world.Now()),
+		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(r.world.Now()), Chasing: r.chasing,
 	}
 	for _, c := range r.state.copies {
 		if c.Done {
@@ -93,6 +94,8 @@ type facts struct {
 	slowOffset time.Duration
 	traces     map[uint64][]uint64
 
+	heardAt, chasingSince [grid.MaxReplicas]time.Duration
+
 	news            *control.Facts // for the next entry
 	agreed          map[chore]agreement
 	reported        map[grid.MoveID]int64
@@ -122,6 +125,9 @@ func newFacts(r *Replica) facts {
 }
 
 func (f *facts) take(from int, s *control.Standing) {
+	if f.heardAt[from] = f.r.world.Elapsed(); !f.standings[from].GetChasing() {
+		f.chasingSince[from] = f.heardAt[from]
+	}
 	f.standings[from] = s
 	f.offsets[from] = time.Duration(s.Clock) - f.r.world.Elapsed()
 	f.review()
@@ -191,6 +197,9 @@ func (f *facts) review() {
 	}
 	for _, c := range chores.Copies {
 		has := func(s *control.Standing) bool { return slices.Contains(s.Copied, uint64(c.Move)) }
+		if f.chased(has) {
+			continue
+		}
 		if ok, _ := f.agree(before, chore{move: c.Move}, copyGrace, has); ok {
 			f.note().Copied = append(f.note().Copied, uint64(c.Move))
 		}
@@ -203,6 +212,18 @@ func (f *facts) review() {
 		}
 	}
 	f.reportCopies()
+}
+
+// chased reports whether a copy is to be kept open for a replica that is chasing the group. Each copy that
+// such a replica misses costs it a whole new state, during which it would miss the next.
+func (f *facts) chased(has func(*control.Standing) bool) bool {
+	now := f.r.world.Elapsed()
+	for i, s := range f.standings {
+		if s.GetChasing() && !has(s) && now-f.heardAt[i] < 3*time.Second && now-f.chasingSince[i] < chaseGrace {
+			return true
+		}
+	}
+	return false
 }
 
 // agree reports, once, that a majority has done a chore and that the other live replicas have too, or have
@@ -256,7 +277,7 @@ func (f *facts) reportCopies() {
 		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
 	}
 	for _, c := range copies {
-		if movingFrom[c.Source] {
+		if movingFrom[c.Source] || f.chased(func(*control.Standing) bool { return false }) {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/host"
 	"meridian/internal/machine"
 	"meridian/internal/stream"
 )
@@ -37,9 +38,7 @@ type leader struct {
 	proposedAt  time.Duration
 	timerAt     time.Duration
 
-	timed        uint64 // an entry whose commit is being timed
-	timedAt      time.Duration
-	commitTime   time.Duration // smoothed
+	budget       budget
 	handedOverAt time.Duration
 }
 
@@ -62,6 +61,7 @@ func (l *leader) onOutput(out *machine.Output) {
 	}
 	l.wake = out.Wake
 	l.facts.saw(out.Now)
+	l.budget.spent = l.budget.spent || out.Wake <= out.Now
 	l.courier.update(out.Streams)
 	for _, f := range out.Frames {
 		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
@@ -102,10 +102,6 @@ func (l *leader) onSubmit(gateway uint16, content []byte) {
 func (l *leader) propose() bool {
 	r := l.r
 	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
-	if l.timed != 0 && commit >= l.timed {
-		l.commitTime += (now - l.timedAt - l.commitTime) / 4
-		l.timed = 0
-	}
 	if l.facts.offset == 0 || last-commit >= maxUncommitted || commit >= r.state.applied+maxUnapplied || commit > l.facts.majorityApplied+maxFollowerLag {
 		return false
 	}
@@ -135,9 +131,7 @@ func (l *leader) propose() bool {
 		l.batches[0] = nil
 		l.batches = l.batches[1:]
 	}
-	if l.proposedAt = now; l.timed == 0 {
-		l.timed, l.timedAt = last+1, now
-	}
+	l.proposedAt = now
 	return true
 }
 
@@ -185,9 +179,8 @@ func (l *leader) gatherFacts() *control.Facts {
 	if l.scribes.appointed {
 		note().Scribe = new(uint32(l.scribes.index))
 	}
-	// If entries are far apart, each must be allowed more work, or the group could not use its core.
-	if l.commitTime > 3*time.Millisecond {
-		note().WorkMicros = uint32(min(l.commitTime, 20*time.Millisecond).Microseconds())
+	if l.budget.work > host.DefaultWork {
+		note().WorkMicros = uint32(l.budget.work.Microseconds())
 	}
 	return f
 }
@@ -197,6 +190,7 @@ func (l *leader) tick() {
 	l.courier.tick()
 	l.facts.review()
 	l.appointScribe()
+	l.budget.adjust(r.world.Elapsed())
 	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
 	if !r.fit() || stuck || r.leaving {
 		l.handOver()
@@ -214,4 +208,27 @@ func (l *leader) handOver() {
 		l.handedOverAt = now
 		l.r.node.HandOver(successor)
 	}
+}
+
+// A budget is how much work, in fuel's worth, each entry may do. Too little leaves the machine lane idle
+// between entries while calls wait; too much makes control messages wait behind them. Fuel is only a
+// rough measure of time, and commits may be slow, so the right amount is found by watching that lane.
+type budget struct {
+	work       time.Duration
+	spent      bool // by some entry, with calls left waiting
+	busy       time.Duration
+	lookedAt   time.Duration
+	lookedBusy time.Duration
+}
+
+const maxWork = 48 * time.Millisecond
+
+func (b *budget) adjust(now time.Duration) {
+	switch share := float64(b.busy-b.lookedBusy) / float64(now-b.lookedAt+1); {
+	case b.spent && share < 0.8:
+		b.work = min(max(b.work, host.DefaultWork)*3/2, maxWork)
+	case !b.spent || share > 0.9:
+		b.work = b.work * 7 / 8
+	}
+	b.spent, b.lookedAt, b.lookedBusy = false, now, b.busy
 }

@@ -59,11 +59,16 @@ type Replica struct {
 	preparing  bool
 	freeBytes  int64
 	lastRepair string
+	restoredAt time.Duration
+	chasing    bool // it has had to be restored twice running, and hasn't caught up since
 	leaving    bool
 	ticks      int
 }
 
-const maxGateways = 1024
+const (
+	maxGateways = 1024
+	chaseWindow = 5 * time.Minute
+)
 
 // state is what the control lane knows of the machine lane.
 type state struct {
@@ -287,6 +292,9 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	r.cfg.Log.Warn("rebuilding the state from a peer", "why", why, "index", atLeast)
 	r.cfg.Event("catch-up begun")
 	r.lastRepair = why
+	r.chasing = r.restoredAt != 0 && r.world.Elapsed()-r.restoredAt < chaseWindow
+	// An older state would leave more of the log to replay, with more moves whose copies are gone.
+	atLeast = max(atLeast, r.node.Commit())
 	r.state = state{generation: r.state.generation + 1, restoring: true}
 	r.node.Distrust()
 	generation := r.state.generation
@@ -300,7 +308,7 @@ func (r *Replica) onProgress(p progress) {
 		return
 	}
 	if s.restoring {
-		s.restoring, s.fed, s.since = false, p.applied, p.applied
+		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
 	news := p.chores != nil || p.applied%auditEntries == 0 || s.blocked != p.blocked
 	for _, index := range s.chores.Reached {
@@ -317,7 +325,7 @@ func (r *Replica) onProgress(p progress) {
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
 		r.leader.onOutput(p.output)
-		r.leader.scribes.work = p.work
+		r.leader.scribes.work, r.leader.budget.busy = p.work, p.busy
 	}
 	if news {
 		r.stand()
@@ -329,7 +337,11 @@ func (r *Replica) fit() bool { return !r.state.restoring && !r.state.blocked && 
 
 func (r *Replica) noteFitness() {
 	before := r.node.Trusted()
-	if r.node.SetState(r.state.applied, r.fit()); before || !r.node.Trusted() {
+	r.node.SetState(r.state.applied, r.fit())
+	if r.node.Trusted() && r.fit() && r.state.applied+feedEntries >= r.node.Commit() {
+		r.chasing = false
+	}
+	if before || !r.node.Trusted() {
 		return
 	}
 	r.cfg.Log.Info("caught up", "index", r.state.applied)

@@ -1625,7 +1625,9 @@ type Standing struct {
 	FreeBytes int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	Clock     int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`
 	// From the leader instead: a majority has another trace than the receiver had at this index.
-	Diverged      bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
+	Chasing       bool `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1721,13 @@ func (x *Standing) GetClock() int64 {
 func (x *Standing) GetDiverged() bool {
 	if x != nil {
 		return x.Diverged
+	}
+	return false
+}
+
+func (x *Standing) GetChasing() bool {
+	if x != nil {
+		return x.Chasing
 	}
 	return false
 }
@@ -2740,7 +2749,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"workMicros\x12\x1b\n" +
 	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
-	"\a_scribe\"\x8b\x02\n" +
+	"\a_scribe\"\xa5\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -2751,7 +2760,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\a \x01(\x03R\tfreeBytes\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1a\n" +
-	"\bdiverged\x18\t \x01(\bR\bdiverged\"\x98\x02\n" +
+	"\bdiverged\x18\t \x01(\bR\bdiverged\x12\x18\n" +
+	"\achasing\x18\n" +
+	" \x01(\bR\achasing\"\x98\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
