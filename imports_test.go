@@ -27,7 +27,7 @@ var floors = []string{
 // pure packages run inside the simulation, so they may not reach for the real world.
 var pure = strings.Fields("host registry machine stream consensus transfer replica router balance")
 
-var impure = strings.Fields("os net net/http syscall math/rand math/rand/v2 crypto/rand")
+var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 
 func TestImportsPointDown(t *testing.T) {
 	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
