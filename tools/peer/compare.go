@@ -12,6 +12,8 @@ const (
 	replicas = 3
 	lead     = 500 * time.Millisecond // for a load's callers to connect and spread out
 
+	meridianWarmup = 2 * time.Second // it has no JIT to warm
+
 	meridianName  = "Meridian"
 	restateName   = "Restate"
 	pipelinedName = "Meridian, pipelined Go client"
@@ -65,7 +67,7 @@ func (c *comparison) run(ctx context.Context) error {
 }
 
 // with starts a system on empty disks, and ends it after use.
-func (c *comparison) with(ctx context.Context, name string, forMoves bool, use func(system, *site) error) error {
+func (c *comparison) with(ctx context.Context, name string, moving bool, use func(system, *site) error) error {
 	s, err := newSite(c.prepared.Cores)
 	if err != nil {
 		return err
@@ -74,10 +76,10 @@ func (c *comparison) with(ctx context.Context, name string, forMoves bool, use f
 	switch {
 	case name == meridianName:
 		sys, err = startMeridian(ctx, s, c.prepared.Build)
-	case forMoves:
-		sys, err = startRestate(ctx, s, c.prepared.Kit, restateShape{nodes: 2 * replicas, partitions: 1, sdkProcesses: 1})
+	case moving:
+		sys, err = startRestate(ctx, s, c.prepared.Kit, forMoves)
 	default:
-		sys, err = startRestate(ctx, s, c.prepared.Kit, restateShape{replicas, c.Options.Partitions, c.Options.SDKProcesses})
+		sys, err = startRestate(ctx, s, c.prepared.Kit, restateShape{nodes: replicas, partitions: c.Options.Partitions, sdkProcesses: c.Options.SDKProcesses})
 	}
 	if err == nil {
 		progress("%s has started", name)
@@ -92,7 +94,7 @@ func (c *comparison) loads(ctx context.Context, name string, sys system, s *site
 	// The relay's calls run both services' code.
 	warmup := load{work: work{do: relay, keys: keys}, door: sys.http(), callers: o.Callers, window: o.Warmup}
 	if name == meridianName {
-		warmup.window /= 4
+		warmup.window = min(o.Warmup, meridianWarmup)
 	}
 	if _, err := warmup.run(ctx, book, s.cpu); err != nil {
 		return fmt.Errorf("warming up: %w", err)

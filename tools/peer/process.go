@@ -32,7 +32,8 @@ func newSite(cores string) (*site, error) {
 	return &site{dir: dir, cores: cores}, err
 }
 
-// start runs a program on the site's cores, with its output in NAME.log.
+// start runs a program on the site's cores, with its output in NAME.log. This program's own environment
+// overrides env, so that other settings can be tried.
 func (s *site) start(name string, env []string, command ...string) error {
 	log, err := os.Create(filepath.Join(s.dir, name+".log"))
 	if err != nil {
@@ -40,7 +41,7 @@ func (s *site) start(name string, env []string, command ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command("taskset", append([]string{"-c", s.cores}, command...)...)
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = s.dir, append(os.Environ(), env...), log, log
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = s.dir, append(env, os.Environ()...), log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return err

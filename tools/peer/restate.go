@@ -41,7 +41,20 @@ type restate struct {
 // A restateShape is what differs between the cluster for loads and the one for moves.
 type restateShape struct {
 	nodes, partitions, sdkProcesses int
+	settings                        []string // as environment variables
 }
+
+// forMoves has one partition, so that a move carries the counter and nothing else. It also notices and
+// retries much sooner than by default, which shortens the pause. The loads are spared that chatter.
+var forMoves = restateShape{nodes: 2 * replicas, partitions: 1, sdkProcesses: 1, settings: []string{
+	"RESTATE_ADMIN__HEARTBEAT_INTERVAL=100ms",
+	"RESTATE_GOSSIP_EXTRAS_EXCHANGE_FREQUENCY=1",
+	"RESTATE_BIFROST__SEAL_RETRY_INTERVAL=50ms",
+	"RESTATE_BIFROST__APPEND_RETRY_MAX_INTERVAL=50ms",
+	"RESTATE_BIFROST__READ_RETRY_POLICY__MAX_INTERVAL=100ms",
+	"RESTATE_INGRESS__INGESTION__CONNECTION_RETRY_POLICY__INITIAL_INTERVAL=10ms",
+	"RESTATE_WORKER__SHUFFLE__CONNECTION_RETRY_POLICY__INITIAL_INTERVAL=10ms",
+}}
 
 func startRestate(ctx context.Context, s *site, k kit, shape restateShape) (system, error) {
 	r := &restate{kit: k, site: s}
@@ -90,7 +103,7 @@ func (r *restate) launch(shape restateShape) error {
 			fmt.Sprintf(`RESTATE_METADATA_CLIENT__ADDRESSES=["http://%s:%s"]`, restateHost(1), fabricPort),
 			"RESTATE_WORKER__INVOKER__TMP_DIR=" + filepath.Join(r.site.dir, name+"-tmp"),
 		}
-		err = r.site.start(name, env, r.server(), "--config-file", "restate.toml", "--no-logo", "--roles", roles,
+		err = r.site.start(name, append(env, shape.settings...), r.server(), "--config-file", "restate.toml", "--no-logo", "--roles", roles,
 			"--node-name", name, "--force-node-id", strconv.Itoa(node), "--bind-ip", host, "--advertised-host", host)
 	}
 	return err
