@@ -293,8 +293,11 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	r.cfg.Event("catch-up begun")
 	r.lastRepair = why
 	r.chasing = r.restoredAt != 0 && r.world.Elapsed()-r.restoredAt < chaseWindow
-	// An older state would leave more of the log to replay, with more moves whose copies are gone.
-	atLeast = max(atLeast, r.node.Commit())
+	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
+	// that is half fetched is worth finishing.
+	if _, resuming := r.store.Restoring(); !resuming {
+		atLeast = max(atLeast, r.node.Commit())
+	}
 	r.state = state{generation: r.state.generation + 1, restoring: true}
 	r.node.Distrust()
 	generation := r.state.generation
