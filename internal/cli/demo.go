@@ -27,8 +27,8 @@ const (
 	demoEnd   = 26
 )
 
-// demoWorkload offers group 0 work for 1.2 cores, and a replica has one. The work is calibrated to the
-// machine, so that holds on any.
+// demoWorkload offers group 0 a little more work than the one core that a replica has. With much more, a
+// machine of two cores could not carry it after the moves either. The work is calibrated to the machine.
 const demoWorkload = `
 seed = 1
 duration = "%[1]ds"
@@ -38,8 +38,8 @@ services = [
 	{name = "tickets", count = 24, state = "64KiB..1MiB", value = "256B", on = [0]},
 ]
 traffic = [
-	{from = "shop", to = "shop", rate = 800, skew = 0.5, payload = "32B..256B", writes = 1},
-	{from = "shop", to = "tickets", rate = 3000, skew = 0.1, payload = "64B", writes = 1, work = "400us", at = "%[3]ds"},
+	{from = "shop", to = "shop", rate = 400, skew = 0.5, payload = "32B..256B", writes = 1},
+	{from = "shop", to = "tickets", rate = 3000, skew = 0.1, payload = "64B", writes = 1, work = "350us", burst = 16, at = "%[3]ds"},
 ]
 moves = [{at = "%[4]ds", class = "tickets", count = 15, from = 0, to = "spread"}]
 `
