@@ -60,6 +60,7 @@ func (u user) keepCounting(address string) {
 }
 
 func TestAnOperatorsDay(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 3 --replicas 3 --port 0")
 	u.run("deploy hoard --address busy,big --group 0")

@@ -77,7 +77,8 @@ shows() { until [[ $("${@:2}" 2>&1) == *"$1"* ]]; do sleep 0.1; done; }
 `
 
 func TestThePagesCommandsWork(t *testing.T) {
-	for _, page := range pages {
+	t.Parallel()
+	for _, page := range pages { // one at a time, as each wants the usual port
 		t.Run(filepath.Base(page), func(t *testing.T) {
 			text, err := os.ReadFile(filepath.Join("../..", page))
 			if err != nil {

@@ -19,6 +19,7 @@ type groupStatus struct {
 }
 
 func TestACounterGoesOnCounting(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.fails("status", "no grid", "meridian up")
 	u.mentions("up --detach --groups 1 --port 0", "ready", "/#token=")
@@ -110,6 +111,7 @@ func badInput(u user) {
 }
 
 func TestAPortInUseIsNamedAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 1 --replicas 1 --port 0")
 	u.run("deploy examples/counter --address visits")
