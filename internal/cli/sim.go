@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,6 +93,7 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 			cmd.PrintErrf("%d of %d seeds\n", done, sweep.Seeds)
 		}
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a grid is small, and makes much garbage
 	summary := sweep.Run(cmd.Context())
 	if err := printSweep(cmd, summary, coverage, time.Since(began)); err != nil {
 		return err

@@ -18,8 +18,6 @@ type service struct {
 	// diary is read through a gateway at the end. A deleted service takes its diary with it.
 	diary []witness.Line
 	route grid.Route // where it was read
-	// unwritten holds the outcomes and timers whose handlers a full disk stopped.
-	unwritten map[loose]bool
 }
 
 // loose names something that a service is waiting for.
@@ -151,19 +149,15 @@ func (a *audit) readCalls(s *service) {
 			}
 		}
 	}
+	isOpen := func(key loose) bool { _, ok := open[key]; return ok }
 	for _, line := range s.diary {
 		switch {
-		case line.Deed == witness.Called && a.stillOpen(s, open, loose{sandbox.KindOutcome, line.Number}):
+		case line.Deed == witness.Called && isOpen(loose{sandbox.KindOutcome, line.Number}):
 			a.broken(1, "call %d from %s to %s had no outcome", line.Number, s.address, line.Peer)
-		case line.Deed == witness.SetTimer && a.stillOpen(s, open, loose{sandbox.KindTimer, line.Number}):
+		case line.Deed == witness.SetTimer && isOpen(loose{sandbox.KindTimer, line.Number}):
 			a.broken(3, "timer %d of %s never fired", line.Number, s.address)
 		}
 	}
-}
-
-func (a *audit) stillOpen(s *service, open map[loose]witness.Line, key loose) bool {
-	_, ok := open[key]
-	return ok && !s.unwritten[key]
 }
 
 // checkOutcome holds what a caller was told against what the callee did.
@@ -206,7 +200,7 @@ func (a *audit) checkNothingInvented(s *service, claimed map[callID]bool) {
 			continue
 		}
 		caller := a.services[line.Peer]
-		if caller == nil || !caller.doomed && !caller.unwritten[loose{sandbox.KindOutcome, line.Number}] {
+		if caller == nil || !caller.doomed {
 			a.broken(1, "%s ran call %d from %s, whose caller has no outcome for it", s.address, line.Number, line.Peer)
 		}
 	}

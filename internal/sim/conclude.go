@@ -42,12 +42,10 @@ func (s *simulation) conclude() {
 
 // awaitOutcomes allows for the deadline of a deferred reply, but only if one will never be given.
 func (s *simulation) awaitOutcomes(pending func() string) {
-	s.await(patience, func() string {
-		what := pending()
-		return unless(s.clients.forgot, what)
-	})
 	if s.clients.forgot {
 		s.await(patience+grid.MaxReplyWait, pending)
+	} else {
+		s.await(patience, pending)
 	}
 }
 
@@ -118,7 +116,7 @@ func (s *simulation) readDiaries() {
 				continue
 			}
 			s.readPage(c, func(fresh, open int) {
-				if open > len(c.unwritten) {
+				if open > 0 {
 					pending = fmt.Sprintf("%s waits for %d outcomes and timers", c.address, open)
 				} else if fresh > 0 && pending == "" {
 					pending = c.address + " is still being called"

@@ -341,7 +341,7 @@ func (s *simulation) damage(m *member) func() {
 }
 
 func (s *simulation) fillDisks(m *member) func() {
-	victims, free := pick(s.Rand, []*member{m}, m.group.members, m.group.members), uint64(1)<<(10+s.Rand.IntN(16))
+	victims, free := pick(s.Rand, []*member{m}, m.group.members, m.group.members), uint64(1)<<(20+s.Rand.IntN(9))
 	set := func(free uint64) {
 		for _, v := range victims {
 			v.disk.SetFree(free)

@@ -230,14 +230,13 @@ func (m *member) Alarm(service, what string) {
 	}
 }
 
-// Failed implements witness.Observer.
-func (m *member) Failed(address string, number uint64, kind sandbox.Kind, err error) {
-	if !m.s.excusable(err.Error()) {
-		m.s.fail("promise 1: a handler of %s was stopped: %w", address, err)
+// Failed implements witness.Observer. A full disk may put a timer off, which must then fire later.
+func (m *member) Failed(address string, kind sandbox.Kind, err error) {
+	if kind == sandbox.KindTimer && m.s.excusable(err.Error()) {
+		m.s.count("timer put off by a full disk")
+	} else if m.running() && m.stop.Load() == nil {
+		m.s.fail("promise 1: %s lost an outcome or a timer, whose handler was stopped: %w", address, err)
 	}
-	m.s.count("outcome or timer lost to a full disk")
-	m.s.clients.forgot = true // the handler may have owed a reply
-	m.s.service(address).unwritten[loose{kind, number}] = true
 }
 
 // Stray implements witness.Observer.

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -99,7 +98,7 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 	for _, id := range on {
 		s.operator.created++
 		address := fmt.Sprint("s", s.operator.created)
-		services = append(services, &service{address: address, edition: 1, unwritten: map[loose]bool{}})
+		services = append(services, &service{address: address, edition: 1})
 		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(uint32(id))})
 	}
 	s.command(&request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}, nil, func(err error) {
@@ -127,10 +126,6 @@ func (s *simulation) deploy(n int) []*service {
 		on[i] = grid.GroupID(i % len(s.groups))
 	}
 	return s.deployOn(on...)
-}
-
-func (s *simulation) service(address string) *service {
-	return s.services[slices.IndexFunc(s.services, func(c *service) bool { return c.address == address })]
 }
 
 func (s *simulation) upgrade(c *service) {

@@ -99,7 +99,7 @@ func TestCallsToSelfAreHeldAndForwardedLikeAnyOther(t *testing.T) {
 		narcissus := s.deployOn(0)[0]
 		me := narcissus.address
 		stop := s.keepCalling(narcissus, 2*time.Millisecond, witness.Task{
-			Ending: witness.AfterCalls, Path: []string{me, me, me}, Fan: 8, Work: 3 * time.Millisecond,
+			Ending: witness.AfterCalls, Path: []string{me, me, me}, Fan: 8, Work: 50 * time.Millisecond,
 		})
 		for _, destination := range []grid.GroupID{1, 0, 1, 0} {
 			s.move(narcissus, destination)
@@ -307,7 +307,7 @@ func TestAWriterFasterThanTheCopyIsSlowedUntilItMoves(t *testing.T) {
 	story(t, shape, func(s *simulation) {
 		writer := s.deployOn(0)[0]
 		s.Weather.Delay = 10 * time.Millisecond
-		stop := s.keepCalling(writer, time.Millisecond, witness.Task{Keys: 1 << 20, Writes: 20, ValueBytes: 500})
+		stop := s.keepCalling(writer, time.Millisecond, witness.Task{Keys: 1 << 20, Writes: 100, ValueBytes: 500})
 		s.pass(100 * time.Millisecond)
 
 		s.move(writer, 1)

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
+	"meridian/internal/world"
 )
 
 // Each story here retells a seed that once failed. journal/bugs.md has the causes. Stories are kept and not
@@ -43,4 +45,41 @@ func TestAGroupWhoseCopiesAreAllBadSurvivesAPowerCut(t *testing.T) {
 		s.cutPower(s.groups[1].members)()
 		s.expectAborted(id)
 	})
+}
+
+// A replica that misses a move's copy needs a whole new state, and while it fetches that it misses the next.
+func TestCatchUpEndsThoughItIsSlowerThanMovesArrive(t *testing.T) {
+	shape := calm(2, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.SegmentBytes, t.KeepLogBytes, t.PageBytes = 4<<10, 1<<10, 2<<10
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 1)
+		ballast, nomad := services[0], services[1]
+		s.fill(ballast, 8<<20)
+		s.fill(nomad, 100<<10)
+		s.awaitCalls()
+		stop := s.keepCalling(nomad, 500*time.Millisecond, witness.Task{Keys: 100, Writes: 1})
+		s.pass(30 * time.Second)
+
+		laggard, began := s.follower(s.groups[0]), s.Now()
+		laggard.hardware.Drag[world.Background] = 400 * time.Millisecond
+		s.wipe(laggard)()
+		for i := 0; !laggard.wasReady; i++ {
+			s.expect(s.Now()-began < 15*time.Minute, "the replica is still catching up: %v", laggard)
+			s.expectDone(s.awaitLongMove(nomad, grid.GroupID(i%2)))
+			s.pass(2 * time.Second)
+		}
+		stop()
+		s.expect(s.reached["event: catch-up begun"] > 1, "the catch-up was too quick to miss a copy")
+	})
+}
+
+// awaitLongMove allows for a move that its destination holds back.
+func (s *simulation) awaitLongMove(c *service, destination grid.GroupID) uint64 {
+	id := s.startMove(c, destination)
+	s.awaitMoves(5 * time.Minute)
+	return id
 }

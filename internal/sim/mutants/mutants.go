@@ -67,6 +67,11 @@ var mutants = []mutant{
 		"min(r.state.checkpoint, r.node.Commit(), spare)",
 		"min(r.state.applied, r.node.Commit(), spare)",
 	}}},
+	{"scribe-speaks-alone", []edit{{
+		"internal/replica/scribe.go",
+		" && own.digest == voucher.digest",
+		"",
+	}}},
 	{"take-over-without-a-copy", []edit{{
 		"internal/host/arrival.go",
 		"	if a.hollow {\n		h.env.Fail(ErrMissedCopy)",

@@ -42,7 +42,7 @@ type Observer interface {
 	// Alarm is told that a service found its own state, or a message, to be wrong.
 	Alarm(service, what string)
 	// Failed is told that the platform stopped the handler of an outcome or a timer.
-	Failed(service string, number uint64, kind sandbox.Kind, err error)
+	Failed(service string, kind sandbox.Kind, err error)
 	// Stray makes this replica store what no other does, if it returns true.
 	Stray() bool
 }
@@ -258,7 +258,7 @@ func (r *run) resume() {
 		r.answer(n)
 	}
 	if r.saveHead(); r.err != nil {
-		r.observer.Failed(r.m.Self, n.number, r.m.Kind, r.err)
+		r.observer.Failed(r.m.Self, r.m.Kind, r.err)
 	}
 }
 
