@@ -9,6 +9,7 @@ import (
 const (
 	// entryOverheadBytes is what an entry takes on disk beyond its data, on average, by its padding.
 	entryOverheadBytes = 2048
+	maxDirtyBytes      = 32 << 20
 	tidyInterval       = 500 * time.Microsecond
 )
 
@@ -48,7 +49,10 @@ func (a *applier) applied(bytes int) {
 }
 
 // overfull reports whether entries must wait for the disk to take some of the cache.
-func (a *applier) overfull() bool { return a.writing && a.r.store.Dirty() > a.r.cfg.CacheBytes*2/3 }
+func (a *applier) overfull() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
+
+// dirtyLimit is the unwritten bytes at which a checkpoint is due.
+func (a *applier) dirtyLimit() int { return min(a.r.cfg.CacheBytes/3, maxDirtyBytes) }
 
 func (a *applier) maybeCheckpoint() {
 	if a.machine == nil || a.writing {
@@ -60,9 +64,9 @@ func (a *applier) maybeCheckpoint() {
 		return
 	}
 	switch wanted := a.saved < a.needed && a.needed <= index; {
-	case dirty > a.r.cfg.CacheBytes/2:
+	case dirty > a.dirtyLimit()*3/2:
 		a.cut()
-	case !a.tidying && (wanted || dirty > a.r.cfg.CacheBytes/3 || a.bytesLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
+	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.bytesLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
 		a.tidying = true
 		a.tidy()
 	}

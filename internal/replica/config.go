@@ -58,7 +58,7 @@ type Tuning struct {
 // DefaultTuning suits a replica with a core or two and 1 GiB of memory.
 func DefaultTuning() Tuning {
 	return Tuning{
-		CacheBytes:         96 << 20,
+		CacheBytes:         448 << 20,
 		BlockCacheBytes:    32 << 20,
 		SegmentBytes:       4 << 20,
 		Direct:             true,
