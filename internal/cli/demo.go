@@ -39,7 +39,8 @@ services = [
 ]
 traffic = [
 	{from = "shop", to = "shop", rate = 400, skew = 0.5, payload = "32B..256B", writes = 1},
-	{from = "shop", to = "tickets", rate = 3000, skew = 0.1, payload = "64B", writes = 1, work = "350us", burst = 16, at = "%[3]ds"},
+	{from = "shop", to = "tickets", rate = 1500, skew = 0.1, payload = "64B", writes = 1, work = "350us", burst = 16, at = "%[3]ds"},
+	{from = "client", to = "tickets", rate = 1500, skew = 0.1, payload = "64B", writes = 1, work = "350us", at = "%[3]ds"},
 ]
 moves = [{at = "%[4]ds", class = "tickets", count = 15, from = 0, to = "spread"}]
 `
