@@ -119,8 +119,14 @@ func openBrowser(t *testing.T) page {
 	if browser == "" {
 		t.Skip("chromium is not on PATH")
 	}
+	// Chromium leaves files in its temporary folder. The path of a socket there must be short, as t.TempDir's is not.
+	scratch, err := os.MkdirTemp("", "browser")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(scratch) })
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(browser), chromedp.WindowSize(1440, 900), chromedp.DisableGPU,
+		chromedp.ExecPath(browser), chromedp.WindowSize(1440, 900), chromedp.DisableGPU, chromedp.Env("TMPDIR="+scratch),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // chromium won't start as root with its sandbox on
 	ctx, closeAllocator := chromedp.NewExecAllocator(context.Background(), options...)
