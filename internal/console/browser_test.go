@@ -33,9 +33,13 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 	p.do(chromedp.Navigate(g.Gateways()[0]))
 	p.do(chromedp.SendKeys("#token", "wrong\r"))
 	p.shows("#sign-in-error", "token")
+	p.until(slowRefusals)
+	p.do(chromedp.SendKeys("#token", "wrong again\r"))
+	p.until(`refusals.length > 0`)
 	p.do(chromedp.Navigate(g.Gateways()[0] + "/#token=" + g.Token()))
+	p.until(`location.hash === "" && !refusals.forEach((deliver) => deliver()) && (refusals.open = true)`)
 	p.shows("#totals", "30,001")
-	p.until(`location.hash === "" && document.querySelectorAll(".tile.healthy").length === 2`)
+	p.until(`document.querySelectorAll(".tile.healthy").length === 2`)
 
 	p.click(`.tile[data-on="0"]`)
 	p.shows("#replicas", "leader")
@@ -72,6 +76,13 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 	// The page never builds HTML from text. If it ever does, the browser must refuse.
 	p.until(`(() => { try { document.body.innerHTML = "<img src=x>"; } catch { return true; } })()`)
 }
+
+// slowRefusals holds back the gateway's refusals of a token, so that they can arrive after the next sign-in.
+const slowRefusals = `window.refusals = [], window.fetch = ((fetch) => async (...request) => {
+	const response = await fetch(...request);
+	if (response.status === 401 && !refusals.open) await new Promise((deliver) => refusals.push(deliver));
+	return response;
+})(window.fetch.bind(window))`
 
 // startGrid returns a grid with 30,000 idle services and, on group 0, a busy one.
 func startGrid(t *testing.T) (*localgrid.Grid, apiv1connect.GridClient) {
@@ -156,7 +167,7 @@ func (p page) do(action chromedp.Action[chromedp.Void]) {
 func (p page) until(condition string) {
 	p.Helper()
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		met, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")"))
+		met, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool]("Boolean(("+condition+"))"))
 		if met {
 			return
 		}

@@ -36,11 +36,13 @@ const troubles = new Map();
 // slow grid is asked less often. It returns a function that runs it at once.
 function feed(pauseMs, refresh) {
   async function once() {
-    if (!session.token) return;
+    const { token } = session;
+    if (!token) return;
     try {
       await refresh();
       troubles.delete(refresh);
     } catch (error) {
+      if (token !== session.token) return; // a late refusal of the last token must not end this one
       if (["unauthenticated", "permission_denied"].includes(error.code)) signOut(error.message);
       else troubles.set(refresh, error.message.replace(/\.?$/, "."));
     }
