@@ -25,13 +25,16 @@ the replica panic (`tocommit is out of range`).
   proven, such a leader tracks every peer as a learner, so nothing commits.
 - *The tolerant rule is dangerous when it isn't needed.* Three rewound replicas and two honest laggards make five. So it
   applies only after 2 s without a leader, and any reachable replica with a newer log vetoes it.
+  That was not enough, as the outside check showed on real processes: with the one honest holder paused, three laggards and two
+  rewound replicas elected a leader and lost committed entries, though only a minority of disks was bad. The rule now also
+  needs a majority that has *restarted*, which no minority of bad disks can show.
 - *Barring unfit replicas from elections deadlocks.* In a group of three after a power cut, the replica without a state may
   have the longest log, and vetoes everyone. It may now win, late, and hands over afterwards.
 - *Raft's CheckQuorum ignores learners*, and would depose each cold leader before anyone was admitted. The lease and the
   step-down are ours.
 
 **The price.** A group of three with one replica dead and another restarted waits, and says why; so does a group of seven
-with three dead and a fourth restarted. `meridian trust-disks` overrides that.
+with two dead and two more restarted. `meridian trust-disks` overrides that.
 
 **Catching up.** Raft's snapshot holds only a position. The follower's log goes on from there at once, and the state is
 fetched beside it, so the leader need not keep its log for the length of a 4 GB copy. The receiver clears its store first,

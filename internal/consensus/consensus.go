@@ -72,6 +72,7 @@ type Node struct {
 type peer struct {
 	standing
 	heardAt time.Duration
+	bornAt  time.Duration // when we first heard of this life, if it was recovering
 
 	// While we lead:
 	id       uint64 // under which raft tracks it

@@ -19,7 +19,8 @@ func TestWhoIsEnough(t *testing.T) {
 	}{
 		{"a majority that has stayed up", 7, quorum{counted: 4}, true, true},
 		{"a restarted disk doesn't make up a majority", 7, quorum{counted: 3, restarted: 1}, false, false},
-		{"two do, since only one may be old", 7, quorum{counted: 3, restarted: 2}, false, true},
+		{"nor do more, while the rest may be up and out of touch", 7, quorum{counted: 3, restarted: 2, blank: 1}, false, false},
+		{"a power cut that one replica outlasts", 7, quorum{counted: 1, restarted: 4}, false, true},
 		{"a power cut from which all return", 7, quorum{restarted: 7}, true, true},
 		{"a power cut from which five return", 7, quorum{restarted: 5}, false, true},
 		{"a power cut from which four return", 7, quorum{restarted: 4}, false, false},

@@ -143,13 +143,15 @@ func (n *Node) countVotes() {
 	}
 	var voters quorum
 	voters.add(n.trust.standing)
-	for _, g := range v.grants {
+	since := v.ledAt
+	for i, g := range v.grants {
 		if g.message != nil {
 			voters.add(g.voter)
+			since = max(since, n.peers[i].bornAt)
 		}
 	}
 	now := n.World.Elapsed()
-	waited := now-v.ledAt >= patience && !v.vetoed && (v.round.kind == pb.MsgVoteResp || now-v.begunAt >= vetoTime)
+	waited := now-since >= patience && !v.vetoed && (v.round.kind == pb.MsgVoteResp || now-v.begunAt >= vetoTime)
 	if !n.enough(voters, waited) {
 		return
 	}

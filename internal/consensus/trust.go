@@ -27,8 +27,9 @@ import (
 //
 //   - A majority that counts. This needs no assumption about any disk.
 //   - Every replica, a majority of them with a disk that isn't known to be bad. The newest log then wins.
-//   - After a short wait for either of those, a majority plus OldDisks, none known to be bad. Whichever
-//     OldDisks of them have forgotten, an honest majority is left.
+//   - After a power cut, and a short wait for the rest: a majority plus OldDisks, none known to be bad.
+//     Whichever OldDisks of them have forgotten, an honest majority is left. A power cut is a majority
+//     that has restarted. With fewer, a majority may be up and merely out of touch, and it alone decides.
 //
 // The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
 // argument for a cold start, and adds membership changes that can themselves be forgotten.
@@ -79,12 +80,12 @@ func (q quorum) enough(replicas, oldDisks int, waited bool) bool {
 	majority, disks := grid.Majority(replicas), q.counted+q.restarted
 	return q.counted >= majority ||
 		disks >= majority && disks+q.blank == replicas ||
-		waited && disks >= majority+oldDisks
+		waited && disks >= majority+oldDisks && q.restarted+q.blank >= majority
 }
 
 func (n *Node) enough(q quorum, waited bool) bool {
-	if n.World.Elapsed() < n.trust.vouchedUntil {
-		return q.enough(n.Replicas, 0, waited)
+	if waited && n.World.Elapsed() < n.trust.vouchedUntil {
+		return q.counted+q.restarted >= grid.Majority(n.Replicas)
 	}
 	return q.enough(n.Replicas, n.OldDisks, waited)
 }
@@ -134,7 +135,9 @@ func (n *Node) meet(index int, s standing) {
 	if !reborn && (s.recovering || !p.recovering) {
 		return
 	}
-	p.standing = s
+	if p.standing = s; reborn && s.recovering {
+		p.bornAt = p.heardAt
+	}
 	if !n.Leading() {
 		return
 	}
