@@ -152,9 +152,10 @@ func (k *link) rewind(from uint64) {
 }
 
 // unsent returns the slices that may go now. The registry commits on the word Prepared, so a leader whose
-// own copy doesn't match the seal keeps that back: either a successor's does, or the move is aborted.
+// own copy doesn't match the seal, or that has dropped its state and can't tell, keeps that back: either a
+// successor's does match, or the move is aborted.
 func (c *courier) unsent(k *link) []stream.Slice {
-	if k.flying >= flightBytes || k.group == grid.Registry && c.r.state.chores.Unprepared {
+	if s := &c.r.state; k.flying >= flightBytes || k.group == grid.Registry && (s.chores.Unprepared || s.restoring) {
 		return nil
 	}
 	return k.slices[k.sent-k.acked:]
