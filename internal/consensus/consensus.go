@@ -379,7 +379,7 @@ func (n *Node) Receive(from int, content []byte) {
 			n.floor = e.floor
 			n.trust.admitted = n.trust.admitted || e.admitted && e.toLife == n.trust.life
 		}
-		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && n.trust.fit {
+		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
 			n.step(m)
 		}
 	}

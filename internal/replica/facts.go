@@ -321,9 +321,18 @@ func count(values []uint64, v uint64) (n int) {
 	return n
 }
 
+// bestFollower prefers a sound one. But a leader with no state gives way to any that has one: if all of
+// them lack a copy, it takes an entry to free them of it, and only then can they give it their state.
 func (f *facts) bestFollower() (best int, ok bool) {
+	if best, ok = f.furthest((*control.Standing).GetSound); ok || !f.r.state.restoring {
+		return best, ok
+	}
+	return f.furthest(func(s *control.Standing) bool { return s.GetApplied() > 0 })
+}
+
+func (f *facts) furthest(able func(*control.Standing) bool) (best int, ok bool) {
 	for i, s := range f.standings {
-		if i != int(f.r.cfg.Self.Index) && s.GetSound() && f.r.node.Live(i) && (!ok || s.Applied > f.standings[best].Applied) {
+		if i != int(f.r.cfg.Self.Index) && able(s) && f.r.node.Live(i) && (!ok || s.Applied > f.standings[best].Applied) {
 			best, ok = i, true
 		}
 	}
