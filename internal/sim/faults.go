@@ -35,6 +35,7 @@ func replicaFaults() []fault {
 		{"rewound disk", (*simulation).rewind},
 		{"damaged disk", (*simulation).damage},
 		{"failed fsync", (*simulation).failSync},
+		{"last holder out of touch", (*simulation).strandLastHolder},
 		{"majority killed", (*simulation).killMajority},
 		{"group power cut", (*simulation).cutPowerOfGroup},
 	}
@@ -75,10 +76,14 @@ func (s *simulation) strike(f fault, g *group, lasts time.Duration) bool {
 	}
 	s.say("FAULT %s at %v, for %v", f.name, victim.id, lasts)
 	s.count("fault: " + f.name)
+	s.repairAfter(lasts, undo)
+	return true
+}
+
+func (s *simulation) repairAfter(d time.Duration, undo func()) {
 	r := &repair{undo}
 	s.repairs = append(s.repairs, r)
-	s.After(lasts, r.make)
-	return true
+	s.After(d, r.make)
 }
 
 func (s *simulation) faultLength() time.Duration {
@@ -358,6 +363,30 @@ func (s *simulation) diverge(m *member) func() {
 	}
 	m.stray.armed = true
 	return func() { m.stray.armed = false }
+}
+
+// strandLastHolder is the worst that a minority of bad disks can do, and too long a chain for chance to
+// find: of the majority that has committed something, all but one forget it, and that one is out of touch.
+// It keeps its own times.
+func (s *simulation) strandLastHolder(holder *member) func() {
+	others := slices.DeleteFunc(slices.Clone(holder.group.members), func(m *member) bool { return m == holder })
+	s.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	laggards, forgetful := others[:len(others)/2], others[len(others)/2:]
+	writing := s.Between(100*time.Millisecond, time.Second)
+	s.takeBackups(forgetful)
+	for _, m := range laggards {
+		s.repairAfter(writing, s.cutOff(m))
+	}
+	s.After(writing-1, func() {
+		if !s.hostile {
+			return
+		}
+		s.repairAfter(s.Between(time.Second, 5*time.Second), pick(s.Rand, s.cutOff, s.pause)(holder))
+		for _, m := range forgetful {
+			s.repairAfter(0, pick(s.Rand, s.rewind, s.rewind, s.rewind, s.wipe)(m))
+		}
+	})
+	return func() {}
 }
 
 func (s *simulation) killMajority(m *member) func() {

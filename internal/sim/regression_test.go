@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,4 +83,43 @@ func (s *simulation) awaitLongMove(c *service, destination grid.GroupID) uint64 
 	id := s.startMove(c, destination)
 	s.awaitMoves(5 * time.Minute)
 	return id
+}
+
+// Three laggards and two rewound replicas are five disks, which after a power cut would be enough.
+func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
+	story(t, calm(1, 7), func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		holder := g.leader()
+		others := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == holder })
+		laggards, forgetful := others[:3], others[3:]
+		s.takeBackups(forgetful)
+
+		for _, m := range laggards {
+			s.cutOff(m)
+		}
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		resume := s.pause(holder)
+		s.rewind(forgetful[0])()
+		s.rewind(forgetful[1])()
+		s.wipe(forgetful[2])()
+		s.MendAll()
+
+		late := s.ask(keeper, witness.Task{Writes: 1})
+		s.pass(20 * time.Second)
+		s.expect(late.outcome == nil, "the group went on without the only replica that has the first call")
+		resume()
+	})
+}
+
+// The followers can give the leader a state only after an abort, which the leader needs a state to take in.
+func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		id := s.spoilSeal(services[0])
+		s.pass(100 * time.Millisecond)
+		s.groups[1].leader().stray.armed = true
+		stop := s.keepCalling(services[1], time.Millisecond, witness.Task{})
+		s.expectAborted(id)
+		stop()
+	})
 }

@@ -22,6 +22,11 @@ var mutants = []mutant{
 		"	return q.counted >= majority ||",
 		"	return disks >= majority ||",
 	}}},
+	{"rely-on-old-disks-without-a-power-cut", []edit{{
+		"internal/consensus/trust.go",
+		" && q.restarted+q.blank >= majority",
+		"",
+	}}},
 	{"thaw-on-a-timeout", []edit{{
 		"internal/host/departure.go",
 		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }",
