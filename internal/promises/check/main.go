@@ -49,8 +49,9 @@ func check(o promises.Options, keep bool) (err error) {
 	if o.Dir, err = os.MkdirTemp("", fmt.Sprintf("promises-%d-", o.Seed)); err != nil {
 		return err
 	}
+	held := false // stays so through a panic, which mustn't cost the evidence
 	defer func() {
-		if err == nil && !keep {
+		if held && !keep {
 			err = os.RemoveAll(o.Dir)
 		} else {
 			fmt.Println("the evidence is in", o.Dir)
@@ -67,7 +68,7 @@ func check(o promises.Options, keep bool) (err error) {
 		return err
 	}
 	report.Print(io.MultiWriter(log, os.Stdout))
-	if len(report.Violations) > 0 {
+	if held = len(report.Violations) == 0; !held {
 		err = fmt.Errorf("seed %d broke a promise", o.Seed)
 	} else if !keep {
 		return nil
