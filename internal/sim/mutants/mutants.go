@@ -9,8 +9,8 @@ var mutants = []mutant{
 	}}},
 	{"acknowledge-before-the-write", []edit{{
 		"internal/consensus/consensus.go",
-		"	n.flushing = true\n",
-		"	n.flushing = true\n	early := responses\n	responses = nil\n	n.Lane.Do(func() { n.deliver(early); n.Changed() })\n",
+		"	n.Disk.Do(func() {\n",
+		"	early := responses\n	responses = nil\n	n.Lane.Do(func() { n.deliver(early); n.Changed() })\n	n.Disk.Do(func() {\n",
 	}}},
 	{"wiped-replica-votes", []edit{{
 		"internal/consensus/trust.go",

@@ -1,0 +1,19 @@
+# Bugs found
+
+Regression tests are stories in `internal/sim` unless a package is named. Stories are kept and not seeds,
+because what a seed does changes with the code.
+
+| found by | what went wrong | fix | test |
+|---|---|---|---|
+| the first seed | A new leader reset a peer's progress with several changes at once. Raft took that for a joint configuration, and panicked at the second peer. | One change at a time, with a stand-in voter so that the quorum is never smaller. | every story |
+| replaying seeds twice | A checkpoint listed early calls in a map's order, so a catch-up's pages differed from run to run. No answer was wrong, but 5 of 64 seeds didn't replay. | Sorted. | `TestASeedReplaysExactly` |
+| 5 seeds in 1,248 | A source's leader diverged and was replaced in mid-move, so the seal matched no copy. The destination said Prepared all the same, the registry committed, and every replica of the destination waited for ever for a peer's state. | A leader whose own copy doesn't match keeps Prepared back, so the move is aborted. | `TestASealThatMatchesNoCopyAbortsTheMove` |
+| 2 of those 5, after that fix | Replicas that lacked a copy were not admitted after a restart, and without them the abort that would free them could not be committed. | Admission needs a state, not a copy. | `TestAGroupWhoseCopiesAreAllBadSurvivesAPowerCut` |
+| 1 seed in 9,309 | A leader that was keeping Prepared back was itself rebuilt, forgot why, and sent it. | It also keeps it back while it has no state. | none: checked by replaying that seed with the fix alone. The story written for it found the next bug instead |
+| that story | A leader with no state handed over only to a follower that lacked no copy. When all lacked one, each side waited for the other. | It gives way to any follower with a state. | `TestALeaderWithNoStateGivesWayToFollowersThatLackACopy` |
+| a seed that waited for a reply | A nearly full disk stopped the handlers of outcomes and timers, which come only once, so they were lost. The simulation at first excused this. | Outcomes may use the reserve, and timers are put off. The excuse is gone. | the seeds: `member.Failed` |
+| real processes | A replica that missed a copy while it caught up had to begin again, for as long as moves arrived. | A fresher state, and arrivals wait for a replica that is rebuilt twice running. | `TestCatchUpEndsThoughItIsSlowerThanMovesArrive` |
+| a story, after that fix | Asking for a fresher state made every interrupted catch-up begin again. | Not when one is half fetched. | `TestCatchUpResumesWhereItWasInterrupted` |
+| real processes | Laggards and a minority of rewound replicas outvoted a paused replica that alone had committed entries. 9,309 seeds had not found it. | Old disks are relied on to be few only after a majority has restarted. | `TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica`, and the fault "last holder out of touch" |
+| 1 seed in 9,309 | In a group of 3, one replica diverged while another was behind the log. That one fetched the diverged state, which then was the majority's. | **Not fixed.** Two states that differ can't be decided between, and `docs/guarantees.md` says so. The grid doesn't notice the tie, though, and should report it. | none. Replicas are now made to diverge only where a majority can outvote them; one that falls behind just afterwards could still fail a seed |
+| real processes, 1 call in 144,975 | A request was refused as a gap, and had run. The router counted refusals against attempts, so a stale or repeated one closed an attempt that was alive. The simulation can't see this: its network repeats frames, so its routers refuse nothing that they have sent. | A refusal names its attempt, and closes only that one, once. | `internal/router`: `TestARefusalThatComesTwiceClosesOneAttempt`, `TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute` |

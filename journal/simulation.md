@@ -1,0 +1,119 @@
+# The simulation
+
+## The problem
+
+The promises have to hold under faults that a test on real processes meets once in hours, and can't repeat.
+`meridian sim` runs the real replicas and routers, log and store included, on one seeded queue of events.
+The package comment of `internal/sim` says what a run does.
+
+## Choices
+
+- **Real Pebble, not a map in its place.** Its goroutines make its files differ from run to run. So chance only
+  picks among the log's files, and the store's are lost or spoiled all alike. The price is that a single rotten
+  block is a story (`TestARottenBlockStopsAReplicaWhichThenHeals`) and not a seeded fault, and that no crash or
+  failed fsync lands inside one of the store's own writes. `TestASeedReplaysExactly` holds a digest of every
+  event and frame.
+- **A native service, not WebAssembly.** The one story with a real module takes 3 s, where a seed takes about
+  0.7 s of CPU. The service keeps a chained diary, so replies and final state can be held against each other.
+- **Phases are read from the streams.** The replicas' events don't say which move they are about, and polling the
+  registry (only reasoned about) would miss phases that last a millisecond.
+- **Each seed leaves out most kinds of fault**, and some besiege one group. The two mutants of recovery took 92
+  and 95 seeds to catch before sieges were added, and 14 and 7 after; the system changed in between too.
+- **Lanes take their time before a function runs, and none during it.** So the simulation says nothing about
+  speed, and finds no data race.
+
+## Wrong guesses
+
+- Independent random faults were expected to find whatever bad disks can do. 9,309 seeds missed a loss of
+  committed entries that the check on real processes, which aims at it, found at once: it needs five faults in
+  order. With that chain as one fault, the same bug is caught in 24 seeds.
+- A fork was first reported when a handler ran. A replica may abandon an entry halfway, so 2 of 3,505 seeds
+  reported forks that never took effect. Lines are now compared when their entry has been applied.
+- Two stories left their own premise to chance, and stopped reaching it when the system got faster: the writer
+  was no longer slowed, and no call to self was left to forward. Their loads were raised.
+
+## Runs
+
+| commit | seeds | failed | simulated | calls checked | moves done, aborted |
+|---|---|---|---|---|---|
+| `8e7457e` | 1 to 9,309 | 2 (`journal/bugs.md`) | 89 h | 9,174,937 | 108,188; 21,836 |
+| `7b49598` | 1 to 8,401 | 0 | 79 h | 8,129,605 | 90,849; 18,471 |
+
+Both were runs of `--seeds 10000` that were stopped early. The second took 7 min 22 s on 11 cores of a busy
+machine. Some of its rare states follow, counted once for each replica that sees them; `--coverage` prints all.
+
+```
+reached                                           times    seeds
+event: catch-up begun                             20370    6371
+event: catch-up begun again                       1241     682
+event: catch-up resumed                           1954     760
+event: copy given up                              311      245
+event: copy resumed                               1376     633
+event: damaged state set aside                    933      786
+event: destination full                           2628     231
+event: diverged                                   466      356
+event: early call                                 84449    1220
+event: hollow: no copy                            305      242
+event: hollow: wrong digest                       764      542
+event: no room for a call                         97379    977
+event: parked                                     50769    668
+event: registry aborted while frozen              3642     736
+event: relied on old disks being few              174      86
+event: session expired                            54184    866
+event: slowed                                     303      69
+event: source thawed                              9271     1742
+fault: grid power cut                             2831     1808
+fault: last holder out of touch                   28367    3868
+fsync failed                                      5826     2805
+gateway said bad_stamp                            1        1
+gateway said unknown_session                      187      116
+power cut with a bad disk                         5434     2520
+write torn                                        5651     2796
+```
+
+Every one of the 936 combinations of phase, target and fault was struck at least 9 times:
+
+```
+ambushes: all (kinds of fault, of 24; the rarest)
+phase      at the source  at the destination  at the registry
+begin      718 (24; 21)   789 (24; 23)        755 (24; 22)
+begun      747 (24; 21)   701 (24; 20)        731 (24; 20)
+expect     679 (24; 19)   695 (24; 21)        713 (24; 17)
+copying    506 (24; 13)   486 (24; 14)        456 (24; 10)
+copied     672 (24; 17)   639 (24; 16)        669 (24; 18)
+following  639 (24; 14)   650 (24; 17)        707 (24; 21)
+checked    600 (24; 18)   659 (24; 17)        614 (24; 15)
+frozen     615 (24; 14)   596 (24; 12)        625 (24; 15)
+prepared   633 (24; 17)   569 (24; 15)        611 (24; 16)
+committed  595 (24; 18)   577 (24; 15)        572 (24; 12)
+settled    604 (24; 19)   599 (24; 17)        573 (24; 13)
+released   622 (24; 13)   548 (24; 11)        527 (24; 14)
+aborted    348 (24; 10)   407 (24; 10)        377 (24; 9)
+```
+
+## It can fail
+
+`go run ./internal/sim/mutants` breaks one rule at a time, and runs seeds from 1 until one fails. The unbroken
+system passes all of those seeds. Measured at `8e7457e`, or where marked * at `7b49598`.
+
+| broken rule | seeds | caught as |
+|---|---|---|
+| skip the log's fsync | 3 | a committed index was used again |
+| acknowledge before the write | 11 | a committed index was used again |
+| let a wiped replica vote | 14 | a committed index was used again |
+| trust a restarted disk | 7 | no progress: a replica is never admitted |
+| rely on old disks being few with no power cut * | 24 | a committed index was used again |
+| resume a frozen source on a timeout | 4 | a service forked |
+| leave the clients' records behind | 2 | calls have no outcome |
+| leave the timers behind | 1 | a call has no outcome |
+| run an early call | 2 | calls ran out of order |
+| forget a caller without asking | 1 | calls have no outcome |
+| drop the calls held in a freeze | 2 | calls have no outcome |
+| take a slice twice | 14 | a call ran twice |
+| leave deletes out of the journal | 12 | no progress: a replica stays without its copy |
+| cut the log ahead of the checkpoint | 125 | no progress: a replica waits for a state |
+| take over without a copy | 4 | a service forked |
+| let the scribe speak without the leader's digest * | 295 | replicas differ |
+
+At `8e7457e` the last of these survived 494 seeds, up to the one that the unbroken system failed too.
+Divergence is the fault that is covered most thinly: 374 of the 8,401 seeds had one.
