@@ -25,7 +25,7 @@ The package comment of `internal/sim` says what a run does.
 ## Wrong guesses
 
 - Independent random faults were expected to find whatever bad disks can do. 9,309 seeds missed a loss of
-  committed entries that the check on real processes, which aims at it, found at once: it needs five faults in
+  committed entries that the check on real processes, which aims at it, found: it needs five faults in
   order. With that chain as one fault, the same bug is caught in 24 seeds.
 - A fork was first reported when a handler ran. A replica may abandon an entry halfway, so 2 of 3,505 seeds
   reported forks that never took effect. Lines are now compared when their entry has been applied.
