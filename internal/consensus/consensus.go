@@ -57,15 +57,20 @@ type Node struct {
 	trust trust
 	vote  election
 
-	role   raft.StateType
-	term   uint64
-	lead   uint64 // raft's id, or 0
-	commit uint64
-	floor  uint64 // every replica's log reaches this far
-	eager  bool
+	role     raft.StateType
+	term     uint64
+	lead     uint64 // raft's id, or 0
+	commit   uint64
+	floor    uint64 // every replica's log reaches this far
+	eager    bool
+	hurried  bool // by the leader
+	ticks    int
+	beatenAt uint64 // the log's last index at the last heartbeat
 
-	flushing bool
-	waiting  []*pb.Message // to be delivered once all that is now in the log's view is on disk
+	flushing  bool
+	flushedAt time.Duration // when the last flush began
+	flushTime time.Duration // smoothed
+	waiting   []*pb.Message // to be delivered once all that is now in the log's view is on disk
 }
 
 // A peer is another replica as we last heard of it.
@@ -158,12 +163,24 @@ func (n *Node) Live(index int) bool {
 	return p.life != 0 && !p.recovering && n.World.Elapsed()-p.heardAt < electionTimeout
 }
 
-// SetEager says whether followers should hear of each commit at once. Otherwise they hear with the next
+// SetEager says whether followers should hear of each commit, and apply it, at once.
+// Otherwise they hear with the next
 // entry or heartbeat, which halves the packets.
 func (n *Node) SetEager(eager bool) {
 	if n.eager = eager; eager {
 		n.releaseHeld()
 	}
+}
+
+// Hurried reports whether the leader has asked that commits be applied at once.
+func (n *Node) Hurried() bool { return n.hurried }
+
+// FlushTime returns how long this replica's disk has lately taken for a flush.
+func (n *Node) FlushTime() time.Duration {
+	if n.flushing {
+		return max(n.flushTime, (n.World.Elapsed()-n.flushedAt)/2)
+	}
+	return n.flushTime
 }
 
 // Propose appends an entry, and reports false if this node can't just now.
@@ -173,7 +190,11 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 func (n *Node) Tick() {
 	if n.Leading() {
 		n.releaseHeld()
-		n.raft.Tick()
+		// An idle group beats half as often: that is most of what it costs.
+		if n.ticks++; n.ticks%2 == 0 || n.beatenAt != n.Log.Last() || n.floor != n.beatenAt {
+			n.beatenAt = n.Log.Last()
+			n.raft.Tick()
+		}
 		n.checkQuorum()
 		n.admit()
 		n.findFloor()
@@ -265,7 +286,7 @@ func (n *Node) flush() bool {
 		n.deliver(responses)
 		return len(responses) > 0
 	}
-	n.flushing = true
+	n.flushing, n.flushedAt = true, n.World.Elapsed()
 	n.Disk.Do(func() {
 		if err := batch.Flush(); err != nil {
 			n.Failed(err)
@@ -273,6 +294,7 @@ func (n *Node) flush() bool {
 		}
 		n.Lane.Do(func() {
 			n.flushing = false
+			n.flushTime += (n.World.Elapsed() - n.flushedAt - n.flushTime) / 8
 			n.deliver(responses)
 			n.admit()
 			n.Changed()
@@ -340,7 +362,7 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
 	e := envelope{standing: n.trust.standing, toLife: p.life, message: m}
 	if n.Leading() {
-		e.floor, e.admitted = n.floor, n.admits(to)
+		e.floor, e.admitted, e.hurry = n.floor, n.admits(to), n.eager
 	}
 	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, grid.Urgent, e.frame())
 }
@@ -376,7 +398,7 @@ func (n *Node) Receive(from int, content []byte) {
 	default:
 		if m.GetTerm() >= n.term {
 			n.heardLeader()
-			n.floor = e.floor
+			n.floor, n.hurried = e.floor, e.hurry
 			n.trust.admitted = n.trust.admitted || e.admitted && e.toLife == n.trust.life
 		}
 		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {

@@ -14,6 +14,7 @@ type envelope struct {
 	toLife   uint64 // the receiver's, as the sender knows it, or 0
 	admitted bool   // from a leader: that life may count once its state has caught up
 	floor    uint64 // from a leader
+	hurry    bool   // from a leader
 	message  *pb.Message
 }
 
@@ -25,7 +26,7 @@ func (e *envelope) frame() []byte {
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank)
-	b = wire.Uint(wire.Bool(wire.Fixed(b, e.toLife), e.admitted), e.floor)
+	b = wire.Bool(wire.Uint(wire.Bool(wire.Fixed(b, e.toLife), e.admitted), e.floor), e.hurry)
 	if m == nil {
 		return b
 	}
@@ -54,7 +55,7 @@ type fields struct {
 
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
-	e := envelope{standing: standing{r.Fixed(), r.Bool(), r.Bool()}, toLife: r.Fixed(), admitted: r.Bool(), floor: r.Uint()}
+	e := envelope{standing: standing{r.Fixed(), r.Bool(), r.Bool()}, toLife: r.Fixed(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool()}
 	if e.life == 0 {
 		r.Fail()
 	}

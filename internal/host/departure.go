@@ -175,8 +175,11 @@ func (h *Host) sendChanges(d *departure, limit int, mayFreeze bool) (sent int) {
 			h.report(d)
 		}
 	}
-	if len(changes.Pairs) > 0 {
-		h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Changes{Changes: changes}})
+	switch m := (&control.Message{Kind: &control.Message_Changes{Changes: changes}}); {
+	case changes.Check != nil || changes.Seal != nil:
+		h.env.Tell(d.destination, m)
+	case len(changes.Pairs) > 0:
+		h.env.Streams.Send(d.destination, m.Encode()) // in no hurry
 	}
 	return sent
 }

@@ -8,8 +8,7 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"meridian/internal/process"
 	"meridian/internal/replica"
 	"meridian/internal/topology"
 )
@@ -86,6 +85,6 @@ func replicaConfig(folder topology.Folder, config *topology.Config) replica.Conf
 	t.CopyBytesPerSecond = cmp.Or(given.CopyBytesPerSecond, t.CopyBytesPerSecond)
 	return replica.Config{
 		Self: config.ID(), Replicas: config.Grid.Replicas, OldDisks: config.Grid.OldDisks,
-		FS: vfs.Default, Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
+		FS: process.Disk(), Dir: folder.Path(config.Data), Log: slog.New(slog.DiscardHandler), Tuning: t,
 	}
 }

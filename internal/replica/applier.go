@@ -165,6 +165,9 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 		a.r.cfg.Applied(index, a.machine.Trace())
 	}
 	chores := a.takeChores()
+	if chores != nil {
+		a.sendVouchers() // the group will be waiting for its followers
+	}
 	if reported = chores != nil || a.leader != nil || index%auditEntries == 0; reported {
 		a.report(chores, &output)
 	}

@@ -58,7 +58,7 @@ type link struct {
 	told     uint64 // what we last acknowledged
 	askedFor uint64 // after a gap
 
-	dirty, unlogged bool
+	dirty, unlogged, urgent bool
 }
 
 func (c *courier) link(group grid.GroupID) *link {
@@ -86,6 +86,7 @@ func (c *courier) update(updates []stream.Update) {
 		c.drop(k, u.Acked)
 		k.received, k.queued = u.Received, max(k.queued, u.Received)
 		if u.Urgent {
+			k.urgent = true
 			c.send(k, 0)
 		} else if len(u.Slices) > 0 && !k.dirty {
 			k.dirty, c.dirty = true, append(c.dirty, k)
@@ -162,7 +163,7 @@ func (c *courier) unsent(k *link) []stream.Slice {
 }
 
 // send sends what a link has. A frame is our term, our acknowledgement, a number from which we want the
-// peer's slices again or 0, and then slices from a number on.
+// peer's slices again or 0, whether it is urgent, and then slices from a number on.
 func (c *courier) send(k *link, want uint64) {
 	for k.leader.Known && (want != 0 || k.received > k.told || len(c.unsent(k)) > 0) {
 		slices, size := c.unsent(k), 0
@@ -173,7 +174,7 @@ func (c *courier) send(k *link, want uint64) {
 			}
 		}
 		frame := wire.Uint(append(make([]byte, 0, 48+size), byte(grid.FrameSlices)), c.r.known.Term)
-		frame = wire.Uint(wire.Uint(wire.Uint(frame, k.received), want), k.sent+1)
+		frame = wire.Uint(wire.Bool(wire.Uint(wire.Uint(frame, k.received), want), k.urgent), k.sent+1)
 		if k.sent == k.acked {
 			k.waitedAt = c.r.world.Elapsed()
 		}
@@ -181,14 +182,14 @@ func (c *courier) send(k *link, want uint64) {
 			frame = wire.Bytes(frame, slice.Data)
 			k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
 		}
-		k.told, want = k.received, 0
+		k.told, want, k.urgent = k.received, 0, false
 		c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
 	}
 }
 
 func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	r := wire.Read(content)
-	term, acked, want, number := r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	term, acked, want, urgent, number := r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Uint()
 	if r.Err() != nil || !c.begun {
 		return // when we have begun, we ask for it all again
 	}
@@ -216,6 +217,7 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 		case number == k.queued+1:
 			if c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }) {
 				k.queued++
+				c.l.urgent = c.l.urgent || urgent
 			}
 		case number > k.queued && k.askedFor != k.queued+1 && c.l.queuedBytes < maxQueuedBytes:
 			k.askedFor, ask = k.queued+1, k.queued+1

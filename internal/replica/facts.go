@@ -28,6 +28,8 @@ const (
 	applyGrace = 500 * time.Millisecond
 	chaseGrace = 3 * time.Minute
 
+	slowFlush = 100 * time.Millisecond
+
 	progressInterval = 400 * time.Millisecond
 )
 
@@ -47,6 +49,7 @@ func (r *Replica) stand() {
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
 		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(r.world.Now()), Chasing: r.chasing,
+		FlushNanos: int64(r.node.FlushTime()),
 	}
 	for _, c := range r.state.copies {
 		if c.Done {
@@ -214,6 +217,17 @@ func (f *facts) review() {
 	f.reportCopies()
 }
 
+// slow reports whether a replica's disk is far slower than a majority's. Such a one isn't waited for, and
+// shouldn't lead.
+func (f *facts) slow(index int) bool {
+	flush := time.Duration(f.standings[index].GetFlushNanos())
+	if flush < slowFlush {
+		return false
+	}
+	usual, ok := ofMajority(f, func(_ int, s *control.Standing) int64 { return -s.FlushNanos })
+	return ok && flush > 8*time.Duration(-usual)
+}
+
 // chased reports whether a copy is to be kept open for a replica that is chasing the group. Each copy that
 // such a replica misses costs it a whole new state, during which it would miss the next.
 func (f *facts) chased(has func(*control.Standing) bool) bool {
@@ -234,7 +248,7 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace time.Duration, 
 		switch {
 		case s != nil && s.Sound && has(s) && f.r.node.Live(i):
 			done++
-		case f.r.node.Live(i) && (s == nil || s.Sound):
+		case f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i):
 			late++
 		}
 	}
@@ -332,7 +346,7 @@ func (f *facts) bestFollower() (best int, ok bool) {
 
 func (f *facts) furthest(able func(*control.Standing) bool) (best int, ok bool) {
 	for i, s := range f.standings {
-		if i != int(f.r.cfg.Self.Index) && able(s) && f.r.node.Live(i) && (!ok || s.Applied > f.standings[best].Applied) {
+		if i != int(f.r.cfg.Self.Index) && able(s) && f.r.node.Live(i) && !f.slow(i) && (!ok || s.Applied > f.standings[best].Applied) {
 			best, ok = i, true
 		}
 	}

@@ -10,13 +10,16 @@ import (
 	"meridian/internal/stream"
 )
 
-// When a leader makes an entry. Consensus, fsync and packets are paid per entry, so an entry takes all
-// that arrived while the one before was being committed: the busier the group, the larger its batches.
+// When a leader makes an entry. Consensus, fsync and packets are paid per entry, on every replica, and cost
+// as much as dozens of calls. So while inputs overlap, entries keep a gap, which widens if commits are slow.
+// A lone caller has nothing to gain from waiting, and a move's messages can't afford to: they get none.
 const (
-	entryBytes     = 1 << 20              // at which a batch is closed
-	maxQueuedBytes = 16 << 20             // past which inputs are dropped, to be sent again
-	maxUncommitted = 4                    // entries
-	pipelineGap    = 4 * time.Millisecond // after which an entry doesn't wait for the one before
+	entryBytes     = 1 << 20  // at which a batch is closed
+	maxQueuedBytes = 16 << 20 // past which inputs are dropped, to be sent again
+	maxUncommitted = 4        // entries
+	minGap         = 3 * time.Millisecond
+	maxGap         = 12 * time.Millisecond
+	crowdMemory    = 50 * time.Millisecond
 	// maxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog
 	// must wait in mailboxes, where control messages can pass it, and not in the log, where they can't.
 	maxUnapplied   = 2
@@ -35,7 +38,13 @@ type leader struct {
 	batches     []machine.Inputs // each for one entry
 	queuedBytes int
 	wake        grid.Time // when the machine wants an entry
+	backlogged  bool      // the machine has calls waiting
+	urgent      bool      // so is some input
 	proposedAt  time.Duration
+	crowdedAt   time.Duration // when an input last found another ahead of it
+	commitTime  time.Duration // smoothed
+	timed       uint64        // an entry whose commit is being timed
+	timedAt     time.Duration
 	timerAt     time.Duration
 
 	budget       budget
@@ -61,7 +70,8 @@ func (l *leader) onOutput(out *machine.Output) {
 	}
 	l.wake = out.Wake
 	l.facts.saw(out.Now)
-	l.budget.spent = l.budget.spent || out.Wake <= out.Now
+	l.backlogged = out.Wake <= out.Now
+	l.budget.spent = l.budget.spent || l.backlogged
 	l.courier.update(out.Streams)
 	for _, f := range out.Frames {
 		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
@@ -72,6 +82,9 @@ func (l *leader) onOutput(out *machine.Output) {
 func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool {
 	if l.queuedBytes >= maxQueuedBytes {
 		return false
+	}
+	if l.queuedBytes > 0 || l.r.log.Last() > l.r.node.Commit() {
+		l.crowdedAt = l.r.world.Elapsed()
 	}
 	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && len(l.batches[n-1])+size > entryBytes {
 		l.batches = append(l.batches, nil)
@@ -92,6 +105,7 @@ func (l *leader) onCalls(calls []byte) {
 
 func (l *leader) onSubmit(gateway uint16, content []byte) {
 	if id, body, err := grid.DecodeExchange(content); err == nil {
+		l.urgent = true
 		l.add(len(body), func(in machine.Inputs) machine.Inputs {
 			return in.Request(machine.Request{Gateway: gateway, ID: id, Body: body})
 		})
@@ -102,6 +116,9 @@ func (l *leader) onSubmit(gateway uint16, content []byte) {
 func (l *leader) propose() bool {
 	r := l.r
 	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
+	if l.timed != 0 && commit >= l.timed {
+		l.commitTime, l.timed = l.commitTime+(now-l.timedAt-l.commitTime)/16, 0
+	}
 	if l.facts.offset == 0 || last-commit >= maxUncommitted || commit >= r.state.applied+maxUnapplied || commit > l.facts.majorityApplied+maxFollowerLag {
 		return false
 	}
@@ -109,10 +126,7 @@ func (l *leader) propose() bool {
 	if !due {
 		return false
 	}
-	if last > commit {
-		at = max(at, l.proposedAt+pipelineGap)
-	}
-	if at > now {
+	if at = max(at, l.proposedAt+l.gap(now, last > commit)); at > now {
 		l.wakeAt(at)
 		return false
 	}
@@ -131,8 +145,22 @@ func (l *leader) propose() bool {
 		l.batches[0] = nil
 		l.batches = l.batches[1:]
 	}
-	l.proposedAt = now
+	if l.proposedAt, l.urgent = now, false; l.timed == 0 {
+		l.timed, l.timedAt = last+1, now
+	}
 	return true
+}
+
+// gap is the least time between the last entry and the next.
+func (l *leader) gap(now time.Duration, committing bool) time.Duration {
+	hurried := l.urgent || l.facts.news != nil || len(l.batches) > 1 || l.backlogged
+	switch {
+	case !committing && (hurried || now-l.crowdedAt > crowdMemory):
+		return 0
+	case hurried:
+		return minGap
+	}
+	return min(max(l.commitTime*3/2, minGap), maxGap)
 }
 
 // due says when the next entry is wanted, if at all.
@@ -192,7 +220,7 @@ func (l *leader) tick() {
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed())
 	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
-	if !r.fit() || stuck || r.leaving {
+	if !r.fit() || stuck || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
 	}
 }

@@ -76,12 +76,14 @@ type state struct {
 	restoring  bool
 	since      uint64 // the index of the state that was last fetched from a peer
 	fed        uint64
+	wanted     uint64 // the index up to which a follower feeds at once
 	applied    uint64
 	appliedAt  time.Duration
 	trace      uint64
 	checkpoint uint64
 	blocked    bool // waiting for a copy
 	chores     host.Chores
+	choresAt   time.Duration // when they changed
 	compiled   [][]byte
 	copies     []transfer.Status
 }
@@ -156,10 +158,6 @@ func (r *Replica) Receive(from grid.NodeID, frame []byte) {
 	case kind >= grid.FrameSlices && !fromReplica:
 	case kind == grid.FrameFetch:
 		r.server.Lane.Do(func() { r.server.Receive(from, content) })
-	case kind == grid.FrameTranscripts:
-		if from.Group == r.cfg.Self.Group {
-			r.applier.lane.Do(func() { r.applier.onTranscripts(from.Index, content) })
-		}
 	case kind == grid.FramePage:
 		r.puller.Lane.Do(func() { r.puller.Receive(from, content) })
 	default:
@@ -180,6 +178,8 @@ func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte
 		r.node.Receive(int(from.Index), content)
 	case kind == grid.FrameStanding && fromPeer:
 		r.onStanding(int(from.Index), content)
+	case kind == grid.FrameTranscripts && fromPeer:
+		r.onTranscripts(from.Index, content)
 	case kind == grid.FrameAsk:
 		r.onAsk(from, content)
 	case kind == grid.FrameLeader:
@@ -272,7 +272,10 @@ func (r *Replica) feed() {
 		r.restore(base, "it was behind the leader's log")
 		return
 	}
-	for s.fed < r.node.Commit() && s.fed-s.applied < 2*feedEntries {
+	// Nobody waits for a follower to apply, so it gathers entries: waking its lane, with cold caches, costs
+	// more than a small entry does. It takes them when a transcript comes, or at its next tick.
+	hurry := r.leader != nil || !r.known.Known || r.node.Hurried() || !r.node.Trusted()
+	for s.fed < r.node.Commit() && s.fed-s.applied < 2*feedEntries && (hurry || s.fed < s.wanted || r.node.Commit()-s.fed >= feedEntries) {
 		entries, err := r.log.Entries(s.fed+1, min(r.node.Commit(), s.fed+feedEntries)+1, feedBytes)
 		if err != nil {
 			r.fail(err)
@@ -322,8 +325,8 @@ func (r *Replica) onProgress(p progress) {
 	}
 	s.applied, s.trace, s.checkpoint, s.blocked = p.applied, p.trace, p.checkpoint, p.blocked
 	if p.chores != nil {
-		s.chores = *p.chores
-		r.node.SetEager(len(s.chores.Reached)+len(s.chores.Copies)+len(s.chores.Compile) > 0)
+		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
+		r.node.SetEager(true) // followers have these chores too, once they have applied as much
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
@@ -370,6 +373,8 @@ func (r *Replica) tick() {
 		return
 	}
 	r.noteFitness()
+	r.state.wanted = max(r.state.wanted, r.node.Commit())
+	r.node.SetEager(len(r.state.chores.Reached) > 0 || r.world.Elapsed()-r.state.choresAt < consensus.TickInterval)
 	r.node.Tick()
 	r.settle()
 	if r.leader != nil {

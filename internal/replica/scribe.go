@@ -25,7 +25,7 @@ import (
 const (
 	scribeTerm         = 500 * time.Millisecond
 	scribeMaxLag       = 3 * auditEntries // standings are up to auditEntries old
-	vouchInterval      = 8 * time.Millisecond
+	vouchInterval      = 12 * time.Millisecond
 	transcriptPatience = 80 * time.Millisecond // of silence from the scribe, after which a follower stops waiting
 	maxTranscriptBytes = 16 << 20              // that a replica keeps; an entry with a longer one is run by all
 	maxTranscripts     = 4096
@@ -44,7 +44,7 @@ func (l *leader) appointScribe() {
 	r, s := l.r, &l.scribes
 	able := func(i int) bool {
 		standing := l.facts.standings[i]
-		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && standing.Applied+scribeMaxLag >= r.state.applied
+		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.facts.slow(i) && standing.Applied+scribeMaxLag >= r.state.applied
 	}
 	now := r.world.Elapsed()
 	if now-s.since < scribeTerm && (!s.appointed || able(s.index)) {
@@ -177,10 +177,7 @@ func (a *applier) vouch(scribe uint16, t transcript) {
 		a.sendVouchers()
 	}
 	a.vouchTo, a.vouchers = scribe, append(a.vouchers, t)
-	// While a move is being settled, the group waits for its followers.
-	if len(a.chores.Reached) > 0 {
-		a.sendVouchers()
-	} else if !a.vouchSoon {
+	if !a.vouchSoon {
 		a.vouchSoon = true
 		a.lane.After(vouchInterval, func() {
 			a.vouchSoon = false
@@ -231,9 +228,15 @@ func (a *applier) publish() {
 	}
 }
 
-func (a *applier) onTranscripts(from uint16, content []byte) {
-	agreed, transcripts, err := decodeTranscripts(content)
-	if err != nil || a.host == nil {
+func (r *Replica) onTranscripts(from uint16, content []byte) {
+	if agreed, transcripts, err := decodeTranscripts(content); err == nil && len(transcripts) > 0 {
+		r.state.wanted = max(r.state.wanted, transcripts[len(transcripts)-1].index)
+		r.applier.lane.Do(func() { r.applier.onTranscripts(from, agreed, transcripts) })
+	}
+}
+
+func (a *applier) onTranscripts(from uint16, agreed bool, transcripts []transcript) {
+	if a.host == nil {
 		return
 	}
 	if !agreed {

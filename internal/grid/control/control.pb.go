@@ -1627,7 +1627,8 @@ type Standing struct {
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
-	Chasing       bool `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
+	Chasing       bool  `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
+	FlushNanos    int64 `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1730,6 +1731,13 @@ func (x *Standing) GetChasing() bool {
 		return x.Chasing
 	}
 	return false
+}
+
+func (x *Standing) GetFlushNanos() int64 {
+	if x != nil {
+		return x.FlushNanos
+	}
+	return 0
 }
 
 // A Question is answered by one replica from what it has, outside the log.
@@ -2749,7 +2757,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"workMicros\x12\x1b\n" +
 	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
-	"\a_scribe\"\xa5\x02\n" +
+	"\a_scribe\"\xc6\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -2762,7 +2770,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\bR\bdiverged\x12\x18\n" +
 	"\achasing\x18\n" +
-	" \x01(\bR\achasing\"\x98\x02\n" +
+	" \x01(\bR\achasing\x12\x1f\n" +
+	"\vflush_nanos\x18\v \x01(\x03R\n" +
+	"flushNanos\"\x98\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
