@@ -3,14 +3,21 @@
 All of this was reasoned, and is held by scripted tests in `internal/router` and `client`. Nothing here was measured.
 
 **The problem.** A refusal promises that a call didn't run and won't. But the router resends, and a group's "busy"
-or "gap" speaks of one attempt, and doesn't say which.
+or "gap" speaks of one attempt only.
 
-**In the router.** It counts attempts, and reports a refusal only when each has been turned away. Two things break
-the count. A late refusal of an attempt from before a timeout could pass for that of a resend, so timed-out identities
-are remembered for a minute or two and never reported as refused. And on a network that repeats frames, the twin of a
-refused attempt may still run, which numbering the attempts would not cure. TCP doesn't repeat, but the simulation
-does, so there `Config.Repeats` makes the router refuse only what it never sent. The simulation therefore doesn't
-test the count.
+**In the router.** Each attempt has an id, which a refusal repeats. A call keeps the ids that are open, and is reported
+as refused only when each has been turned away by name. Any other refusal only teaches the route. The ids come from a
+counter that starts at random, so an earlier life's don't match. They cost up to 5 bytes in a call, and 1 in an outcome.
+
+**What failed.** At first refusals named no attempt, and the router counted them. It remembered timed-out calls, so
+that a late refusal of theirs would not be counted for a resend, and we thought that enough. Then the check of real
+processes found, after a power cut, 1 call in 144,975 that was refused as a gap and had run. A count is also fooled by
+the refusal of an attempt from the gateway's last life, and by one that a new leader gives again as it applies the same
+entry. Remembering more could cure neither.
+
+On a network that repeats frames, the twin of a refused attempt has the same id and may still run. TCP doesn't repeat,
+but the simulation does, so there `Config.Repeats` makes the router refuse only what it never sent. The simulation
+therefore doesn't test refusals, which is why it missed this bug.
 
 A leader that has been silent for 3 s is sent nothing more. So later calls to a dead group end as clean refusals,
 and not as doubts.

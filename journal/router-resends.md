@@ -22,3 +22,10 @@ service's queue only when something in it is due.
 
 **What a test found.** A throttled call could be sent in the tick before its deadline, and so ended as "outcome
 unknown" although every earlier attempt had been refused. Such a call is no longer sent in its last 100 ms.
+
+**What overload showed.** A saturated group had 75,000 calls waiting when about 54,000 had been offered. Reading the
+router showed one cause, which a script then reproduced. It dated an outcome by the call's latest attempt, though in
+a long queue the outcome is that of the first. So after one resend all that was sent in between looked overtaken and was
+resent, and those outcomes did the same. An outcome is now dated by the oldest open attempt. The overload has not been
+measured again. A service that is silent for a second is still sent its calls again, and a call that the client resends
+after the gateway's timeout is new to the router, and so can still make others look overtaken.

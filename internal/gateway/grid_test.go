@@ -146,9 +146,9 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 	a := grid.Answer{Service: s.id, Session: c.Session, Number: c.Number, Route: s.route}
 	switch {
 	case group != s.route.Owner:
-		a.Status = grid.Moved
+		a.Status, a.Attempt = grid.Moved, c.Attempt
 	case c.Number <= session.dropped:
-		a.Status = grid.Expired
+		a.Status, a.Attempt = grid.Expired, c.Attempt
 	case c.Number <= session.ran:
 		a = session.saved[c.Number]
 	case string(c.Method) == "hang":

@@ -6,12 +6,16 @@ import "meridian/internal/wire"
 // of the token, so one client can't reach another's.
 type SessionID [2]uint64
 
+// An AttemptID tells a gateway's attempts at one call apart, across its lives too.
+type AttemptID uint32
+
 // A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's
 // custody until it runs: any attempt may be lost, and the gateway resends.
 type ClientCall struct {
 	To        ServiceID
 	Epoch     Epoch  // of the route that the gateway used
 	Gateway   uint16 // where the outcome goes
+	Attempt   AttemptID
 	Session   SessionID
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
@@ -31,7 +35,7 @@ const (
 // Append encodes c as a message of KindClientCall.
 func (c *ClientCall) Append(b []byte) []byte {
 	b = appendHeader(b, KindClientCall, c.To, c.Epoch)
-	b = wire.Uint(b, c.Gateway)
+	b = wire.Uint(wire.Uint(b, c.Gateway), c.Attempt)
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
 	b = wire.Uint(b, c.FirstSent)
@@ -45,6 +49,7 @@ func (c *ClientCall) Decode(b []byte) error {
 		return wire.ErrMalformed
 	}
 	c.To, c.Epoch, c.Gateway = ServiceID(r.Uint()), Epoch(r.Uint()), uint16(r.Uint())
+	c.Attempt = AttemptID(r.Uint())
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent = r.Uint(), r.Uint(), Time(r.Uint())
 	c.Method, c.Body = r.Bytes(), r.Rest()
@@ -61,7 +66,7 @@ const (
 	NoReply                // the call ran, and the service let the deadline for its reply pass
 )
 
-// Answers to one attempt at a client's call. They leave no record.
+// Answers to one attempt at a client's call. They leave no record, and name the attempt.
 const (
 	// Expired: the record is gone. The call will not run now, but it may have run.
 	Expired Status = iota + 16
@@ -78,13 +83,15 @@ const (
 	BadStamp
 )
 
-// An Answer is what a group tells a gateway about a ClientCall.
+// An Answer is what a group tells a gateway about a ClientCall. It may come late, or twice: a new leader
+// answers again for the entries that it has still to apply.
 type Answer struct {
 	Service ServiceID
 	Session SessionID
 	Number  uint64
 	Status  Status
-	Route   Route // where the call ran, or for Moved where to go
+	Attempt AttemptID // the one that is turned away; 0 in an outcome, which speaks for all
+	Route   Route     // where the call ran, or for Moved where to go
 	Body    []byte
 }
 
@@ -92,7 +99,7 @@ type Answer struct {
 func (a *Answer) Append(b []byte) []byte {
 	b = wire.Uint(b, a.Service)
 	b = wire.Fixed(wire.Fixed(b, a.Session[0]), a.Session[1])
-	b = wire.Uint(wire.Uint(b, a.Number), a.Status)
+	b = wire.Uint(wire.Uint(wire.Uint(b, a.Number), a.Status), a.Attempt)
 	b = wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch)
 	return wire.Bytes(b, a.Body)
 }
@@ -100,7 +107,7 @@ func (a *Answer) Append(b []byte) []byte {
 // Read takes the next Answer from r.
 func (a *Answer) Read(r *wire.Reader) {
 	a.Service, a.Session = ServiceID(r.Uint()), SessionID{r.Fixed(), r.Fixed()}
-	a.Number, a.Status = r.Uint(), Status(r.Uint())
+	a.Number, a.Status, a.Attempt = r.Uint(), Status(r.Uint()), AttemptID(r.Uint())
 	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
 	a.Body = r.Bytes()
 }

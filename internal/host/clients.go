@@ -46,7 +46,7 @@ func (h *Host) refuse(message []byte, status grid.Status) {
 	if c.Decode(message) != nil {
 		return
 	}
-	a := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: status}
+	a := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: status, Attempt: c.Attempt}
 	if h.knows(c.To) {
 		a.Route = h.rows[c.To].Route
 	}

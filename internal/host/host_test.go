@@ -213,6 +213,21 @@ func TestARefusalLeavesTheNumberFree(t *testing.T) {
 	g.expect(g.client(1, g.now, "set"), "1 replied, 2 replied 1")
 }
 
+func TestARefusalNamesItsAttempt(t *testing.T) {
+	g := newBench(t)
+	for _, id := range []grid.AttemptID{7, 1 << 31} {
+		c := grid.ClientCall{To: a, Epoch: 1, Attempt: id, Number: 2, FirstSent: g.now}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+	}
+	g.restart()
+	g.wait(grid.MaxGapWait + time.Second)
+	var refused []grid.AttemptID
+	for _, answer := range g.answers {
+		refused = append(refused, answer.Attempt)
+	}
+	g.expect(refused, "[7 2147483648]")
+}
+
 func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
 	g := newBench(t)
 	g.expect(g.client(1, g.now, "defer"), "")

@@ -72,15 +72,19 @@ type call struct {
 	arrived   time.Duration
 
 	state   callState
-	refusal outcome.Code // what to report if it ends with no attempt open
-	open    int          // attempts that have not been turned away
-	doubted bool         // counting can't show that no attempt ran
+	refusal outcome.Code     // what to report if it ends with no attempt open
+	open    []grid.AttemptID // those that have not been turned away, oldest first
+	opened  time.Duration    // none of them was sent before this
+	doubted bool             // an attempt that is not among them may run
 	sent    bool
 	sentAt  time.Duration // of the latest attempt; before the first, of arrival; when closing, of the refusal
 	backoff time.Duration
 
 	prev, next *call // in its service's queue
 }
+
+// maxOpen bounds the attempts remembered for a call that is kept going by one resend after another.
+const maxOpen = 64
 
 // Finished calls are kept for reuse, within these bounds.
 const (
@@ -117,7 +121,7 @@ func (r *Router) newCall(id identity, in *Call) *call {
 	c.identity, c.received, c.firstSent = id, in.Received, in.FirstSent
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, firstResend
-	c.doubted, c.arrived, c.sentAt = r.abandoned.has(id), r.now, r.now
+	c.arrived, c.sentAt = r.now, r.now
 	return c
 }
 
@@ -129,15 +133,13 @@ func (r *Router) send(c *call) {
 	}
 	r.counts.attempts.Add(1)
 	c.state, c.sent, c.sentAt = flying, true, r.now
-	c.open++
-	c.doubted = c.doubted || r.cfg.Repeats
 	s.due = min(s.due, r.now+c.backoff)
 
 	if len(g.frame) == 0 {
 		g.frame = append(g.frame, byte(grid.FrameCalls))
 	}
 	attempt := grid.ClientCall{
-		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway,
+		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c),
 		Session: c.session, Number: c.number, Received: c.received, FirstSent: c.firstSent,
 		Method: c.payload[:c.methodLen],
 	}
@@ -151,6 +153,29 @@ func (r *Router) send(c *call) {
 		g.filled = true
 		r.filled = append(r.filled, g)
 	}
+}
+
+func (r *Router) openAttempt(c *call) grid.AttemptID {
+	switch len(c.open) {
+	case 0:
+		c.opened = r.now
+	case maxOpen:
+		c.open, c.doubted = slices.Delete(c.open, 0, 1), true
+	}
+	c.doubted = c.doubted || r.cfg.Repeats
+	r.attempt++
+	c.open = append(c.open, r.attempt)
+	return r.attempt
+}
+
+// closeAttempt reports whether the attempt was open. One that wasn't has been turned away before, or was
+// made for an earlier request with this identity, and says nothing of those that are open.
+func (c *call) closeAttempt(id grid.AttemptID) bool {
+	i := slices.Index(c.open, id)
+	if i >= 0 {
+		c.open = slices.Delete(c.open, i, i+1)
+	}
+	return i >= 0
 }
 
 // takeAnswer accepts an answer from any group: a reply that was put off comes from wherever the service is
@@ -174,11 +199,20 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 		r.answered(c, outcome.Rejected, a)
 	case grid.NoReply:
 		r.answered(c, outcome.NoReply, a)
+	default:
+		if c.closeAttempt(a.Attempt) {
+			r.turnedAway(c, a)
+		}
+	}
+}
+
+func (r *Router) turnedAway(c *call, a *grid.Answer) {
+	switch a.Status {
 	case grid.Expired:
 		r.answered(c, outcome.Expired, a)
+		return
 	case grid.Moved:
 		// Learning the route resends the whole queue once. Later bounces only close their attempts.
-		r.turnedAway(c)
 	case grid.Busy:
 		r.retryLater(c, outcome.Busy)
 	case grid.Gap:
@@ -188,31 +222,22 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 	case grid.BadStamp:
 		r.refuse(c, outcome.BadStamp)
 	}
+	if c.state == closing && len(c.open) == 0 {
+		r.finish(c, Outcome{Code: c.verdict()})
+	}
 }
 
 func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
 	s := c.service
-	s.answeredAt, s.reached = r.now, max(s.reached, c.sentAt)
+	// The outcome may be that of the oldest attempt. Taking it for the latest would make all that was sent in
+	// between look overtaken, and each of those resends would do the same in its turn.
+	s.answeredAt, s.reached = r.now, max(s.reached, c.opened)
 	s.answers++
 	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body})
 }
 
-// turnedAway closes one attempt, and reports whether the call goes on.
-func (r *Router) turnedAway(c *call) bool {
-	if c.open == 0 {
-		c.doubted = c.sent // more refusals than attempts: the count is not to be trusted
-	} else {
-		c.open--
-	}
-	if c.state == closing && c.open == 0 {
-		r.finish(c, Outcome{Code: c.verdict()})
-		return false
-	}
-	return true
-}
-
 func (r *Router) retryLater(c *call, why outcome.Code) {
-	if r.turnedAway(c) && c.state != closing {
+	if c.state != closing {
 		c.state, c.refusal = queued, why
 		r.throttle(c.service)
 	}
@@ -241,12 +266,11 @@ func (r *Router) refuse(c *call, why outcome.Code) {
 		c.state, c.refusal, c.sentAt = closing, why, r.now
 		c.service.due = min(c.service.due, r.now+closingWait)
 	}
-	r.turnedAway(c)
 }
 
 // verdict is all that can be said of a call that has no outcome.
 func (c *call) verdict() outcome.Code {
-	if c.open > 0 || c.doubted {
+	if len(c.open) > 0 || c.doubted {
 		return outcome.Timeout
 	}
 	return c.refusal
@@ -275,9 +299,6 @@ func (r *Router) expire(c *call) (next time.Duration, live bool) {
 }
 
 func (r *Router) finish(c *call, o Outcome) {
-	if o.Code == outcome.Timeout {
-		r.abandoned.add(c.identity, r.now)
-	}
 	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
 	delete(r.calls, c.identity)
 	c.service.remove(c)
@@ -287,42 +308,7 @@ func (r *Router) finish(c *call, o Outcome) {
 	}
 	if len(r.spare) < maxSpareCalls && cap(c.payload) <= maxSparePayload {
 		clear(c.waiters)
-		*c = call{payload: c.payload[:0], waiters: c.waiters[:0]}
+		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0]}
 		r.spare = append(r.spare, c)
-	}
-}
-
-// abandoned remembers calls that timed out with attempts open. Answers don't say which attempt they are
-// for, so if such a call comes again, a late refusal of an old attempt could pass for that of a new one.
-// Two generations bound it in size and age.
-type abandoned struct {
-	young, old map[identity]struct{}
-	turned     time.Duration
-}
-
-const (
-	maxAbandoned  = 256 << 10
-	abandonedLife = time.Minute
-)
-
-func (a *abandoned) add(id identity, now time.Duration) {
-	if a.young == nil || len(a.young) >= maxAbandoned {
-		if a.young != nil {
-			a.old = a.young
-		}
-		a.young, a.turned = map[identity]struct{}{}, now
-	}
-	a.young[id] = struct{}{}
-}
-
-func (a *abandoned) has(id identity) bool {
-	_, young := a.young[id]
-	_, old := a.old[id]
-	return young || old
-}
-
-func (a *abandoned) age(now time.Duration) {
-	if now-a.turned >= abandonedLife {
-		a.young, a.old, a.turned = nil, a.young, now
 	}
 }

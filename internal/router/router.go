@@ -7,7 +7,7 @@
 //
 //   - A route's epoch only rises.
 //   - A service's calls are sent, and resent, in the order in which they came.
-//   - A refusal is reported only if every attempt is known to have been turned away.
+//   - A refusal is reported only if every attempt has been turned away by name.
 //
 // All methods may be called from any goroutine. Callbacks run on the router's lane, and must not block.
 // The router holds what it is given until its timeout: callers bound how much that is.
@@ -67,7 +67,7 @@ type Router struct {
 	active    []*service // all that have calls, and until the next tick some that no longer do
 	calls     map[identity]*call
 	spare     []*call
-	abandoned abandoned
+	attempt   grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
 	lookups   lookups
 	history   history
 
@@ -86,6 +86,7 @@ func New(cfg Config, w world.World) *Router {
 		byAddress: map[string]*service{},
 		byID:      map[grid.ServiceID]*service{},
 		calls:     map[identity]*call{},
+		attempt:   grid.AttemptID(w.Random()),
 		exchanges: map[uint64]*exchange{},
 	}
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
@@ -185,7 +186,6 @@ func (r *Router) survey() {
 			r.probe(g)
 		}
 	}
-	r.abandoned.age(r.now)
 	r.after(surveyEvery, r.survey)
 }
 

@@ -109,9 +109,58 @@ func TestAGapWithAnAttemptOpenIsUnknown(t *testing.T) {
 	s.answer(0, grid.Gap, home, 5)
 	s.passLed(closingWait + time.Second)
 	s.wantOutcomes("5:timeout")
+}
 
+func TestARefusalThatComesTwiceClosesOneAttempt(t *testing.T) {
+	s := newScript(t)
 	s.call("a", 5)
-	s.answer(0, grid.Gap, home, 5) // this may be the old attempt's
+	s.passLed(2 * time.Second)
+	refusal := s.answer(0, grid.Gap, home, 5)
+	s.lead(node(0, 1), 1, 2)
+	s.receive(node(0, 1), refusal) // the new leader applies the same entry
+	s.wantOutcomes("")
+	s.answer(0, grid.Replied, home, 5)
+	s.wantOutcomes("5:replied")
+}
+
+func TestARefusalOfAnEarlierRequestClosesNothing(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 5)
+	s.passLed(scriptTimeout + time.Second)
+	s.wantOutcomes("5:timeout")
+	s.call("a", 5)
+	for len(s.open[5]) > 1 {
+		s.answer(0, grid.Gap, home, 5)
+	}
+	s.wantOutcomes("")
+	s.answer(0, grid.Gap, home, 5)
+	s.wantOutcomes("5:gap")
+}
+
+func TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute(t *testing.T) {
+	for _, status := range []grid.Status{grid.Expired, grid.Moved, grid.Busy, grid.Gap, grid.UnknownSession, grid.BadStamp} {
+		s := newScript(t)
+		s.call("a", 5)
+		s.random = 1 << 20
+		s.start(s.cfg)
+		s.call("a", 5)
+		s.answer(0, status, moved, 5)
+		s.wantAttempts("0/0@1[5] 1/0@2[5]")
+		s.answer(1, grid.Gap, moved, 5)
+		s.wantOutcomes("")
+		s.answer(1, grid.Gap, moved, 5)
+		s.wantOutcomes("5:gap")
+	}
+}
+
+func TestACallWithAForgottenAttemptIsNeverRefused(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 5)
+	for term := range uint64(maxOpen) {
+		s.lead(node(0, 0), 0, term+2)
+	}
+	s.open[5] = s.open[5][1:]
+	s.answer(0, grid.Gap, home, slices.Repeat([]uint64{5}, maxOpen)...)
 	s.wantOutcomes("5:timeout")
 }
 
@@ -162,6 +211,20 @@ func TestCallsInASlowMailboxAreNotResent(t *testing.T) {
 		s.answer(0, grid.Replied, home, n)
 	}
 	s.wantAttempts("0/0@1[2 3 4 5 6 7 8 9]")
+}
+
+func TestTheOutcomeOfAResentCallOvertakesNothing(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3, 4)
+	s.passLed(firstResend * 3 / 4)
+	s.call("a", 5)
+	s.passLed(firstResend / 2)
+	s.wantAttempts("0/0@1[2 3 4] 0/0@1[5] 0/0@1[2 3 4]")
+	for n := uint64(2); n <= 5; n++ {
+		s.answer(0, grid.Replied, home, n)
+		s.passLed(firstResend / 2)
+	}
+	s.wantAttempts("")
 }
 
 func TestAnOvertakenCallIsResent(t *testing.T) {

@@ -24,6 +24,7 @@ type script struct {
 	random   uint64
 	sent     []sentFrame
 	outcomes []string
+	open     map[uint64][]grid.AttemptID // by the call's number: those sent and not yet answered
 }
 
 type event struct {
@@ -52,6 +53,22 @@ func (s *script) After(d time.Duration, f func()) {
 
 func (s *script) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	s.sent = append(s.sent, sentFrame{to, frame})
+	if grid.FrameKind(frame[0]) == grid.FrameCalls {
+		for _, c := range s.decode(frame) {
+			s.open[c.Number] = append(s.open[c.Number], c.Attempt)
+		}
+	}
+}
+
+func (s *script) decode(frame []byte) (calls []grid.ClientCall) {
+	for r := wire.Read(frame[1:]); r.More(); {
+		var c grid.ClientCall
+		if err := c.Decode(r.Bytes()); err != nil {
+			s.Fatal(err)
+		}
+		calls = append(calls, c)
+	}
+	return calls
 }
 
 func (s *script) pass(d time.Duration) {
@@ -70,11 +87,18 @@ func node(group grid.GroupID, index uint16) grid.NodeID {
 
 // newScript has groups 0 and 1 and the registry, each led by replica 0, and the service "a" on group 0.
 func newScript(t testing.TB, change ...func(*Config)) *script {
-	s := &script{TB: t, now: time.Hour}
+	s := &script{TB: t, now: time.Hour, open: map[uint64][]grid.AttemptID{}}
 	cfg := Config{Groups: 2, Replicas: 3}
 	for _, f := range change {
 		f(&cfg)
 	}
+	s.start(cfg)
+	return s
+}
+
+// start begins a life of the router, and ends the last.
+func (s *script) start(cfg Config) {
+	s.events, s.sent = nil, nil
 	s.Router = New(cfg, s)
 	s.pass(0)
 	for _, g := range []grid.GroupID{0, 1, grid.Registry} {
@@ -84,7 +108,6 @@ func newScript(t testing.TB, change ...func(*Config)) *script {
 	s.resolved(row("a", 0, 1))
 	s.answer(0, grid.Replied, grid.Route{Owner: 0, Epoch: 1}, 1)
 	s.sent, s.outcomes = nil, nil
-	return s
 }
 
 func row(address string, owner, epoch uint32) *control.Row {
@@ -121,13 +144,19 @@ func (s *script) call(address string, numbers ...uint64) {
 	s.pass(0)
 }
 
-// answer speaks of the service "a".
-func (s *script) answer(from grid.GroupID, status grid.Status, route grid.Route, numbers ...uint64) {
+// answer speaks of the service "a", and of each call's oldest unanswered attempt. It returns the frame.
+func (s *script) answer(from grid.GroupID, status grid.Status, route grid.Route, numbers ...uint64) []byte {
 	frame := []byte{byte(grid.FrameAnswers)}
 	for _, n := range numbers {
-		frame = (&grid.Answer{Service: 'a', Number: n, Status: status, Route: route}).Append(frame)
+		a := grid.Answer{Service: 'a', Number: n, Status: status, Route: route}
+		if status >= grid.Expired {
+			a.Attempt = s.open[n][0]
+		}
+		s.open[n] = s.open[n][1:]
+		frame = a.Append(frame)
 	}
 	s.receive(node(from, 0), frame)
+	return frame
 }
 
 func (s *script) take(kind grid.FrameKind) (frames []sentFrame) {
@@ -157,10 +186,7 @@ func (s *script) attempts() string {
 	for _, f := range s.take(grid.FrameCalls) {
 		var c grid.ClientCall
 		var numbers []uint64
-		for r := wire.Read(f.frame[1:]); r.More(); {
-			if err := c.Decode(r.Bytes()); err != nil {
-				s.Fatal(err)
-			}
+		for _, c = range s.decode(f.frame) {
 			numbers = append(numbers, c.Number)
 		}
 		frames = append(frames, fmt.Sprintf("%v@%d%v", f.to, c.Epoch, numbers))

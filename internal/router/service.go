@@ -19,7 +19,7 @@ type service struct {
 	due         time.Duration // no call needs attention before this
 
 	answeredAt time.Duration // when the latest outcome came
-	reached    time.Duration // the latest time of sending among the calls that have had outcomes
+	reached    time.Duration // its outcomes show that it has come to what was sent at this time
 
 	// A service that has had no room is throttled: its queued calls go in portions, until none is left.
 	throttled bool
