@@ -55,7 +55,7 @@ const (
 // How a move is paced.
 const (
 	changesBytes   = 256 << 10 // of one Changes message, and so of what is sent in a freeze
-	changesPerMs   = 32        // keys of old journal that a group sends, beyond keeping up with new writes
+	changesPerMs   = 16        // keys of old journal that a group sends, beyond keeping up with new writes
 	maxJournalKeys = 1 << 21
 	paceInterval   = 250 * time.Millisecond // between looks at whether the journal is shrinking
 	maxSlowdown    = 10                     // steps, each of which halves a service's share

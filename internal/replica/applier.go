@@ -28,6 +28,8 @@ type applier struct {
 	queue      []wal.Entry
 	leader     *leader // to whom output goes; only compared and handed back here
 	blocked    bool
+	clearAt    grid.Time // when an entry last left no call waiting
+	pressed    bool      // that is a while ago
 
 	chores    host.Chores
 	copies    []transfer.Status
@@ -122,8 +124,12 @@ func (a *applier) take(generation int, entries []wal.Entry) {
 	}
 }
 
-// runTime is how long the applier keeps its lane to itself, if it has more entries.
-const runTime = 2 * time.Millisecond
+const (
+	// runTime is how long the applier keeps its lane to itself, if it has more entries.
+	runTime = 2 * time.Millisecond
+	// pressedAfter is how long calls must have been waiting for a group to count as overloaded.
+	pressedAfter = time.Second
+)
 
 // run applies the entries in the queue, until one has to wait.
 func (a *applier) run() {
@@ -163,6 +169,13 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	index := a.machine.Index()
 	if a.r.cfg.Applied != nil {
 		a.r.cfg.Applied(index, a.machine.Trace())
+	}
+	if output.Wake > output.Now {
+		a.clearAt = output.Now
+	}
+	if pressed := output.Now.Sub(a.clearAt) > pressedAfter; pressed != a.pressed {
+		a.pressed = pressed
+		a.stock()
 	}
 	chores := a.takeChores()
 	if chores != nil {
@@ -238,7 +251,7 @@ func (a *applier) takeChores() *host.Chores {
 }
 
 func (a *applier) stock() {
-	a.r.server.Stock(transfer.Shelf{Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Leading: a.leader != nil})
+	a.r.server.Stock(transfer.Shelf{Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Leading: a.leader != nil, Pressed: a.pressed})
 }
 
 func (a *applier) compile(hash [sha256.Size]byte) {

@@ -58,7 +58,7 @@ type Tuning struct {
 // DefaultTuning suits a replica with a core or two and 1 GiB of memory.
 func DefaultTuning() Tuning {
 	return Tuning{
-		CacheBytes:         448 << 20,
+		CacheBytes:         512 << 20,
 		BlockCacheBytes:    32 << 20,
 		SegmentBytes:       4 << 20,
 		Direct:             true,
@@ -67,6 +67,6 @@ func DefaultTuning() Tuning {
 		KeepLogBytes:       256 << 20,
 		ScribeAbove:        0.004,
 		PageBytes:          256 << 10,
-		CopyBytesPerSecond: 80 << 20,
+		CopyBytesPerSecond: 48 << 20,
 	}
 }

@@ -106,7 +106,8 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
-		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Failed: r.fail, Event: cfg.Event,
+		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Took: r.applier.warm,
+		Failed: r.fail, Event: cfg.Event,
 	}
 	index, err := r.applier.open()
 	if err == nil {

@@ -74,6 +74,18 @@ func (s *Store) Unset(sp SpaceID, key []byte) {
 	}
 }
 
+// Warm caches a pair that the disk has, or will have before the space is next used. It takes only room that
+// is free, and reports false when there is none.
+func (s *Store) Warm(sp SpaceID, key, value []byte) bool {
+	if s.cache.bytes+recordSize(len(key), len(value)) > s.cache.budget-s.cache.budget/8 {
+		return false
+	}
+	if p := s.cache.find(sp, key); p.record == nil {
+		s.cache.fill(p, sp, key, value, false)
+	}
+	return true
+}
+
 // Drop deletes a space, which must never be used again, and stops any intake into it.
 // The disk keeps the space until the next checkpoint, so that a restart can replay against it.
 func (s *Store) Drop(sp SpaceID) {

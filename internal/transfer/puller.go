@@ -20,8 +20,9 @@ const (
 	soonPatience  = 3 * time.Second  // that one replica is given for its checkpoint
 	imagePatience = 15 * time.Second // that the holder of a half-read image is given to come back
 	hopelessAfter = 5 * time.Second  // without a page, for a copy that the group is no longer waiting for
-	farRoundTrip  = 10 * time.Millisecond
-	catchUpSpeed  = 4 // times the rate of a move: a group is short of a replica until it ends
+	// A copy is paced so that nobody notices it, unless its source is overloaded, or it is a whole store,
+	// for want of which a group is short of a replica. Then it may go this many times as fast.
+	urgentSpeed = 6
 )
 
 // A Status is how far a move's copy has got.
@@ -44,12 +45,16 @@ type Puller struct {
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
-	Failed     func(error)
-	Event      func(name string)
+	// Took is shown each page of a move's copy.
+	Took   func(c host.Copy, pairs []byte)
+	Failed func(error)
+	Event  func(name string)
 
 	pulls      []*pull
 	restored   func()
-	sharedPace time.Duration // when the copies that name no rate may fetch again
+	sharedPace time.Duration                  // when the copies that name no rate may fetch again
+	roundTrips map[grid.GroupID]time.Duration // the shortest seen
+	pressedAt  time.Duration                  // when a source last said that it is overloaded
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
@@ -68,7 +73,6 @@ type pull struct {
 	refusals  int // since the last page
 	unknownTo uint
 	nonce     uint64 // of the fetch in flight, or 0
-	pageBytes int
 	askedAt   time.Duration
 	dueAt     time.Duration // of the next fetch, or of the timeout
 	heardAt   time.Duration // of the last page
@@ -77,8 +81,11 @@ type pull struct {
 
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
+	if p.roundTrips == nil {
+		p.roundTrips = map[grid.GroupID]time.Duration{}
+	}
 	// Each replica starts with its own counterpart, so the load is spread over the source.
-	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), pageBytes: p.PageBytes, heardAt: now, turnedAt: now}
+	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), heardAt: now, turnedAt: now}
 }
 
 // Want sets the copies to fetch.
@@ -137,7 +144,7 @@ func (p *Puller) Need(move grid.MoveID) {
 // machine must have stopped.
 func (p *Puller) Restore(atLeast uint64, done func()) {
 	p.Close()
-	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: catchUpSpeed * p.BytesPerSecond})
+	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: urgentSpeed * p.BytesPerSecond})
 	l.atLeast, p.pulls, p.restored = atLeast, []*pull{l}, done
 	p.turn(l)
 	if image, ok := p.Store.Restoring(); ok && ownerOf(image) < p.Replicas {
@@ -221,15 +228,26 @@ func (l *pull) rank() int64 {
 func (p *Puller) fetch(l *pull) {
 	now := p.World.Elapsed()
 	// A page is charged when it is asked for, so that copies side by side can't overshoot together.
-	size := l.pageBytes
-	if l.BytesPerSecond != 0 {
-		size = min(size, int(l.BytesPerSecond/4)+1)
-	} else {
-		p.sharedPace = max(p.sharedPace, now-retryInterval) + timeFor(min(int64(size), l.rank()+1), p.BytesPerSecond)
+	rate := cmp.Or(l.BytesPerSecond, p.sharedRate())
+	// With one page in flight, only larger pages fill a long link.
+	size := int(min(max(rate*p.roundTrips[l.Source].Microseconds()/5e5, int64(p.PageBytes)), 16*int64(p.PageBytes), rate/4+1))
+	if l.BytesPerSecond == 0 {
+		p.charge(min(int64(size), l.rank()+1))
 	}
 	l.nonce, l.askedAt, l.dueAt = p.World.Random()|1, now, now+fetchTimeout<<min(3, l.refusals/p.Replicas)
 	f := fetch{l.nonce, l.Copy.Move, l.image, l.atLeast, l.refusals >= p.Replicas-1, size, l.from}
 	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
+}
+
+func (p *Puller) sharedRate() int64 {
+	if p.pressedAt != 0 && p.World.Elapsed()-p.pressedAt < time.Second {
+		return urgentSpeed * p.BytesPerSecond
+	}
+	return p.BytesPerSecond
+}
+
+func (p *Puller) charge(bytes int64) {
+	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-retryInterval) + timeFor(bytes, p.sharedRate())
 }
 
 func timeFor(bytes, bytesPerSecond int64) time.Duration {
@@ -275,7 +293,14 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 	if err != nil || i < 0 || got.nonce == 0 {
 		return
 	}
-	if l := p.pulls[i]; got.verdict != served {
+	l, now := p.pulls[i], p.World.Elapsed()
+	if shortest, ok := p.roundTrips[l.Source]; !ok || now-l.askedAt < shortest {
+		p.roundTrips[l.Source] = now - l.askedAt
+	}
+	if got.pressed {
+		p.pressedAt = now
+	}
+	if got.verdict != served {
 		p.refused(l, got.verdict)
 	} else {
 		p.take(l, got)
@@ -292,11 +317,6 @@ func (p *Puller) take(l *pull, got page) {
 	if l.BytesPerSecond != 0 && !l.needed {
 		l.dueAt = l.askedAt + timeFor(int64(len(got.pairs)), l.BytesPerSecond)
 	}
-	if now-l.askedAt > farRoundTrip { // with one page in flight, only larger pages fill a long link
-		l.pageBytes = min(2*l.pageBytes, 16*p.PageBytes)
-	} else {
-		l.pageBytes = max(l.pageBytes/2, p.PageBytes)
-	}
 	if !p.open(l, got) {
 		return
 	}
@@ -308,9 +328,12 @@ func (p *Puller) take(l *pull, got page) {
 		p.abandon(l, err)
 		return
 	}
-	l.Status.Bytes += int64(len(got.pairs))
+	if l.Status.Bytes += int64(len(got.pairs)); l.Copy.Move != 0 {
+		p.Took(l.Copy, got.pairs)
+	}
 	if l.Done {
 		l.close()
+		p.charge(2 * int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
 	}
 	switch {
 	case l.Done && l.Copy.Move == 0:

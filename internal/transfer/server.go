@@ -21,6 +21,7 @@ type Shelf struct {
 	Checkpoint uint64 // the index of the last one that is on disk
 	Sound      bool   // it lacks no copy, so it is fit to be another replica's state
 	Leading    bool
+	Pressed    bool // the group is overloaded
 }
 
 // A Server answers fetches, from checkpoints only, so it never holds up the state machine.
@@ -69,7 +70,7 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	case from.Group == s.Self.Group:
 		p = s.serveStore(&f)
 	}
-	p.nonce = f.nonce
+	p.nonce, p.pressed = f.nonce, s.stocked().Pressed
 	s.World.Send(from, grid.Bulk, p.frame())
 }
 

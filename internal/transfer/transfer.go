@@ -50,6 +50,7 @@ const (
 type page struct {
 	nonce   uint64
 	verdict verdict
+	pressed bool // the sender's group is overloaded
 	image   uint64
 	next    []byte // nil at the end
 	pairs   []byte
@@ -57,14 +58,14 @@ type page struct {
 
 func (p *page) frame() []byte {
 	b := append(make([]byte, 0, 48+len(p.next)+len(p.pairs)), byte(grid.FramePage))
-	b = wire.Fixed(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.image)
+	b = wire.Fixed(wire.Bool(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.pressed), p.image)
 	b = wire.Bytes(wire.Bytes(b, p.next), p.pairs)
 	return wire.Fixed(b, xxh3.Hash(b[1:]))
 }
 
 func decodePage(content []byte) (page, error) {
 	r := wire.Read(content)
-	p := page{r.Fixed(), verdict(r.Uint()), r.Fixed(), r.Bytes(), r.Bytes()}
+	p := page{r.Fixed(), verdict(r.Uint()), r.Bool(), r.Fixed(), r.Bytes(), r.Bytes()}
 	if sum := r.Fixed(); r.Err() != nil || r.More() || sum != xxh3.Hash(content[:len(content)-8]) {
 		return page{}, wire.ErrMalformed
 	}
