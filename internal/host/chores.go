@@ -34,10 +34,11 @@ type Copy struct {
 	Paused         bool
 }
 
-// An Offer is a space that a destination may read, from any checkpoint at Since or later.
+// An Offer is a space that a destination may read, as it is at index Since or any later one.
 type Offer struct {
 	Space store.SpaceID
 	Since uint64
+	Bytes int64 // about
 }
 
 // Chores returns the chores if they have changed since it was last called, and otherwise nil.
@@ -49,13 +50,13 @@ func (h *Host) Chores() *Chores {
 	c := &Chores{Compile: h.compilingInOrder(), Offers: map[grid.MoveID]Offer{}}
 	for move, d := range h.departures {
 		if d.began != 0 {
-			c.Offers[move] = Offer{d.service.space, d.began}
+			c.Offers[move] = Offer{d.service.space, d.began, d.service.sum.Bytes}
 		}
 		c.Reach = append(c.Reach, grid.Registry, d.destination)
 	}
 	for move, old := range h.oldCopies {
 		if old.began != 0 {
-			c.Offers[move] = Offer{old.space, old.began}
+			c.Offers[move] = Offer{Space: old.space, Since: old.began}
 		}
 	}
 	for _, move := range inOrder(h.arrivals) {

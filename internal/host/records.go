@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"meridian/internal/grid"
@@ -30,6 +31,10 @@ const (
 // of them only just after save.
 type records[K recordKey, V recordValue] struct {
 	rows map[K]record[V]
+	// changed lists the unsaved keys, and maybe some that are gone, so that a save needn't read a large
+	// table. Once it is longer than the table it stops growing, and is ignored.
+	changed []K
+	overrun bool
 }
 
 type recordKey interface {
@@ -66,6 +71,9 @@ func (t *records[K, V]) put(s *service, key K, value V) {
 		t.rows = map[K]record[V]{}
 	}
 	r := t.rows[key]
+	if !r.unsaved && !t.overrun && s.leaving == nil {
+		t.changed, t.overrun = append(t.changed, key), len(t.changed) > len(t.rows)
+	}
 	r.value, r.unsaved = value, true
 	if s.leaving != nil {
 		t.write(s, key, &r)
@@ -89,7 +97,12 @@ func (t *records[K, V]) write(s *service, key K, r *record[V]) {
 
 // save writes the records that have changed. With anew it writes all, to an empty space.
 func (t *records[K, V]) save(s *service, anew bool) {
-	for key, r := range t.rows {
+	keys := slices.Values(t.changed)
+	if anew || t.overrun {
+		keys = maps.Keys(t.rows)
+	}
+	for key := range keys {
+		r := t.rows[key]
 		if anew {
 			r.setStored(store.Sum{})
 		}
@@ -98,6 +111,7 @@ func (t *records[K, V]) save(s *service, anew bool) {
 			t.rows[key] = r
 		}
 	}
+	t.changed, t.overrun = t.changed[:0], false
 }
 
 // restore takes a record that is in the store with this sum, or drops one whose sum is empty.

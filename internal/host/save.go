@@ -29,7 +29,7 @@ func (h *Host) Tidy() (done bool) {
 			return true
 		}
 		if s := h.rows[h.tidied].service; s != nil && s.unsaved {
-			records += 4 + s.callers.len() + s.sessions.len() + len(s.outcomes)
+			records += 4 + len(s.callers.changed) + len(s.sessions.changed) + len(s.outcomes)
 			s.save()
 		}
 	}

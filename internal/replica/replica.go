@@ -102,7 +102,8 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.applier = newApplier(r)
 	r.server = &transfer.Server{
-		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), NeedCheckpoint: r.applier.needCheckpoint,
+		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background),
+		NeedCheckpoint: r.applier.needCheckpoint, ReadLive: r.applier.readLive,
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),

@@ -23,6 +23,7 @@ const (
 	// A copy is paced so that nobody notices it, unless its source is overloaded, or it is a whole store,
 	// for want of which a group is short of a replica. Then it may go this many times as fast.
 	urgentSpeed = 6
+	rampTime    = 3 * time.Second // over which the pace rises from a quarter
 )
 
 // A Status is how far a move's copy has got.
@@ -55,6 +56,7 @@ type Puller struct {
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
 	roundTrips map[grid.GroupID]time.Duration // the shortest seen
 	pressedAt  time.Duration                  // when a source last said that it is overloaded
+	busySince  time.Duration
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
@@ -243,10 +245,15 @@ func (p *Puller) sharedRate() int64 {
 	if p.pressedAt != 0 && p.World.Elapsed()-p.pressedAt < time.Second {
 		return urgentSpeed * p.BytesPerSecond
 	}
-	return p.BytesPerSecond
+	// An order starts many copies at once, on many replicas, and most are over in a moment.
+	ramp := min(p.World.Elapsed()-p.busySince, rampTime)
+	return p.BytesPerSecond/4 + p.BytesPerSecond*3/4*int64(ramp/time.Millisecond)/rampTime.Milliseconds()
 }
 
 func (p *Puller) charge(bytes int64) {
+	if now := p.World.Elapsed(); now-p.sharedPace > time.Second {
+		p.busySince = now
+	}
 	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-retryInterval) + timeFor(bytes, p.sharedRate())
 }
 

@@ -13,6 +13,9 @@ import (
 const (
 	imageLease = 40 * time.Second // that an image stays pinned with nobody reading it
 	maxImages  = 16
+	// A space up to this size is read through the cache. An order of many such would otherwise have all
+	// replicas of its sources write their checkpoints at the same moment.
+	liveBytes = 16 << 20
 )
 
 // A Shelf is what a replica has to offer.
@@ -24,7 +27,7 @@ type Shelf struct {
 	Pressed    bool // the group is overloaded
 }
 
-// A Server answers fetches, from checkpoints only, so it never holds up the state machine.
+// A Server answers fetches. It reads from checkpoints where it can, which holds up no state machine.
 type Server struct {
 	Self  grid.NodeID
 	Store *store.Store
@@ -32,6 +35,8 @@ type Server struct {
 	Lane  world.Lane
 	// NeedCheckpoint asks for a checkpoint at an index or later.
 	NeedCheckpoint func(index uint64)
+	// ReadLive reads a page of a move's space as the state machine has it, and calls done on any lane.
+	ReadLive func(move grid.MoveID, from []byte, maxBytes int, done func(pairs, next []byte, ok bool))
 
 	mu     sync.Mutex
 	shelf  Shelf
@@ -63,15 +68,27 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	if err != nil {
 		return
 	}
-	p := page{verdict: unknown}
-	switch {
-	case f.move != 0:
-		p = s.serveMove(&f)
-	case from.Group == s.Self.Group:
-		p = s.serveStore(&f)
+	shelf := s.stocked()
+	answer := func(p page) {
+		p.nonce, p.pressed = f.nonce, shelf.Pressed
+		s.World.Send(from, grid.Bulk, p.frame())
 	}
-	p.nonce, p.pressed = f.nonce, s.stocked().Pressed
-	s.World.Send(from, grid.Bulk, p.frame())
+	switch offer := shelf.Offers[f.move]; {
+	case f.move == 0 && from.Group != s.Self.Group:
+		answer(page{verdict: unknown})
+	case f.move == 0:
+		answer(s.serveStore(&f))
+	case shelf.Checkpoint < offer.Since && offer.Bytes <= liveBytes && !shelf.Leading:
+		s.ReadLive(f.move, f.from, f.maxBytes, func(pairs, next []byte, ok bool) {
+			p := page{pairs: pairs, next: next}
+			if !ok {
+				p.verdict = unknown
+			}
+			s.Lane.Do(func() { answer(p) })
+		})
+	default:
+		answer(s.serveMove(&f))
+	}
 }
 
 func (s *Server) serveMove(f *fetch) page {
