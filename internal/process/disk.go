@@ -3,10 +3,14 @@ package process
 import (
 	"bufio"
 	"errors"
+	"math"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/store"
 )
 
 const (
@@ -16,38 +20,83 @@ const (
 	// wait that long while a checkpoint or a compaction runs.
 	tableStint = 500 * time.Microsecond
 	tableRest  = 100 * time.Microsecond
+
+	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
+	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
+	checkpointFloor  = 48 << 20 // bytes a second
+	checkpointFactor = 4
+	compactionFloor  = 12 << 20
+	compactionFactor = 4
+	inflowMemory     = 10 * time.Second
 )
 
 // Disk returns the real file system, on which the store's tables are written in the background's manner.
-func Disk() vfs.FS { return disk{vfs.Default} }
+func Disk() vfs.FS { return &disk{FS: vfs.Default} }
 
-type disk struct{ vfs.FS }
+type disk struct {
+	vfs.FS
+	reaper reaper
 
-func (d disk) Unwrap() vfs.FS { return d.FS }
+	mu       sync.Mutex
+	inflow   float64 // bytes a second that checkpoints have written
+	inflowAt time.Time
+}
 
-func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// pace counts bytes that were written, and returns how long that should have taken.
+func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inflow, d.inflowAt = d.inflow*math.Exp(-now.Sub(d.inflowAt).Seconds()/inflowMemory.Seconds()), now
+	rate := max(compactionFloor, compactionFactor*d.inflow)
+	switch category {
+	case store.CategoryIntake: // its sender is paced
+		return 0
+	case store.CategoryCheckpoint:
+		d.inflow += float64(bytes) / inflowMemory.Seconds()
+		rate = checkpointFloor + checkpointFactor*d.inflow
+	}
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+func (d *disk) Unwrap() vfs.FS { return d.FS }
+
+func (d *disk) Remove(name string) error {
+	if strings.HasSuffix(name, ".sst") && d.reaper.take(name) {
+		return nil
+	}
+	return d.FS.Remove(name)
+}
+
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := d.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".staged") {
 		return f, err
 	}
-	return &table{File: f, buffer: bufio.NewWriterSize(f, tableBufferBytes), restedAt: time.Now()}, nil
+	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(f, tableBufferBytes), restedAt: time.Now()}, nil
 }
 
 // A table is a file that is written once, from start to end.
 type table struct {
 	vfs.File
+	disk                *disk
+	category            vfs.DiskWriteCategory
+	unpaced             int // bytes since the last rest
 	buffer              *bufio.Writer
 	restedAt, writtenAt time.Time
 }
 
 func (t *table) Write(p []byte) (int, error) {
-	switch now := time.Now(); {
-	case now.Sub(t.writtenAt) > 4*tableStint: // it has been waiting for something else
+	now := time.Now()
+	if now.Sub(t.writtenAt) > 4*tableStint { // it has been waiting for something else
 		t.restedAt = now
-	case now.Sub(t.restedAt) > tableStint:
-		time.Sleep(tableRest)
-		t.restedAt = time.Now()
 	}
+	if worked := now.Sub(t.restedAt); worked > tableStint || t.unpaced >= tableBufferBytes {
+		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint {
+			time.Sleep(max(rest, tableRest))
+		}
+		t.restedAt, t.unpaced = time.Now(), 0
+	}
+	t.unpaced += len(p)
 	n, err := t.buffer.Write(p)
 	t.writtenAt = time.Now()
 	return n, err

@@ -81,7 +81,7 @@ func (c *Checkpoint) write() error {
 		return ErrRestoring
 	}
 	// The state gets a table of its own, which replaces the last one without ever being compacted.
-	state, data := s.newTable(), s.newTable()
+	state, data := s.newTable(CategoryCheckpoint), s.newTable(CategoryCheckpoint)
 	defer state.discard()
 	defer data.discard()
 	c.writeState(state)

@@ -35,7 +35,7 @@ func (s *Store) Intake(sp SpaceID) (*Intake, error) {
 		return nil, err
 	}
 	defer s.leave()
-	in := &Intake{store: s, era: s.era, space: sp, table: s.newTable()}
+	in := &Intake{store: s, era: s.era, space: sp, table: s.newTable(CategoryIntake)}
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
 	if in.err = in.allowed(); in.err == nil {
@@ -71,7 +71,7 @@ func (s *Store) Restore(id uint64) (*Intake, error) {
 	}
 	s.forget()
 	s.machine = machine{cache: newCache(s.cache.budget)}
-	in := &Intake{store: s, era: s.era, whole: true, id: id, table: s.newTable()}
+	in := &Intake{store: s, era: s.era, whole: true, id: id, table: s.newTable(CategoryIntake)}
 
 	unfinished, progress, found, err := s.readProgress(restoreKey)
 	if err != nil {
@@ -81,7 +81,7 @@ func (s *Store) Restore(id uint64) (*Intake, error) {
 		in.progress = progress
 		return in, nil
 	}
-	record := s.newTable()
+	record := s.newTable(CategoryIntake)
 	defer record.discard()
 	record.set(restoreKey, encodeProgress(id, Progress{}))
 	if err := s.ingest(wholeRange, nil, record); err != nil {
@@ -164,7 +164,7 @@ func (in *Intake) add(page, next []byte) error {
 // the pairs' table overlaps no earlier one and can go straight to the last level.
 func (in *Intake) land(p Progress) error {
 	s := in.store
-	record := s.newTable()
+	record := s.newTable(CategoryIntake)
 	defer record.discard()
 	if !in.whole {
 		record.set(arrivalKey(in.space), encodeProgress(0, p))

@@ -12,25 +12,34 @@ import (
 
 const stagedSuffix = ".staged"
 
+// What a table is for, which the file system is told so that it can pace the writing.
+const (
+	CategoryCheckpoint vfs.DiskWriteCategory = "checkpoint"
+	CategoryIntake     vfs.DiskWriteCategory = "intake"
+)
+
 // A table is an SST being built for ingestion. Its file is created by the first write, and its
 // first error is kept for finish. It is written outside the fuse: if the disk is too full
 // for an intake, the store itself has come to no harm.
 type table struct {
-	store  *Store
-	path   string
-	writer *sstable.Writer
-	bytes  int
-	err    error
+	store    *Store
+	category vfs.DiskWriteCategory
+	path     string
+	writer   *sstable.Writer
+	bytes    int
+	err      error
 }
 
-func (s *Store) newTable() *table { return &table{store: s} }
+func (s *Store) newTable(category vfs.DiskWriteCategory) *table {
+	return &table{store: s, category: category}
+}
 
 func (t *table) ready() bool {
 	if t.path == "" {
 		s := t.store
 		t.path = s.fs.PathJoin(s.dir, fmt.Sprintf("%d%s", s.staged.Add(1), stagedSuffix))
 		var f vfs.File
-		if f, t.err = s.fs.Create(t.path, vfs.WriteCategoryUnspecified); t.err == nil {
+		if f, t.err = s.fs.Create(t.path, t.category); t.err == nil {
 			f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 			t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(f), s.tableOptions)
 		}
@@ -74,7 +83,7 @@ func (t *table) discard() {
 		_ = t.finish()
 		_ = t.store.fs.Remove(t.path)
 	}
-	*t = table{store: t.store}
+	*t = *t.store.newTable(t.category)
 }
 
 // ingest is the only way that the store changes. In one durable step it erases a range, if one is
@@ -108,7 +117,7 @@ func (s *Store) ingest(erase pebble.KeyRange, allowed func() error, tables ...*t
 		return err
 	}
 	for _, t := range tables {
-		*t = table{store: s}
+		*t = *s.newTable(t.category)
 	}
 	return nil
 }

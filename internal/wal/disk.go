@@ -16,8 +16,8 @@ const (
 
 	// Truncation frees segments in bursts. Prepare deletes those beyond keptSpares; if it isn't
 	// being called, Flush deletes those beyond maxSpares.
-	keptSpares = 8
-	maxSpares  = 64
+	keptSpares = 32
+	maxSpares  = 96
 
 	// keptBufferBytes bounds the write buffer that is kept between flushes.
 	keptBufferBytes = 4 << 20
