@@ -31,7 +31,8 @@ type arrival struct {
 
 	// These are this replica's own.
 	service *service
-	hollow  bool
+	missing bool // it has no copy
+	hollow  bool // that, or the copy didn't match the last digest
 }
 
 func (h *Host) onExpect(m *control.Expect) {
@@ -110,7 +111,7 @@ func (h *Host) openCopy(a *arrival) {
 		h.env.Fail(err)
 	case !progress.Done:
 		h.env.Note("hollow: no copy")
-		a.hollow = true
+		a.missing, a.hollow = true, true
 	default:
 		a.service.sum = progress.Sum
 		a.service.loadRecords()
@@ -122,7 +123,7 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	if a == nil || a.source != from || !a.copied {
 		return
 	}
-	if !a.hollow {
+	if !a.missing {
 		a.service.applyChanges(m.Pairs)
 	}
 	if m.Check != nil {
@@ -161,11 +162,13 @@ func (s *service) applyChanges(pairs []byte) {
 	}
 }
 
+// compare checks the copy. One that was fetched late may be ahead of the first check, and match the seal.
 func (h *Host) compare(a *arrival, want *control.Seal) {
-	if !a.hollow && a.service.sum != (store.Sum{Digest: want.Digest, Bytes: want.Bytes, Keys: want.Keys}) {
+	hollow := a.missing || a.service.sum != store.Sum{Digest: want.Digest, Bytes: want.Bytes, Keys: want.Keys}
+	if hollow && !a.hollow {
 		h.env.Note("hollow: wrong digest")
-		a.hollow, h.choresChanged = true, true
 	}
+	a.hollow, h.choresChanged = hollow, h.choresChanged || hollow != a.hollow
 }
 
 // takeOver acts on the commit. Calls that came ahead of it are parked, and follow.

@@ -33,7 +33,8 @@ type departure struct {
 
 	// If the journal doesn't shrink, the service earns the right to write by what is sent.
 	slowdown    int
-	credit      int
+	credit      int // in keys, times 1<<maxSlowdown
+	badLooks    int
 	lookAt      grid.Time
 	lastJournal int
 	sentKeys    int // since the last look
@@ -58,7 +59,7 @@ func (s *service) slowed() bool {
 }
 
 func (d *departure) note(key []byte) {
-	d.credit--
+	d.credit -= 1 << maxSlowdown
 	if _, ok := d.noted[string(key)]; !ok {
 		k := string(key)
 		d.noted[k] = struct{}{}
@@ -140,8 +141,7 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		// The freeze ends only when both have answered, so it starts only if both have lately been heard.
 		reachable := facts.GetReachable()
 		mayFreeze := slices.Contains(reachable, uint32(grid.Registry)) && slices.Contains(reachable, uint32(d.destination))
-		fresh := d.fresh
-		spare -= max(0, h.sendChanges(d, fresh+max(spare, 1), mayFreeze)-fresh)
+		spare -= h.sendChanges(d, max(spare, 1), mayFreeze)
 		if d.journal.len() > 0 {
 			wake = min(wake, h.env.Now.Add(2*time.Millisecond))
 		} else if d.stage == level {
@@ -151,21 +151,25 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 	return wake
 }
 
-// sendChanges sends up to limit keys of the journal, and returns how many it sent.
-func (h *Host) sendChanges(d *departure, limit int, mayFreeze bool) (sent int) {
-	s := d.service
+// sendChanges sends as many keys as have been noted since it last did, and as many more as it can spare. It
+// returns what it spent on those, counting a large value as several keys.
+func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) {
+	s, sent := d.service, 0
 	changes := &control.Changes{Move: uint64(d.move)}
-	for ; d.journal.len() > 0 && sent < limit && len(changes.Pairs) < changesBytes; sent++ {
-		key := d.journal.pop()
+	for ; d.journal.len() > 0 && spent < spare && len(changes.Pairs) < changesBytes; sent++ {
+		key, before := d.journal.pop(), len(changes.Pairs)
 		delete(d.noted, key)
 		if key[0] != tagHead {
 			changes.Pairs = s.appendChange(changes.Pairs, []byte(key))
 		}
+		if sent >= d.fresh {
+			spent += 1 + (len(changes.Pairs)-before)>>10
+		}
 	}
 	d.fresh, d.sentKeys, d.sentBytes = 0, d.sentKeys+sent, d.sentBytes+int64(len(changes.Pairs))
-	d.credit = min(0, d.credit+sent>>d.slowdown)
-	if d.journal.len() == 0 {
-		d.credit, d.lastJournal = 0, maxJournalKeys
+	earned := sent << maxSlowdown >> d.slowdown
+	if d.credit = min(d.credit+earned, 4*earned); d.journal.len() == 0 {
+		d.credit, d.lastJournal = max(0, d.credit), maxJournalKeys
 		switch {
 		case d.stage == following:
 			d.stage, changes.Check = checking, h.describe(s, changes)
@@ -181,7 +185,7 @@ func (h *Host) sendChanges(d *departure, limit int, mayFreeze bool) (sent int) {
 	case len(changes.Pairs) > 0:
 		h.env.Streams.Send(d.destination, m.Encode()) // in no hurry
 	}
-	return sent
+	return spent
 }
 
 func (s *service) appendChange(pairs, key []byte) []byte {
@@ -199,6 +203,9 @@ func (h *Host) describe(s *service, changes *control.Changes) *control.Seal {
 // look slows a service by one more step if its journal isn't shrinking.
 func (h *Host) look(d *departure) {
 	keys := d.journal.len()
+	if d.badLooks++; keys < d.lastJournal || d.sentKeys == 0 {
+		d.badLooks = 0
+	}
 	switch {
 	case keys > maxJournalKeys || d.slowdown > maxSlowdown:
 		h.giveUp(d.move, "the service writes faster than it can be copied, even when slowed")
@@ -207,10 +214,9 @@ func (h *Host) look(d *departure) {
 		d.slowdown = 1
 	case d.sentKeys == 0:
 		d.slowdown = 0 // the hold-up is elsewhere, and the callers need not suffer for it
-	case keys >= d.lastJournal:
+	case d.badLooks >= 2: // one may be a hiccup
 		h.env.Note("slowed")
-		d.slowdown++
-		d.credit = 0
+		d.slowdown, d.credit, d.badLooks = d.slowdown+1, 0, 0
 	}
 	if d.stage == following && d.sentKeys > 0 {
 		h.report(d)

@@ -39,6 +39,8 @@ const (
 	maxMailboxBytes    = 32 << 20
 	maxWaitingBytes    = 128 << 20
 
+	maxRepliesBytes = 256 << 20 // with this much in its mailbox, a caller gets no large replies
+
 	minFreeBytes = 256 << 20 // with less on the disk, no service may grow but by an outcome
 	reserveBytes = 64 << 20  // and with less than this, none may make a call, and so get more outcomes
 )

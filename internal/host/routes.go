@@ -42,7 +42,20 @@ func (h *Host) Deliver(message []byte) {
 	} else if sender := wire.Read(rest); !h.knowsSender(grid.ServiceID(sender.Uint()), message) {
 		return
 	}
+	if kind == grid.KindOutcome && len(message) > smallReplyBytes && r.service.mailBytes >= maxRepliesBytes {
+		message = withoutReply(message)
+	}
 	h.post(r.service, message)
+}
+
+// withoutReply is for a caller that has asked for more than it can take: it learns only that its call ran.
+func withoutReply(outcome []byte) []byte {
+	var m grid.Message
+	if m.Decode(outcome) != nil || m.Status != grid.Replied {
+		return outcome
+	}
+	m.Status, m.Body = grid.NoReply, nil
+	return m.Append(nil)
 }
 
 // knowsSender parks a message whose sender is so new that we couldn't route an answer to it.

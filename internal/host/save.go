@@ -213,7 +213,7 @@ func (d *departure) append(b []byte) []byte {
 	for key := range d.journal.all {
 		b = wire.Bytes(b, key)
 	}
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.fresh), d.slowdown), -d.credit), d.lookAt)
+	b = wire.Uint(wire.Int(wire.Uint(wire.Uint(wire.Uint(b, d.badLooks), d.fresh), d.slowdown), int64(d.credit)), d.lookAt)
 	return wire.Uint(wire.Uint(wire.Uint(b, d.lastJournal), d.sentKeys), d.sentBytes)
 }
 
@@ -225,7 +225,7 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	for range r.Count() {
 		d.note(r.Bytes())
 	}
-	d.fresh, d.slowdown, d.credit, d.lookAt = int(r.Uint()), int(r.Uint()), -int(r.Uint()), grid.Time(r.Uint())
+	d.badLooks, d.fresh, d.slowdown, d.credit, d.lookAt = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Int()), grid.Time(r.Uint())
 	d.lastJournal, d.sentKeys, d.sentBytes = int(r.Uint()), int(r.Uint()), int64(r.Uint())
 	if d.service == nil {
 		r.Fail()
@@ -237,16 +237,16 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond)
 	b = wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.copied), a.checkedAt), a.hollow)
-	return appendSum(wire.Uint(wire.Bool(b, a.sealed), a.service.id), a.service.sum)
+	return appendSum(wire.Uint(wire.Bool(wire.Bool(b, a.missing), a.sealed), a.service.id), a.service.sum)
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()),
-		paused: r.Bool(), copied: r.Bool(), checkedAt: r.Uint(), hollow: r.Bool(), sealed: r.Bool(),
+		paused: r.Bool(), copied: r.Bool(), checkedAt: r.Uint(), hollow: r.Bool(), missing: r.Bool(), sealed: r.Bool(),
 		service: &service{host: h, id: grid.ServiceID(r.Uint()), space: arrivedSpace(move), sum: readSum(r)},
 	}
-	if a.copied && !a.hollow {
+	if a.copied && !a.missing {
 		a.service.loadRecords()
 	}
 	h.arrivals[move] = a

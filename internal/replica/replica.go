@@ -36,18 +36,19 @@ const (
 
 // A Replica is a world.Node.
 type Replica struct {
-	cfg     Config
-	world   world.World
-	log     *wal.Log
-	store   *store.Store
-	control world.Lane
-	chore   world.Lane // for the log's spare files, and other small jobs on the disk
-	applier *applier
-	server  *transfer.Server
-	puller  *transfer.Puller
-	stop    sync.Once
-	stopped atomic.Bool
-	health  atomic.Pointer[control.Health]
+	cfg      Config
+	world    world.World
+	log      *wal.Log
+	store    *store.Store
+	control  world.Lane
+	chore    world.Lane // for the log's spare files, and other small jobs on the disk
+	applier  *applier
+	server   *transfer.Server
+	puller   *transfer.Puller
+	stop     sync.Once
+	stopped  atomic.Bool
+	strained atomic.Bool
+	health   atomic.Pointer[control.Health]
 
 	// These belong to the control lane.
 	node       *consensus.Node
@@ -56,6 +57,7 @@ type Replica struct {
 	state      state
 	known      grid.Leadership
 	stoodAt    time.Duration // when it last told the leader its standing
+	calmFlush  time.Duration // the log's flush time while nothing is being copied
 	preparing  bool
 	freeBytes  int64
 	lastRepair string
@@ -107,8 +109,8 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
-		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Took: r.applier.warm,
-		Failed: r.fail, Event: cfg.Event,
+		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Took: r.applier.warm, Strained: r.strained.Load,
+		Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
 	}
 	index, err := r.applier.open()
 	if err == nil {
@@ -390,6 +392,10 @@ func (r *Replica) tick() {
 		r.chore.Do(r.measureDisk)
 		r.applier.lane.Do(r.applier.everySecond)
 	}
+	if len(r.state.chores.Copies) == 0 {
+		r.calmFlush += (r.node.FlushTime() - r.calmFlush) / 32
+	}
+	r.strained.Store(r.node.FlushTime() > r.calmFlush*5/4+100*time.Microsecond)
 	r.ticks++
 	r.settle()
 	r.publishHealth()

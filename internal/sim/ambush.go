@@ -177,10 +177,10 @@ func (s *simulation) sight(move uint64, phase string) bool {
 	return true
 }
 
-// slicesOf skips the header of a grid.FrameSlices: a term, an acknowledgement, a wish and a first number.
+// slicesOf skips the header of a grid.FrameSlices: a term, an acknowledgement, a wish, its urgency and a first number.
 func slicesOf(frame []byte) (slices [][]byte) {
 	r := wire.Read(frame[1:])
-	for range 4 {
+	for range 5 {
 		r.Uint()
 	}
 	for r.More() {

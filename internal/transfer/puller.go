@@ -22,8 +22,9 @@ const (
 	hopelessAfter = 5 * time.Second  // without a page, for a copy that the group is no longer waiting for
 	// A copy is paced so that nobody notices it, unless its source is overloaded, or it is a whole store,
 	// for want of which a group is short of a replica. Then it may go this many times as fast.
-	urgentSpeed = 6
-	rampTime    = 3 * time.Second // over which the pace rises from a quarter
+	urgentSpeed    = 6
+	adjustInterval = 250 * time.Millisecond
+	rampTime       = 3 * time.Second // over which the pace rises from a quarter
 )
 
 // A Status is how far a move's copy has got.
@@ -47,15 +48,21 @@ type Puller struct {
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
 	// Took is shown each page of a move's copy.
-	Took   func(c host.Copy, pairs []byte)
-	Failed func(error)
-	Event  func(name string)
+	Took func(c host.Copy, pairs []byte)
+	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
+	Replacing func()
+	// Strained reports whether the log's flushes are slower than they were before the copies began.
+	Strained func() bool
+	Failed   func(error)
+	Event    func(name string)
 
 	pulls      []*pull
 	restored   func()
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
 	roundTrips map[grid.GroupID]time.Duration // the shortest seen
 	pressedAt  time.Duration                  // when a source last said that it is overloaded
+	bonus      int64
+	adjustedAt time.Duration
 	busySince  time.Duration
 	reportedAt time.Duration
 	timerAt    time.Duration
@@ -161,6 +168,7 @@ func (p *Puller) Restore(atLeast uint64, done func()) {
 
 func (p *Puller) openImage(l *pull, image uint64) bool {
 	l.close()
+	p.Replacing()
 	intake, err := p.Store.Restore(image)
 	if err != nil {
 		p.Failed(err)
@@ -247,12 +255,17 @@ func (p *Puller) sharedRate() int64 {
 	}
 	// An order starts many copies at once, on many replicas, and most are over in a moment.
 	ramp := min(p.World.Elapsed()-p.busySince, rampTime)
-	return p.BytesPerSecond/4 + p.BytesPerSecond*3/4*int64(ramp/time.Millisecond)/rampTime.Milliseconds()
+	return p.BytesPerSecond/4 + p.BytesPerSecond*3/4*int64(ramp/time.Millisecond)/rampTime.Milliseconds() + p.bonus
 }
 
 func (p *Puller) charge(bytes int64) {
 	if now := p.World.Elapsed(); now-p.sharedPace > time.Second {
-		p.busySince = now
+		p.busySince, p.bonus = now, 0
+	} else if now-p.busySince > rampTime && now-p.adjustedAt > adjustInterval {
+		// A long copy goes faster still for as long as the log doesn't feel it.
+		if p.adjustedAt, p.bonus = now, min(p.bonus+p.BytesPerSecond/16, 2*p.BytesPerSecond); p.Strained() {
+			p.bonus /= 2
+		}
 	}
 	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-retryInterval) + timeFor(bytes, p.sharedRate())
 }
