@@ -17,3 +17,9 @@ because what a seed does changes with the code.
 | real processes | Laggards and a minority of rewound replicas outvoted a paused replica that alone had committed entries. 9,309 seeds had not found it. | Old disks are relied on to be few only after a majority has restarted. | `TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica`, and the fault "last holder out of touch" |
 | 1 seed in 9,309 | In a group of 3, one replica diverged while another was behind the log. That one fetched the diverged state, which then was the majority's. | **Not fixed.** Two states that differ can't be decided between, and `docs/guarantees.md` says so. The grid doesn't notice the tie, though, and should report it. | none. Replicas are now made to diverge only where a majority can outvote them; one that falls behind just afterwards could still fail a seed |
 | real processes, 1 call in 144,975 | A request was refused as a gap, and had run. The router counted refusals against attempts, so a stale or repeated one closed an attempt that was alive. The simulation can't see this: its network repeats frames, so its routers refuse nothing that they have sent. | A refusal names its attempt, and closes only that one, once. | `internal/router`: `TestARefusalThatComesTwiceClosesOneAttempt`, `TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute` |
+| a review, then a story | A replica that only fetched a state counted as restarted. With three bad disks that made a majority, so the rule for power cuts applied, and a paused replica's committed entries were lost. | One that has counted since its process started is still believed in elections and fences. | `TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut` |
+| a review | Only a stream's backlog held large replies back. A service that called itself could fill its mailbox with gigabytes, on every replica and again at each replay. | A large reply also needs room in the mailbox of a caller in the same group. | `internal/host`: `TestLargeRepliesDoNotPileUpInAMailbox` |
+| a review | A move could commit to a group that was being sent only its own rows. A service that had called a newer one would then have stopped all of that group's replicas for good. | The rows that it missed go first. | `internal/registry`: `TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService` |
+| a review | A damaged state, kept in case it is the last copy, was deleted as soon as the catch-up began. | It goes when a peer serves the first page. | `TestADamagedStateIsKeptUntilAPeerServesAnother` |
+| a review | A question that came upon a bad block was answered as if the store were empty. | It gets an error. | `internal/machine`: `TestAStoreThatHasFailedGivesNoAnswer` |
+| a review | Each call held in a freeze kept its whole log entry in memory. | Held calls are copied. | none: it changes no answer |

@@ -20,6 +20,7 @@ func TestWhoIsEnough(t *testing.T) {
 		{"a majority that has stayed up", 7, quorum{counted: 4}, true, true},
 		{"a restarted disk doesn't make up a majority", 7, quorum{counted: 3, restarted: 1}, false, false},
 		{"nor do more, while the rest may be up and out of touch", 7, quorum{counted: 3, restarted: 2, blank: 1}, false, false},
+		{"three restarts are no power cut", 7, quorum{counted: 2, restarted: 3}, false, false},
 		{"a power cut that one replica outlasts", 7, quorum{counted: 1, restarted: 4}, false, true},
 		{"a power cut from which all return", 7, quorum{restarted: 7}, true, true},
 		{"a power cut from which five return", 7, quorum{restarted: 5}, false, true},

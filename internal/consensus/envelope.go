@@ -25,7 +25,7 @@ func (e *envelope) frame() []byte {
 		size += 16 + len(entry.Data)
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
-	b = wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank)
+	b = wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady)
 	b = wire.Bool(wire.Uint(wire.Bool(wire.Fixed(b, e.toLife), e.admitted), e.floor), e.hurry)
 	if m == nil {
 		return b
@@ -55,7 +55,7 @@ type fields struct {
 
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
-	e := envelope{standing: standing{r.Fixed(), r.Bool(), r.Bool()}, toLife: r.Fixed(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool()}
+	e := envelope{standing: standing{r.Fixed(), r.Bool(), r.Bool(), r.Bool()}, toLife: r.Fixed(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool()}
 	if e.life == 0 {
 		r.Fail()
 	}

@@ -25,7 +25,7 @@ import (
 //
 // Enough, for a fence and for an election alike, is one of these:
 //
-//   - A majority that counts. This needs no assumption about any disk.
+//   - A majority that counts, or has since its start and only lacks a state. This assumes nothing of any disk.
 //   - Every replica, a majority of them with a disk that isn't known to be bad. The newest log then wins.
 //   - After a power cut, and a short wait for the rest: a majority plus OldDisks, none known to be bad.
 //     Whichever OldDisks of them have forgotten, an honest majority is left. A power cut is a majority
@@ -47,6 +47,7 @@ type standing struct {
 	life       uint64
 	recovering bool
 	blank      bool // it knows that its disk was empty or damaged
+	steady     bool // it has counted since its process started: it may lack a state, but has forgotten nothing
 }
 
 type trust struct {
@@ -67,7 +68,7 @@ type quorum struct{ counted, restarted, blank int }
 
 func (q *quorum) add(s standing) {
 	switch {
-	case !s.recovering:
+	case !s.recovering || s.steady:
 		q.counted++
 	case !s.blank:
 		q.restarted++
@@ -119,7 +120,7 @@ func (n *Node) SetState(applied uint64, fit bool) {
 	}
 	if t.recovering && t.admitted && applied != 0 && t.lag <= caughtUpEntries {
 		n.Event("admitted")
-		t.recovering, t.blank = false, false
+		t.recovering, t.blank, t.steady = false, false, true
 		if n.Log.Damaged() {
 			n.Log.Healed()
 		}

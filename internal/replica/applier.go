@@ -314,7 +314,6 @@ func (a *applier) restore(generation int, atLeast uint64) {
 	r := a.r
 	through([]world.Lane{a.writer, a.lane, r.server.Lane}, func() {
 		r.server.Close()
-		r.discardDamaged()
 		r.puller.Lane.Do(func() {
 			r.puller.Restore(atLeast, func() {
 				a.lane.Do(func() {

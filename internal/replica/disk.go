@@ -20,7 +20,7 @@ var ErrFormat = errors.New("this replica is too old for its data")
 const (
 	logDir     = "log"
 	stateDir   = "state"
-	damagedDir = "state.damaged" // set aside until the replica has healed, in case it is the last copy
+	damagedDir = "state.damaged" // set aside until a peer serves its state, in case it is the last copy
 	damageMark = "damage-found"
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/replica"
+	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 	"meridian/internal/world"
 )
@@ -121,5 +122,75 @@ func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
 		stop := s.keepCalling(services[1], time.Millisecond, witness.Task{})
 		s.expectAborted(id)
 		stop()
+	})
+}
+
+func shortLog() replica.Tuning {
+	t := smallTuning()
+	t.SegmentBytes, t.CheckpointBytes, t.KeepLogBytes = 4<<10, 16<<10, 1<<10
+	return t
+}
+
+// A replica that is only fetching a state has stayed up, and is no sign of a power cut.
+func TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut(t *testing.T) {
+	shape := calm(1, 7)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		holder := g.leader()
+		others := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == holder })
+		laggards, forgetful := others[:3], others[3:]
+
+		mend := s.cutOff(laggards[0])
+		stop := s.keepCalling(keeper, 10*time.Millisecond, witness.Task{Writes: 1})
+		s.pass(5 * time.Second)
+		stop()
+		s.awaitCalls()
+		s.sever(func(_, to grid.NodeID) bool { return to == laggards[0].id && s.reached["event: catch-up begun"] > 0 })
+		mend()
+		s.expectEvent("catch-up begun")
+		s.takeBackups(forgetful)
+
+		for _, m := range laggards {
+			s.cutOff(m)
+		}
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		resume := s.pause(holder)
+		s.rewind(forgetful[0])()
+		s.rewind(forgetful[1])()
+		s.wipe(forgetful[2])()
+		s.MendAll()
+
+		late := s.ask(keeper, witness.Task{Writes: 1})
+		s.pass(20 * time.Second)
+		s.expect(late.outcome == nil, "the group went on without the only replica that has the first call")
+		resume()
+	})
+}
+
+func TestADamagedStateIsKeptUntilAPeerServesAnother(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		stop := s.keepCalling(s.deployOn(0)[0], 10*time.Millisecond, witness.Task{Writes: 1})
+		s.pass(5 * time.Second) // until the log has been cut
+		stop()
+
+		rotten := s.follower(s.groups[0])
+		kept := func() bool {
+			_, err := rotten.disk.Mount().Stat(simdisk.Dir + "/state.damaged")
+			return err == nil
+		}
+		mend := s.cutOff(rotten)
+		s.spoil(rotten, func() {
+			mark, err := rotten.disk.Mount().Create(simdisk.Dir+"/damage-found", "")
+			s.expect(err == nil && mark.Close() == nil, "marking the damage: %v", err)
+		})()
+		s.expectEvent("catch-up begun")
+		s.pass(time.Minute)
+		s.expect(kept(), "the damaged state is gone, and there is no other yet")
+		mend()
+		s.await(patience, s.unreadyReplicas)
+		s.expect(!kept(), "the damaged state outlasts the repair")
 	})
 }
