@@ -76,9 +76,7 @@ func (r *Registry) noteAcks() {
 			g.Acked, g.Owing = acked, false
 		}
 		if g.MissedFrom != 0 && !g.Retired && r.env.Streams.Backlog(grid.GroupID(g.Id)) == 0 {
-			r.sendRows()
-			r.sendTable(g.Id, g.MissedFrom)
-			g.MissedFrom = 0
+			r.sendMissedRows(g)
 		}
 	}
 }

@@ -128,6 +128,9 @@ func (r *Registry) commit(from uint32, p *control.Prepared) {
 	}
 	r.env.Note("registry committed")
 	v, s := m.View, r.services[m.Service-1]
+	if r.backedUp(v.Destination) { // the service's records may name any other, so its owner must know them all
+		r.sendMissedRows(r.group(v.Destination))
+	}
 	r.state.Version++
 	s.Owner, s.MovedAt = v.Destination, int64(r.env.Now)
 	s.Epoch++

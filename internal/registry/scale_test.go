@@ -130,40 +130,59 @@ func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
 	h.found(3, 3)
 	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 3, 0 })), nil))(t)
 	h.apply(h.slice(nil, 2, begun(1, 0)))
-	deploy := func(name string, group uint32, code []byte) *request.Command {
-		return &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{
-			Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: name, Group: &group}},
-		}}}
-	}
 	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deploy("big", 2, bytes.Repeat([]byte("x"), maxBacklogBytes+1)))))
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), maxBacklogBytes+1)))))
 	h.pass(silentAfter)
-	if refusal, ok := errors.AsType[*request.Refusal](h.do(deploy("more", 2, []byte("code")), nil)); !ok || refusal.Code != request.Response_FULL {
+	if refusal, ok := errors.AsType[*request.Refusal](h.do(deployOne("more", 2, []byte("code")), nil)); !ok || refusal.Code != request.Response_FULL {
 		t.Errorf("a deploy to the group gave %v", refusal)
 	}
-	heard := func() (addresses string) {
-		for _, m := range h.told {
-			for _, row := range m.GetRows().GetRows() {
-				if m.to == 2 {
-					addresses += row.Address + " "
-				}
-			}
-		}
-		h.told = nil
-		return addresses
-	}
-	heard()
-	must(0, h.do(deploy("other", 0, []byte("code")), nil))(t)
+	h.heard(2)
+	must(0, h.do(deployOne("other", 0, []byte("code")), nil))(t)
 	h.apply(h.slice(nil, 0, prepared(1)))
-	if got := heard(); got != "s3 " {
+	if got := h.heard(2); got != "s3 " {
 		t.Errorf("while away, it was told of %s", got)
 	}
 	h.twin.restart(t)
 	h.down[2] = false
 	h.acknowledge()
-	if got := heard(); got != "s3 other " {
+	if got := h.heard(2); got != "s3 other " {
 		t.Errorf("when back, it was told of %s", got)
 	}
+}
+
+func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
+	h := newHarness(t, true)
+	h.found(3, 3)
+	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 1, 2 })), nil))(t)
+	h.apply(h.slice(nil, 0, begun(1, 0)))
+	h.down[2] = true
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), maxBacklogBytes+1)))))
+	h.pass(silentAfter)
+	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
+	h.heard(2)
+	h.apply(h.slice(nil, 2, prepared(1)))
+	if got := h.heard(2); got != "callee s1 " {
+		t.Errorf("it was told of %s", got)
+	}
+}
+
+func deployOne(name string, group uint32, code []byte) *request.Command {
+	return &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{
+		Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: name, Group: &group}},
+	}}}
+}
+
+// heard returns the addresses in the rows that a group has been sent since it was last called.
+func (h *harness) heard(group uint32) (addresses string) {
+	for _, m := range h.told {
+		for _, row := range m.GetRows().GetRows() {
+			if m.to == group {
+				addresses += row.Address + " "
+			}
+		}
+	}
+	h.told = nil
+	return addresses
 }
 
 func TestOldResponsesAreForgotten(t *testing.T) {

@@ -60,6 +60,14 @@ func (r *Registry) sendRows() {
 	r.unsent = nil
 }
 
+// sendMissedRows brings a group's table up to date.
+func (r *Registry) sendMissedRows(g *record.Group) {
+	if r.sendRows(); g.MissedFrom != 0 {
+		r.sendTable(g.Id, g.MissedFrom)
+		g.MissedFrom = 0
+	}
+}
+
 // sendTable tells a group the rows of others' services that have changed since a version.
 func (r *Registry) sendTable(group uint32, from uint64) {
 	var rows []*control.Row
