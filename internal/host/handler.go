@@ -18,7 +18,7 @@ var (
 	errTooMuch    = errors.New("the handler wrote or sent too much")
 	errStoreFull  = errors.New("the service has reached its limit of stored bytes")
 	errDiskFull   = errors.New("the group's disks are nearly full: no service may grow")
-	errNoRoom     = errors.New("no room for a large reply toward the caller's group")
+	errNoRoom     = errors.New("no room for a large reply toward the caller")
 	errTickets    = errors.New("too many replies have been put off")
 	errTimers     = errors.New("too many timers, or too large a timer")
 	errBadImport  = errors.New("not a page of an exported service, or the service is not being imported")
@@ -270,10 +270,17 @@ func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
 	return nil
 }
 
-// roomForReply keeps large replies from piling up toward a group that is down.
+// roomForReply keeps large replies from piling up toward a group that is down, or in a mailbox here.
 func (t *handler) roomForReply(to *asker, body []byte) bool {
+	if len(body) <= smallReplyBytes || to.service == 0 {
+		return true
+	}
 	h := t.service.host
-	return len(body) <= smallReplyBytes || to.service == 0 || h.env.Streams.Backlog(h.rows[to.service].Owner) < 2*h.limits.BacklogBytes
+	r := &h.rows[to.service]
+	if r.service != nil {
+		return r.service.mailBytes < maxMailboxBytes+maxGroupBytesToOne
+	}
+	return h.env.Streams.Backlog(r.Owner) < 2*h.limits.BacklogBytes
 }
 
 func (t *handler) Reply(body []byte) error {

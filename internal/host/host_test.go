@@ -84,6 +84,12 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 	case "trap":
 		_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil)
 		return 1, sandbox.ErrTrap
+	case "flood":
+		for range 200 {
+			_ = h.Call([]byte(m.Self), []byte("large"), nil, nil, nil)
+		}
+	case "large":
+		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(make([]byte, grid.MaxBodyBytes))
 	case "slow":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(old)
 	}
@@ -260,6 +266,16 @@ func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
 	}
 }
 
+func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "flood")
+	for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
+		if g.host.waitingBytes > maxWaitingBytes {
+			t.Fatalf("one call has left %d MiB waiting", g.host.waitingBytes>>20)
+		}
+	}
+}
+
 func TestOnlyTheRegistryChangesTheTable(t *testing.T) {
 	g := newBench(t)
 	rows := &control.Rows{Rows: []*control.Row{{Service: 1, Address: "a", Owner: 1, Epoch: 2}}}
@@ -280,6 +296,37 @@ func FuzzInputs(f *testing.F) {
 		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, input)))
 		g.restart()
 		g.wait(time.Hour)
+	})
+}
+
+// FuzzTranscript holds that a transcript is read to its end or refused, and never stops a replica otherwise.
+func FuzzTranscript(f *testing.F) {
+	calls := [][]byte{call(a, 1, 0, "set"), call(a, 2, 1, "trap"), call(b, 3, 0, "defer")}
+	scribe := newBench(f)
+	scribe.host.Record()
+	scribe.stream(1, calls...)
+	whole, _ := scribe.host.Transcribed()
+	f.Add(whole)
+	f.Add(whole[:len(whole)/2])
+	for _, effects := range []handler{
+		{calls: []stagedCall{{pendingCall: pendingCall{callee: far, handler: 1, note: []byte("on")}}}},
+		{replies: []stagedReply{{ticket: 9}}},
+		{timers: []stagedTimer{{name: "set", timer: timer{at: 1}}, {name: "unset", cancel: true}}},
+	} {
+		f.Add(effects.appendEffects(nil, 1))
+	}
+	f.Fuzz(func(t *testing.T, transcript []byte) {
+		g := newBench(t)
+		g.host.Read(transcript)
+		g.stream(1, calls...)
+		_, err := g.host.Transcribed()
+		if slices.Equal(transcript, whole) && (err != nil || g.machine.Trace() != scribe.machine.Trace()) {
+			t.Fatalf("reading differs from running: %v", err)
+		}
+		if err == nil {
+			g.restart()
+			g.wait(time.Hour)
+		}
 	})
 }
 

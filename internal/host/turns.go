@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -8,11 +9,14 @@ import (
 
 // post puts a message in a service's mailbox. A frozen service's mailbox is where its calls are held.
 func (h *Host) post(s *service, message []byte) {
-	s.mail.push(message)
-	h.countMail(s, len(message))
 	if s.frozen() {
 		h.env.Note("held")
 	}
+	if s.frozen() || s.mail.len() > longMailbox {
+		message = slices.Clone(message) // it may wait long, and would keep its whole entry in memory
+	}
+	s.mail.push(message)
+	h.countMail(s, len(message))
 	h.enlist(s)
 }
 

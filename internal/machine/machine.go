@@ -185,8 +185,14 @@ func (m *Machine) Streams() []stream.Update { return m.env.Streams.All() }
 // Lead says whether anyone will send the answers for gateways. Followers don't bother to encode them.
 func (m *Machine) Lead(leading bool) { m.env.leading = leading }
 
-// Answer passes a question to the logic.
-func (m *Machine) Answer(q *control.Question) *control.Report { return m.logic.Answer(q) }
+// Answer passes a question to the logic. A store that has failed reads as empty, which is no answer.
+func (m *Machine) Answer(q *control.Question) *control.Report {
+	report := m.logic.Answer(q)
+	if err := m.env.Store.Err(); err != nil {
+		return &control.Report{Error: err.Error()}
+	}
+	return report
+}
 
 // An Opened entry is one whose header has been read.
 type Opened struct {

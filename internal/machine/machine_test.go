@@ -1,0 +1,108 @@
+package machine
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// An echo sends whatever it is given to group 1, so that the trace depends on all of it.
+type echo struct{ env *Env }
+
+func (e echo) Control(_ grid.GroupID, m *control.Message) { e.env.Tell(1, m) }
+func (e echo) Deliver(message []byte)                     { e.env.Streams.Send(1, message) }
+func (e echo) Request(r Request)                          { e.env.Streams.Send(1, r.Body) }
+func (echo) Advance(*control.Facts) grid.Time             { return grid.Never }
+func (echo) Answer(*control.Question) *control.Report     { return new(control.Report) }
+func (echo) Save() []byte                                 { return nil }
+
+func newStore(t testing.TB) *store.Store {
+	s, err := store.Open(vfs.NewMem(), "state", store.Options{CacheBytes: 1 << 20, BlockCacheBytes: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func loadEcho(env *Env, _ []byte) (Logic, error) { return echo{env}, nil }
+
+func open(t testing.TB, s *store.Store) *Machine {
+	m, err := Open(0, s, loadEcho)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func write(t testing.TB, s *store.Store, c *store.Checkpoint) {
+	if err := c.Write(); err != nil {
+		t.Fatal(err)
+	}
+	s.Finish(c)
+}
+
+func sampleEntry() []byte {
+	call := wire.Bytes(nil, []byte{byte(grid.KindClientCall), 1})
+	order := wire.Bytes(nil, (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: 1}}}).Encode())
+	return Entry(5, &control.Facts{Applied: 3}, Inputs{}.Slice(2, 1, call).Slice(grid.Registry, 1, order).Ack(1, 1).Calls(call).Request(Request{Body: []byte("x")}))
+}
+
+func TestAStoreThatHasFailedGivesNoAnswer(t *testing.T) {
+	s := newStore(t)
+	m := open(t, s)
+	s.Close()
+	if m.Answer(new(control.Question)).Error == "" {
+		t.Error("it answered")
+	}
+}
+
+// FuzzEntry holds that an entry which opens also applies, and does the same after a restart as without one.
+func FuzzEntry(f *testing.F) {
+	f.Add(sampleEntry())
+	f.Add([]byte{})
+	f.Add([]byte{entryFormat + 1})
+	f.Add(Entry(1, nil, Inputs{}.Slice(grid.Gateways, 1, nil).Ack(grid.Gateways, 1), Inputs{0}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entry, err := OpenEntry(data)
+		if err != nil {
+			return
+		}
+		apply := func(m *Machine) uint64 {
+			if _, err := m.Apply(entry); err != nil {
+				t.Fatal(err)
+			}
+			return m.Trace()
+		}
+		s := newStore(t)
+		m := open(t, s)
+		apply(m)
+		write(t, s, m.Cut())
+		if apply(m) != apply(open(t, s)) {
+			t.Fatal("a restart changed what the entry does")
+		}
+	})
+}
+
+func FuzzOpen(f *testing.F) {
+	s := newStore(f)
+	m := open(f, s)
+	entry, _ := OpenEntry(sampleEntry())
+	_, _ = m.Apply(entry)
+	write(f, s, m.Cut())
+	_, saved, _ := s.Saved()
+	f.Add(saved)
+	f.Add(saved[:len(saved)/2])
+	f.Fuzz(func(t *testing.T, saved []byte) {
+		s := newStore(t)
+		write(t, s, s.Cut(2, [][]byte{saved}))
+		if m, err := Open(0, s, loadEcho); err == nil {
+			_, _ = m.Apply(entry)
+		}
+	})
+}

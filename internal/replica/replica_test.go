@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sim/simworld"
+	"meridian/internal/wire"
+)
+
+// What replicas do together is told as stories in package sim. Here they are fed frames that none would send.
+
+// A trio is group 0, alone in its universe.
+type trio struct {
+	*simworld.Universe
+	replicas []*Replica
+}
+
+func newTrio(t *testing.T) *trio {
+	g := &trio{Universe: simworld.New(1)}
+	g.Weather = simworld.Calm
+	tuning := DefaultTuning()
+	tuning.CacheBytes, tuning.BlockCacheBytes, tuning.SegmentBytes, tuning.Direct = 1<<20, 1<<20, 32<<10, false
+	for i := range uint16(3) {
+		cfg := Config{
+			Self: grid.NodeID{Index: i}, Replicas: 3, FS: vfs.NewMem(), Dir: "replica", Log: slog.New(slog.DiscardHandler),
+			Tuning: tuning, Stopped: func(err error) { t.Errorf("replica %d has stopped: %v", i, err) },
+		}
+		if err := Format(cfg); err != nil {
+			t.Fatal(err)
+		}
+		life := g.NewLife(cfg.Self, new(simworld.Hardware))
+		r, err := Open(cfg, life)
+		if err != nil {
+			t.Fatal(err)
+		}
+		life.Listen(r)
+		t.Cleanup(func() {
+			life.End()
+			r.Close()
+		})
+		g.replicas = append(g.replicas, r)
+	}
+	g.pass(time.Second)
+	return g
+}
+
+func (g *trio) pass(d time.Duration) {
+	for deadline := g.Now() + d; g.Step(deadline); {
+	}
+}
+
+// fuzzFrames holds that a group goes on, whatever its replicas are sent in one kind of frame.
+func fuzzFrames(f *testing.F, kind grid.FrameKind, from grid.GroupID, seeds ...[]byte) {
+	for _, seed := range seeds {
+		f.Add(seed)
+		f.Add(seed[:len(seed)/2])
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		g, frame := newTrio(t), append([]byte{byte(kind)}, content...)
+		for i, r := range g.replicas {
+			if i == 0 && r.leader == nil {
+				t.Fatal("replica 0 doesn't lead")
+			}
+			// The last is spared, since a replica that is told that it has diverged needs a peer's state.
+			if i < len(g.replicas)-1 {
+				r.Receive(grid.NodeID{Group: from, Index: 2}, frame)
+				r.Receive(grid.NodeID{Group: from, Index: 2}, frame)
+			}
+		}
+		g.pass(10 * time.Second)
+		for _, r := range g.replicas {
+			if h := r.Health(); !h.Ready {
+				t.Fatalf("replica %v waits for %s", r.cfg.Self, h.WaitingFor)
+			}
+		}
+	})
+}
+
+func FuzzSlices(f *testing.F) {
+	header := func(acked, want, number uint64) []byte {
+		return wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(nil, 2), acked), want), true), number)
+	}
+	slice := wire.Bytes(nil, (&grid.Message{Kind: grid.KindCall, To: 1, Epoch: 1, From: 2, Number: 1}).Append(nil))
+	fuzzFrames(f, grid.FrameSlices, 1, wire.Bytes(wire.Bytes(header(0, 0, 1), slice), slice), wire.Bytes(header(9, 5, 7), slice))
+}
+
+func FuzzStanding(f *testing.F) {
+	fuzzFrames(f, grid.FrameStanding, 0,
+		control.Append(nil, &control.Standing{Applied: 2, Trace: 7, Sound: true, Clock: -1, Copied: []uint64{1}, Copying: []*control.Progress{{}}}),
+		control.Append(nil, &control.Standing{Applied: 2, Diverged: true}))
+}
+
+func FuzzTranscripts(f *testing.F) {
+	some := []transcript{{index: 9, before: 1, digest: 2, data: []byte("x")}, {index: 2}}
+	fuzzFrames(f, grid.FrameTranscripts, 0, transcriptsFrame(true, some)[1:], transcriptsFrame(false, some)[1:])
+}
+
+func FuzzQuestions(f *testing.F) {
+	ask := func(q *control.Question) []byte { return control.Append(wire.Fixed(nil, 1), q) }
+	fuzzFrames(f, grid.FrameAsk, grid.Gateways,
+		ask(&control.Question{Kind: &control.Question_Health{Health: true}}),
+		ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{Services: []uint32{7}}}}),
+		ask(&control.Question{Kind: &control.Question_Export{Export: &control.ExportQuestion{Service: 1}}}))
+}
