@@ -39,6 +39,7 @@ const (
 	maxMailboxBytes    = 32 << 20
 	maxWaitingBytes    = 128 << 20
 
+	longMailbox     = 1024      // messages
 	maxRepliesBytes = 256 << 20 // with this much in its mailbox, a caller gets no large replies
 
 	minFreeBytes = 256 << 20 // with less on the disk, no service may grow but by an outcome

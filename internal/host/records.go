@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -97,11 +98,16 @@ func (t *records[K, V]) write(s *service, key K, r *record[V]) {
 
 // save writes the records that have changed. With anew it writes all, to an empty space.
 func (t *records[K, V]) save(s *service, anew bool) {
-	keys := slices.Values(t.changed)
 	if anew || t.overrun {
-		keys = maps.Keys(t.rows)
+		// The order of writes decides what the cache evicts, and so when checkpoints come: a simulation needs it fixed.
+		t.changed = slices.AppendSeq(t.changed[:0], maps.Keys(t.rows))
+		var a, b []byte
+		slices.SortFunc(t.changed, func(x, y K) int {
+			a, b = x.appendKey(a[:0]), y.appendKey(b[:0])
+			return bytes.Compare(a, b)
+		})
 	}
-	for key := range keys {
+	for _, key := range t.changed {
 		r := t.rows[key]
 		if anew {
 			r.setStored(store.Sum{})

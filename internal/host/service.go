@@ -1,6 +1,9 @@
 package host
 
 import (
+	"maps"
+	"slices"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/sandbox"
@@ -139,9 +142,9 @@ func (s *service) saveRecords(anew bool) {
 	s.tickets.save(s, anew)
 	s.sessions.save(s, anew)
 	s.timers.save(s, anew)
-	for id, value := range s.outcomes {
+	for _, id := range slices.SortedFunc(maps.Keys(s.outcomes), clientCallID.compare) {
 		s.host.key = id.appendKey(s.host.key[:0])
-		s.write(s.host.key, value, store.Sum{})
+		s.write(s.host.key, s.outcomes[id], store.Sum{})
 	}
 	s.outcomes = nil
 }
