@@ -42,8 +42,8 @@ type leader struct {
 	urgent      bool      // so is some input
 	proposedAt  time.Duration
 	crowdedAt   time.Duration // when an input last found another ahead of it
-	commitTime  time.Duration // smoothed
-	timed       uint64        // an entry whose commit is being timed
+	commitTime  time.Duration
+	timed       uint64 // an entry whose commit is being timed
 	timedAt     time.Duration
 	timerAt     time.Duration
 
@@ -71,6 +71,7 @@ func (l *leader) onOutput(out *machine.Output) {
 	l.wake = out.Wake
 	l.facts.saw(out.Now)
 	l.backlogged = out.Wake <= out.Now
+	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
 	l.courier.update(out.Streams)
 	for _, f := range out.Frames {
@@ -117,7 +118,7 @@ func (l *leader) propose() bool {
 	r := l.r
 	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
 	if l.timed != 0 && commit >= l.timed {
-		l.commitTime, l.timed = l.commitTime+(now-l.timedAt-l.commitTime)/16, 0
+		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
 	}
 	if l.facts.offset == 0 || last-commit >= maxUncommitted || commit >= r.state.applied+maxUnapplied || commit > l.facts.majorityApplied+maxFollowerLag {
 		return false
@@ -149,6 +150,15 @@ func (l *leader) propose() bool {
 		l.timed, l.timedAt = last+1, now
 	}
 	return true
+}
+
+// lowQuantile follows the shorter of its samples. On one core a commit is often seen late, behind the entry
+// before, and that says nothing of what commits cost.
+func lowQuantile(estimate, sample time.Duration) time.Duration {
+	if sample < estimate {
+		return estimate + (sample-estimate)/4
+	}
+	return estimate + (sample-estimate)/64
 }
 
 // gap is the least time between the last entry and the next.
@@ -218,7 +228,7 @@ func (l *leader) tick() {
 	l.courier.tick()
 	l.facts.review()
 	l.appointScribe()
-	l.budget.adjust(r.world.Elapsed())
+	l.budget.adjust(r.world.Elapsed(), l.commitTime)
 	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
 	if !r.fit() || stuck || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
@@ -244,6 +254,7 @@ func (l *leader) handOver() {
 type budget struct {
 	work       time.Duration
 	spent      bool // by some entry, with calls left waiting
+	entries    int
 	busy       time.Duration
 	lookedAt   time.Duration
 	lookedBusy time.Duration
@@ -251,12 +262,15 @@ type budget struct {
 
 const maxWork = 48 * time.Millisecond
 
-func (b *budget) adjust(now time.Duration) {
-	switch share := float64(b.busy-b.lookedBusy) / float64(now-b.lookedAt+1); {
-	case b.spent && share < 0.8:
-		b.work = min(max(b.work, host.DefaultWork)*3/2, maxWork)
-	case !b.spent || share > 0.9:
+func (b *budget) adjust(now, commitTime time.Duration) {
+	busy := b.busy - b.lookedBusy
+	// An entry that outlasts a commit leaves the lane no need to wait: if it is idle, the core is.
+	long := busy/time.Duration(max(1, b.entries)) > 2*max(commitTime, host.DefaultWork)
+	switch share := float64(busy) / float64(now-b.lookedAt+1); {
+	case !b.spent || long || share > 0.9:
 		b.work = b.work * 7 / 8
+	case share < 0.8:
+		b.work = min(max(b.work, host.DefaultWork)*5/4, maxWork)
 	}
-	b.spent, b.lookedAt, b.lookedBusy = false, now, b.busy
+	b.spent, b.entries, b.lookedAt, b.lookedBusy = false, 0, now, b.busy
 }
