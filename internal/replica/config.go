@@ -59,7 +59,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		CacheBytes:         512 << 20,
-		BlockCacheBytes:    32 << 20,
+		BlockCacheBytes:    48 << 20,
 		SegmentBytes:       4 << 20,
 		Direct:             true,
 		CheckpointBytes:    64 << 20,

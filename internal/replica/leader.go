@@ -17,7 +17,7 @@ const (
 	entryBytes     = 1 << 20  // at which a batch is closed
 	maxQueuedBytes = 16 << 20 // past which inputs are dropped, to be sent again
 	maxUncommitted = 4        // entries
-	minGap         = 2 * time.Millisecond
+	minGap         = time.Millisecond
 	maxGap         = 12 * time.Millisecond
 	crowdMemory    = 50 * time.Millisecond
 	// maxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog
@@ -170,7 +170,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	case hurried:
 		return minGap
 	}
-	return min(max(l.commitTime, minGap), maxGap)
+	return min(max(l.commitTime*3/2, minGap), maxGap)
 }
 
 // due says when the next entry is wanted, if at all.

@@ -56,7 +56,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	for i := range p.Levels {
 		p.Levels[i] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
-			IndexBlockSize: 256 << 10,
+			IndexBlockSize: 8 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
