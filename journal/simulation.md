@@ -32,6 +32,24 @@ The package comment of `internal/sim` says what a run does.
 - Two stories left their own premise to chance, and stopped reaching it when the system got faster: the writer
   was no longer slowed, and no call to self was left to forward. Their loads were raised.
 
+## Tests changed after a failure
+
+Each was reviewed by someone who didn't write the change.
+
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| `dccd703`: a replica diverges only where a majority can outvote it | **No.** Seed 495 showed a real fault: a catch-up copied a diverged state, which then outvoted the good one. Two states can't be decided between, but the group could wait and say so. | **No.** It leaves out 5 of the 39 divergences that seeds 1 to 300 would have armed (at `c432c30`). The guarantee was narrowed to match, and the fault is still there. To close it, serve a whole state only from a checkpoint whose trace a majority has had, and take the condition out again. |
+| `ee8a725`: lines are compared once their entry is applied | Yes. An abandoned entry has no effect, so its lines are no fork. | Yes. Every line of every applied entry is still compared, and the two mutants that fork are still caught. |
+| `035bd7c`, `ee8a725`: two more minutes for a reply, once a full disk had stopped a handler | **No.** Outcomes and timers really were lost. | **It was not.** `8e7457e` took this out, with the excuse that it served. |
+| `035bd7c`: the diaries get those minutes too, if a task never replies | Yes. The deadline of such a reply is longer than the old wait. | Yes in what it checks. The longer wait applies to all calls of that run. |
+| `035bd7c`: a replica that has stopped itself writes no lines | Yes: its entry is abandoned. `ee8a725` replaced this. | Yes. The same commit stopped excusing replicas that stop near a diverged one. |
+| `8e7457e`: heavier loads for the slowed writer and the calls to self | Yes. With the old loads at that commit, each fails only at its premise ("slowed", "forwarded"), and passes all else. | Yes. No check changed. |
+| `8e7457e`: full disks have 1 to 256 MiB free, not 1 KiB to 32 MiB | It was narrow. The disk only reports the figure, and all of the old ones were below the reserve. | Yes. It now reaches both thresholds, though one draw in nine is no shortage. |
+| `c166f2c`: a row of `TestWhoIsEnough` | Yes. It demanded that 3 steady and 2 restarted replicas go on, which is how entries were lost. | Stricter. A row for the boundary, 3 restarts, has been added. |
+| `2b05cf7`: the ambushes skip one more field of a frame | Yes. The frame had gained one in `5d1b826`. | Yes. In between, stories failed but seeds passed without seeing the phases, so runs at those commits don't count. |
+
+What was done to the stories before they were first committed, in `035bd7c`, left no trace to review.
+
 ## Runs
 
 | commit | seeds | failed | simulated | calls checked | moves done, aborted |
