@@ -44,7 +44,8 @@ type departure struct {
 type departureStage uint8
 
 const (
-	copying   departureStage = iota // the destination's replicas are reading the space
+	queued    departureStage = iota // Begin has come, and waits for an entry with time for it
+	copying                         // the destination's replicas are reading the space
 	following                       // the journal is being sent
 	checking                        // it has run dry once, and the destination is comparing digests
 	level                           // the digests match: the next batch that empties the journal is the seal
@@ -74,13 +75,16 @@ func (h *Host) onBegin(m *control.Begin) {
 		h.giveUp(grid.MoveID(m.Move), "the source doesn't run the service")
 		return
 	}
+	move := grid.MoveID(m.Move)
+	h.departures[move] = &departure{move: move, service: h.rows[id].service, destination: grid.GroupID(m.Destination), noted: map[string]struct{}{}}
+}
+
+// begin starts the journal, and returns about how many records that has written or read.
+func (h *Host) begin(d *departure) (records int) {
 	h.env.Note("source began")
-	s := h.rows[id].service
+	s := d.service
 	s.save()
-	d := &departure{
-		move: grid.MoveID(m.Move), service: s, destination: grid.GroupID(m.Destination),
-		began: h.env.Index, noted: map[string]struct{}{}, lookAt: h.env.Now,
-	}
+	d.stage, d.began, d.lookAt = copying, h.env.Index, h.env.Now
 	small := s.sum.Bytes <= h.limits.SmallBytes
 	if small {
 		d.began = 0 // nobody will read its space
@@ -89,8 +93,9 @@ func (h *Host) onBegin(m *control.Begin) {
 			return true
 		})
 	}
-	s.leaving, h.departures[d.move], h.choresChanged = d, d, true
-	h.tellRegistry(&control.Message{Kind: &control.Message_Begun{Begun: &control.Begun{Move: m.Move, Bytes: s.sum.Bytes, Small: small}}})
+	s.leaving, h.choresChanged = d, true
+	h.tellRegistry(&control.Message{Kind: &control.Message_Begun{Begun: &control.Begun{Move: uint64(d.move), Bytes: s.sum.Bytes, Small: small}}})
+	return 16 + s.callers.len() + s.sessions.len() + s.pending.len() + d.journal.len()
 }
 
 func (h *Host) giveUp(move grid.MoveID, reason string) {
@@ -122,8 +127,16 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 	wake := grid.Never
 	spare := int(min(h.env.Now.Sub(h.pumpedAt), 16*time.Millisecond) * changesPerMs / time.Millisecond)
 	h.pumpedAt = h.env.Now
+	begun := 0
 	for _, move := range inOrder(h.departures) {
 		d := h.departures[move]
+		if d.stage == queued && begun >= beginRecords {
+			wake = min(wake, h.env.Now.Add(time.Millisecond))
+			continue
+		}
+		if d.stage == queued {
+			begun += h.begin(d)
+		}
 		if d.stage == frozen {
 			continue
 		}

@@ -126,7 +126,7 @@ func (h *Host) stuck() (reasons []string) {
 		switch {
 		case d.stage == frozen && h.env.Now.Sub(d.frozenAt) > time.Second:
 			reasons = append(reasons, name+" is frozen, and waits for the registry's decision")
-		case d.stage != copying && h.env.Streams.Waited(d.destination) > time.Second:
+		case d.stage > copying && h.env.Streams.Waited(d.destination) > time.Second:
 			reasons = append(reasons, fmt.Sprintf("%s waits for group %v to take its changes", name, d.destination))
 		case d.stage == level && h.env.Streams.Waited(grid.Registry) > time.Second:
 			reasons = append(reasons, name+" won't freeze until the registry answers")

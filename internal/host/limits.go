@@ -59,6 +59,7 @@ const (
 const (
 	changesBytes   = 256 << 10 // of one Changes message, and so of what is sent in a freeze
 	changesPerMs   = 16        // keys of old journal that a group sends, beyond keeping up with new writes
+	beginRecords   = 1024      // that one entry spends on beginning moves: an order of hundreds is spread over many
 	maxJournalKeys = 1 << 21
 	paceInterval   = 250 * time.Millisecond // between looks at whether the journal is shrinking
 	maxSlowdown    = 10                     // steps, each of which halves a service's share

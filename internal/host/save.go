@@ -231,7 +231,9 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 		r.Fail()
 		return
 	}
-	d.service.leaving, h.departures[move] = d, d
+	if h.departures[move] = d; d.stage != queued {
+		d.service.leaving = d
+	}
 }
 
 func (a *arrival) append(b []byte) []byte {

@@ -49,7 +49,7 @@ type change struct {
 const changeBytes = int(unsafe.Sizeof(change{}))
 
 func newCache(budget int) *cache {
-	return &cache{ring: newRing(budget), index: newIndex(), gaps: gaps{}, budget: budget, dirty: newGeneration(1, 0)}
+	return &cache{ring: newRing(budget), index: newIndex(budget), gaps: gaps{}, budget: budget, dirty: newGeneration(1, 0)}
 }
 
 func newGeneration(epoch uint32, expected int) *generation {
@@ -68,8 +68,9 @@ type place struct {
 
 func (c *cache) find(sp SpaceID, key []byte) place {
 	hash := c.index.hash(sp, key)
-	for i := c.index.home(hash); ; i = c.index.after(i) {
-		cell := c.index.cells[i]
+	shard := c.index.of(hash)
+	for i := shard.home(hash); ; i = shard.after(i) {
+		cell := shard.cells[i]
 		if cell.address == 0 {
 			return place{hash: hash}
 		}
@@ -145,10 +146,10 @@ func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
 	copy(r.key(), key)
 	copy(r.value(), value)
 	if old.record == nil {
-		c.index.insert(old.hash, a)
+		c.index.of(old.hash).insert(old.hash, a)
 	} else {
 		old.dead = true
-		c.index.move(old.hash, old.address, a)
+		c.index.of(old.hash).move(old.hash, old.address, a)
 	}
 	return place{r, a, old.hash}
 }
@@ -184,7 +185,7 @@ func (c *cache) sweep(number int, keepHot bool) {
 		}
 		p := place{r, a, c.index.hash(r.space, r.key())}
 		if !c.isDirty(r) && !c.isFrozen(r) && !(r.hot && keepHot) {
-			c.index.remove(p.hash, a)
+			c.index.of(p.hash).remove(p.hash, a)
 			continue
 		}
 		moved := c.replace(p, r.space, r.key(), r.value())

@@ -2,7 +2,13 @@ package store
 
 import "hash/maphash"
 
-const minIndexBits = 6
+const (
+	minIndexBits = 6
+	// A large cache's index is in shards that grow one by one. As one table, it held up the machine lane
+	// for 30 ms when it doubled at half a million keys.
+	indexShards  = 256
+	shardedBytes = 16 << 20
+)
 
 // An index finds records by key: an open-addressed table with linear probing. A cell holds 32 bits
 // of the hash beside the address, so a lookup usually touches one cell and one record, and growing
@@ -11,10 +17,14 @@ const minIndexBits = 6
 // The seed is random so that a service can't choose keys that collide. Nothing that can be
 // observed depends on it, not even which records are evicted.
 type index struct {
+	shards []shard // by a hash's low bits
+	seed   maphash.Seed
+}
+
+type shard struct {
 	cells []cell
 	shift uint // a hash's top bits are its home
 	count int
-	seed  maphash.Seed
 }
 
 type cell struct {
@@ -22,19 +32,28 @@ type cell struct {
 	address address
 }
 
-func newIndex() index {
-	return index{cells: make([]cell, 1<<minIndexBits), shift: 32 - minIndexBits, seed: maphash.MakeSeed()}
+func newIndex(budget int) index {
+	x := index{shards: make([]shard, 1), seed: maphash.MakeSeed()}
+	if budget >= shardedBytes {
+		x.shards = make([]shard, indexShards)
+	}
+	for i := range x.shards {
+		x.shards[i] = shard{cells: make([]cell, 1<<minIndexBits), shift: 32 - minIndexBits}
+	}
+	return x
 }
+
+func (x *index) of(hash uint32) *shard { return &x.shards[int(hash)&(len(x.shards)-1)] }
 
 func (x *index) hash(sp SpaceID, key []byte) uint32 {
 	return uint32((maphash.Bytes(x.seed, key) ^ uint64(sp)) * 0x9e3779b97f4a7c15 >> 32)
 }
 
-func (x *index) home(hash uint32) int { return int(hash >> x.shift) }
-func (x *index) after(i int) int      { return (i + 1) & (len(x.cells) - 1) }
+func (x *shard) home(hash uint32) int { return int(hash >> x.shift) }
+func (x *shard) after(i int) int      { return (i + 1) & (len(x.cells) - 1) }
 
 // position returns the cell that holds an address, or the first free one if the address is 0.
-func (x *index) position(hash uint32, a address) int {
+func (x *shard) position(hash uint32, a address) int {
 	i := x.home(hash)
 	for x.cells[i].address != a {
 		i = x.after(i)
@@ -42,14 +61,14 @@ func (x *index) position(hash uint32, a address) int {
 	return i
 }
 
-func (x *index) insert(hash uint32, a address) {
+func (x *shard) insert(hash uint32, a address) {
 	if x.count++; x.count > len(x.cells)/8*5 {
 		x.grow()
 	}
 	x.cells[x.position(hash, 0)] = cell{hash, a}
 }
 
-func (x *index) grow() {
+func (x *shard) grow() {
 	old := x.cells
 	x.cells, x.shift = make([]cell, 2*len(old)), x.shift-1
 	for _, c := range old {
@@ -59,10 +78,10 @@ func (x *index) grow() {
 	}
 }
 
-func (x *index) move(hash uint32, from, to address) { x.cells[x.position(hash, from)].address = to }
+func (x *shard) move(hash uint32, from, to address) { x.cells[x.position(hash, from)].address = to }
 
 // remove closes the gap that it leaves, so that lookups never wade through deleted cells.
-func (x *index) remove(hash uint32, a address) {
+func (x *shard) remove(hash uint32, a address) {
 	gap, mask := x.position(hash, a), len(x.cells)-1
 	for i := x.after(gap); x.cells[i].address != 0; i = x.after(i) {
 		if (i-x.home(x.cells[i].hash))&mask >= (i-gap)&mask {
