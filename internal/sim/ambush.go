@@ -40,6 +40,7 @@ type watch struct {
 	moves    map[uint64]*sighting
 	copying  []*sighting // those whose first fetch is awaited
 	ambushes []*ambush
+	promptly string // a phase whose traps never wait: a story needs them shut before the next
 }
 
 type sighting struct {
@@ -167,7 +168,11 @@ func (s *simulation) sight(move uint64, phase string) bool {
 	m.phases = append(m.phases, phase)
 	s.say("move %d: %s", move, phase)
 	// The sender is in the middle of a function, so the trap shuts just after it, or a moment later.
-	s.After(pick(s.Rand, 0, 0, s.Between(100*time.Microsecond, 5*time.Millisecond)), func() {
+	delay := pick(s.Rand, 0, 0, s.Between(100*time.Microsecond, 5*time.Millisecond))
+	if phase == s.watch.promptly {
+		delay = 0
+	}
+	s.After(delay, func() {
 		for _, a := range slices.Clone(s.watch.ambushes) {
 			if a.phase == phase && a.spring(m) {
 				s.watch.ambushes = slices.DeleteFunc(s.watch.ambushes, func(other *ambush) bool { return other == a })

@@ -210,10 +210,13 @@ func TestACancelWorksInEveryPhaseBeforeTheCommit(t *testing.T) {
 				stop := s.keepCalling(mover, 3*time.Millisecond, witness.Task{Keys: 50, Writes: 2})
 
 				// The destination can't tell the registry that it is prepared, so the cancel isn't too late.
+				// An early cancel may come before Expect, and then the trap must not catch the second attempt.
 				mend := func() {}
-				if phase != phaseBegin {
-					s.when(phaseExpect, func(*sighting) { mend = s.cutLinks(1, grid.Registry) })
-				}
+				s.when(phaseExpect, func(m *sighting) {
+					if m.move == 1 {
+						mend = s.cutLinks(1, grid.Registry)
+					}
+				})
 				s.when(phase, func(m *sighting) { s.cancelMove(m.move) })
 				m := s.expectAborted(s.startMove(mover, 1))
 				s.expect(strings.Contains(m.AbortReason, "cancel"), "the reason is %q", m.AbortReason)

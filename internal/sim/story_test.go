@@ -134,6 +134,7 @@ func (s *simulation) cutLinks(from, to grid.GroupID) (mend func()) {
 
 // freeze starts a move, and keeps the registry from hearing that it is prepared until thaw is called.
 func (s *simulation) freeze(c *service, destination grid.GroupID) (id uint64, thaw func()) {
+	s.watch.promptly = phaseFrozen
 	s.when(phaseFrozen, func(*sighting) { thaw = s.cutLinks(destination, grid.Registry) })
 	id = s.startMove(c, destination)
 	s.awaitPhase(id, phasePrepared)
