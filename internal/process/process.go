@@ -112,7 +112,12 @@ func (l *lane) After(d time.Duration, f func()) {
 	}
 }
 
-func (l *lane) Do(f func()) {
+func (l *lane) Do(f func()) { l.do(f, true) }
+
+// HandOff serves world.HandOff.
+func (l *lane) HandOff(f func()) { l.do(f, false) }
+
+func (l *lane) do(f func(), here bool) {
 	l.mu.Lock()
 	if l.world.stopped.Load() {
 		l.mu.Unlock()
@@ -121,8 +126,15 @@ func (l *lane) Do(f func()) {
 	if l.inline && !l.running {
 		l.running = true
 		l.mu.Unlock()
-		f()
-		l.drain(maxCapture)
+		if here {
+			f()
+			l.drain(maxCapture)
+		} else {
+			go func() {
+				f()
+				l.drain(0)
+			}()
+		}
 		return
 	}
 	l.queue = append(l.queue, f)

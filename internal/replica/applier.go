@@ -39,6 +39,7 @@ type applier struct {
 	transcripts
 	busy        time.Duration
 	sampledAt   time.Duration
+	loaded      bool // for more than half of the last second
 	sampledBusy time.Duration
 }
 
@@ -193,7 +194,11 @@ func (a *applier) report(chores *host.Chores, output *machine.Output) {
 	if a.host != nil {
 		p.work = a.host.Work()
 	}
-	a.r.control.Do(func() { a.r.onProgress(p) })
+	if output != nil && a.leader != nil && a.loaded {
+		world.HandOff(a.r.control, func() { a.r.onProgress(p) }) // a leader's sending is a tenth of its lane
+	} else {
+		a.r.control.Do(func() { a.r.onProgress(p) })
+	}
 }
 
 // waitsForCopy holds back an entry that counts on a copy which this replica is still fetching.
@@ -342,6 +347,7 @@ func (a *applier) everySecond() {
 	now := a.r.world.Elapsed()
 	if period := now - a.sampledAt; a.host != nil && period > time.Second/2 {
 		a.host.Sample(period, min(1, float64(a.busy-a.sampledBusy)/float64(period)))
+		a.loaded = a.busy-a.sampledBusy > period/2
 		a.sampledBusy, a.sampledAt = a.busy, now
 	}
 	a.maybeCheckpoint()

@@ -65,7 +65,7 @@ func DefaultTuning() Tuning {
 		CheckpointBytes:    64 << 20,
 		CheckpointAge:      20 * time.Second,
 		KeepLogBytes:       256 << 20,
-		ScribeAbove:        0.004,
+		ScribeAbove:        0.01,
 		PageBytes:          256 << 10,
 		CopyBytesPerSecond: 48 << 20,
 	}

@@ -14,7 +14,7 @@ const (
 	flightBytes = 4 << 20 // sent to one group and not acknowledged
 	// frameCost spaces the rounds of sending by the number of frames in the last, so that a leader with
 	// 47 peers batches more instead of spending its core on packets.
-	frameCost   = 150 * time.Microsecond
+	frameCost   = 300 * time.Microsecond
 	minPause    = time.Millisecond // a shorter one isn't worth a timer
 	resendAfter = 250 * time.Millisecond
 	probeAfter  = 120 * time.Millisecond // of silence from a group that owes us an answer
@@ -30,7 +30,8 @@ type courier struct {
 	links [grid.Registry + 1]*link
 	all   []*link
 
-	dirty     []*link // with slices to send
+	dirty     []*link       // with slices to send
+	pause     time.Duration // after the last round
 	sendAt    time.Duration
 	sendTimer bool
 	ackTimer  bool
@@ -93,7 +94,7 @@ func (c *courier) update(updates []stream.Update) {
 		}
 		if k.received > k.told && !c.ackTimer {
 			c.ackTimer = true
-			c.r.control.After(ackDelay, c.sendAcks)
+			c.r.control.After(c.ackDelay(), c.sendAcks)
 		}
 	}
 	c.sendDirty()
@@ -113,13 +114,18 @@ func (c *courier) sendDirty() {
 		})
 		return
 	}
-	c.sendAt = now + time.Duration(len(c.dirty))*frameCost
+	c.pause = time.Duration(len(c.dirty)) * frameCost
+	c.sendAt = now + c.pause
 	for _, k := range c.dirty {
 		k.dirty = false
 		c.send(k, 0)
 	}
 	c.dirty = c.dirty[:0]
 }
+
+// ackDelay is how long an acknowledgement waits for something to travel with. The more peers there are, the
+// less each link carries.
+func (c *courier) ackDelay() time.Duration { return time.Duration(8+len(c.all)) * time.Millisecond }
 
 // sendAcks sends the acknowledgements that no slice has carried or is about to.
 func (c *courier) sendAcks() {
@@ -263,7 +269,7 @@ func (c *courier) probe(k *link) {
 func (c *courier) tick() {
 	now := c.r.world.Elapsed()
 	for _, k := range c.all {
-		waiting := k.sent > k.acked
+		waiting, probeAfter := k.sent > k.acked, probeAfter+c.ackDelay()
 		if !k.leader.Known || waiting && now-max(k.heardAt, k.waitedAt) > probeAfter || waiting && k.resends > 0 && now-k.heardAt > probeAfter {
 			c.probe(k)
 		}

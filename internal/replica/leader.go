@@ -18,13 +18,12 @@ const (
 	maxQueuedBytes = 16 << 20 // past which inputs are dropped, to be sent again
 	maxUncommitted = 4        // entries
 	minGap         = time.Millisecond
-	maxGap         = 12 * time.Millisecond
+	maxGap         = 40 * time.Millisecond
 	crowdMemory    = 50 * time.Millisecond
 	// maxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog
 	// must wait in mailboxes, where control messages can pass it, and not in the log, where they can't.
 	maxUnapplied   = 2
-	maxFollowerLag = 1024 // entries by which a majority may trail in applying: a successor's first delay
-	ackDelay       = 10 * time.Millisecond
+	maxFollowerLag = 1024            // entries by which a majority may trail in applying: a successor's first delay
 	stuckAfter     = 2 * time.Second // without applying anything, after which another replica should lead
 )
 
@@ -43,7 +42,9 @@ type leader struct {
 	proposedAt  time.Duration
 	crowdedAt   time.Duration // when an input last found another ahead of it
 	commitTime  time.Duration
-	timed       uint64 // an entry whose commit is being timed
+	timed       uint64        // an entry whose commit is being timed
+	commitWait  time.Duration // the mean, less what the machine lane worked meanwhile: it rises on a crowded machine
+	timedBusy   time.Duration
 	timedAt     time.Duration
 	timerAt     time.Duration
 
@@ -119,6 +120,7 @@ func (l *leader) propose() bool {
 	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
 	if l.timed != 0 && commit >= l.timed {
 		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
+		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
 	if l.facts.offset == 0 || last-commit >= maxUncommitted || commit >= r.state.applied+maxUnapplied || commit > l.facts.majorityApplied+maxFollowerLag {
 		return false
@@ -147,7 +149,7 @@ func (l *leader) propose() bool {
 		l.batches = l.batches[1:]
 	}
 	if l.proposedAt, l.urgent = now, false; l.timed == 0 {
-		l.timed, l.timedAt = last+1, now
+		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
 	}
 	return true
 }
@@ -170,7 +172,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	case hurried:
 		return minGap
 	}
-	return min(max(l.commitTime*3/2, minGap), maxGap)
+	return min(max(max(l.commitTime, l.commitWait)*3/2, l.courier.pause/2, minGap), maxGap)
 }
 
 // due says when the next entry is wanted, if at all.
@@ -178,7 +180,7 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	if l.queuedBytes > 0 || l.facts.news != nil {
 		return now, true
 	}
-	if at, due = l.courier.acksSince+ackDelay, len(l.courier.unlogged) > 0; l.wake == grid.Never {
+	if at, due = l.courier.acksSince+l.courier.ackDelay(), len(l.courier.unlogged) > 0; l.wake == grid.Never {
 		return at, due
 	}
 	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the

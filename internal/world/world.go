@@ -53,3 +53,12 @@ type Node interface {
 	// Lost says that a connection to the peer has broken. It is a hint, and may never come.
 	Lost(peer grid.NodeID)
 }
+
+// HandOff is lane.Do for a caller that has more to do: f doesn't run on its goroutine.
+func HandOff(lane Lane, f func()) {
+	if l, ok := lane.(interface{ HandOff(func()) }); ok {
+		l.HandOff(f)
+	} else {
+		lane.Do(f)
+	}
+}
