@@ -25,7 +25,7 @@ It also made the pinned sealed image unnecessary. Any read of the source between
 the frozen state included. A replica that was down fetches its copy late, from the source's old copy, and replays the same
 changes. Only if that is gone does it need the whole group's state.
 
-**Pages come from checkpoints only.** The plan was to read through the write-back cache. That would put the copy on the
+**Large spaces are served from checkpoints** (small ones [no longer are](quiet-moves.md)). The plan was to read through the write-back cache. That would put the copy on the
 state machine's lane. Instead a source replica makes one checkpoint when it is first asked, and then serves from Pebble on
 a background lane. The leader declines unless nobody else will.
 
