@@ -66,7 +66,7 @@ type queue struct {
 
 // request is the kernel's struct iocb.
 type request struct {
-	data           uint64
+	_              uint64
 	_, _           uint32
 	opcode         uint16
 	_              int16
