@@ -104,7 +104,8 @@ func (n *Node) onVoteRequest(from int, m *pb.Message) {
 	}
 	last := n.Log.Last()
 	lastTerm, _ := n.Log.Term(last)
-	if m.GetTerm() > status.GetTerm() && (m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last) {
+	upToDate := m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last
+	if m.GetTerm() > status.GetTerm() && upToDate {
 		n.vote.at = max(n.vote.at, n.World.Elapsed()+electionSpread) // don't split the vote that we are about to give
 	}
 	n.step(m)
@@ -155,7 +156,8 @@ func (n *Node) countVotes() {
 	if !n.enough(voters, waited) {
 		return
 	}
-	if v.waited = !n.enough(voters, false); v.waited {
+	v.waited = !n.enough(voters, false)
+	if v.waited {
 		n.Event("relied on old disks being few")
 	}
 	v.round = round{}

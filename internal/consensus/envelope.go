@@ -55,7 +55,10 @@ type fields struct {
 
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
-	e := envelope{standing: standing{r.Fixed(), r.Bool(), r.Bool(), r.Bool()}, toLife: r.Fixed(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool()}
+	e := envelope{
+		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool()},
+		toLife:   r.Fixed(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool(),
+	}
 	if e.life == 0 {
 		r.Fail()
 	}
@@ -78,7 +81,8 @@ func decodeEnvelope(content []byte) (envelope, error) {
 	}
 	f.term, f.index, f.logTerm, f.commit, f.reject, f.hint = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Uint()
 	m.Type, m.Term, m.Index, m.LogTerm, m.Commit, m.Reject, m.RejectHint = &f.kind, &f.term, &f.index, &f.logTerm, &f.commit, &f.reject, &f.hint
-	if m.Context = r.Bytes(); f.term == 0 && f.kind != pb.MsgPreVoteResp {
+	m.Context = r.Bytes()
+	if f.term == 0 && f.kind != pb.MsgPreVoteResp {
 		r.Fail() // raft would take it for one of its own
 	}
 	for index := f.index + 1; r.More(); index++ {

@@ -136,7 +136,8 @@ func (n *Node) meet(index int, s standing) {
 	if !reborn && (s.recovering || !p.recovering) {
 		return
 	}
-	if p.standing = s; reborn && s.recovering {
+	p.standing = s
+	if reborn && s.recovering {
 		p.bornAt = p.heardAt
 	}
 	if !n.Leading() {
@@ -160,7 +161,8 @@ func (n *Node) takeOffice() {
 	n.vote.tookOfficeAt = now
 	for i, p := range n.others {
 		p.fence, p.fencedAt, p.flowing = n.Log.Last(), now, false
-		if p.id = voterID(i); n.idFor(i) != p.id {
+		p.id = voterID(i)
+		if n.idFor(i) != p.id {
 			n.track(i)
 		}
 	}

@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/grid"
+)
+
+// Every message between raft and a peer passes through here. One that goes out is put in an envelope that
+// says how far we can be believed; one that comes in reaches raft only as far as its envelope allows.
+
+func (n *Node) releaseHeld() {
+	for i, p := range n.others {
+		if p.held != nil {
+			n.transmit(i, p.held)
+			p.held = nil
+		}
+	}
+}
+
+func (n *Node) send(m *pb.Message) {
+	to := indexOf(m.GetTo())
+	p := &n.peers[to]
+	if fromLeader(m.GetType()) {
+		if !n.Leading() || m.GetTo() != p.id {
+			return
+		}
+		if m.GetType() == pb.MsgApp {
+			p.held = nil
+			if len(m.Entries) == 0 && p.flowing && !n.eager {
+				p.held = m
+				return
+			}
+		}
+	}
+	n.transmit(to, m)
+	if m.GetType() == pb.MsgSnap {
+		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // it is only a position, so it is sent already
+	}
+}
+
+func fromLeader(t pb.MessageType) bool {
+	return t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap || t == pb.MsgTimeoutNow
+}
+
+func (n *Node) transmit(to int, m *pb.Message) {
+	p := &n.peers[to]
+	e := envelope{standing: n.trust.standing, toLife: p.life, message: m}
+	if n.Leading() {
+		e.floor, e.admitted, e.hurry = n.floor, n.admits(to), n.eager
+	}
+	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, grid.Urgent, e.frame())
+}
+
+// Receive takes a grid.FrameConsensus without its first byte. One that is malformed is dropped.
+func (n *Node) Receive(from int, content []byte) {
+	e, err := decodeEnvelope(content)
+	if err != nil || from >= n.Replicas || from == int(n.Self.Index) {
+		return
+	}
+	n.meet(from, e.standing)
+	m := e.message
+	if m == nil {
+		return
+	}
+	if e.toLife != 0 && e.toLife != n.trust.life && m.GetType() != pb.MsgPreVote && m.GetType() != pb.MsgVote {
+		n.transmit(from, nil) // it was meant for a life that knew more than we do
+		return
+	}
+	m.From, m.To = new(voterID(from)), new(n.id())
+	p := &n.peers[from]
+	switch m.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		n.onVoteRequest(from, m)
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+		n.onVote(from, m)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if n.Leading() {
+			m.From = new(p.id)
+			if m.GetType() == pb.MsgAppResp {
+				p.flowing = !m.GetReject()
+			}
+		}
+		n.step(m)
+		n.admit()
+	default:
+		if m.GetTerm() >= n.term {
+			n.heardLeader()
+			n.floor, n.hurried = e.floor, e.hurry
+			n.trust.admitted = n.trust.admitted || e.admitted && e.toLife == n.trust.life
+		}
+		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
+			n.step(m)
+		}
+	}
+}
