@@ -133,7 +133,8 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	if m.Seal != nil {
 		h.env.Note("destination sealed")
 		h.compare(a, m.Seal)
-		a.sealed, h.choresChanged = true, h.choresChanged || a.hollow
+		a.sealed = true
+		h.choresChanged = h.choresChanged || a.hollow
 		prepared := &control.Prepared{Move: m.Move, Seal: m.Seal, DestinationIndex: h.env.Index}
 		h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
 	}
@@ -168,7 +169,9 @@ func (h *Host) compare(a *arrival, want *control.Seal) {
 	if hollow && !a.hollow {
 		h.env.Note("hollow: wrong digest")
 	}
-	a.hollow, h.choresChanged = hollow, h.choresChanged || hollow != a.hollow
+	if hollow != a.hollow {
+		a.hollow, h.choresChanged = hollow, true
+	}
 }
 
 // takeOver acts on the commit. Calls that came ahead of it are parked, and follow.

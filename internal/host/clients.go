@@ -166,7 +166,8 @@ func (h *Host) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 	for known.dropped < upTo {
 		next := clientCallID{id, known.dropped + 1}
 		if expiredBy != grid.Never {
-			if known.checkAt = readOutcome(s.savedOutcome(next)).expires; known.checkAt > expiredBy {
+			known.checkAt = readOutcome(s.savedOutcome(next)).expires
+			if known.checkAt > expiredBy {
 				return
 			}
 		}
@@ -209,8 +210,11 @@ func (s *service) dropOutcome(id clientCallID) {
 	value, held := s.outcomes[id]
 	if held {
 		delete(s.outcomes, id)
-	} else if value = s.savedOutcome(id); value != nil {
-		s.erase(s.host.key, store.SumOf(s.host.key, value))
+	} else {
+		value = s.savedOutcome(id) // which leaves the key in s.host.key
+		if value != nil {
+			s.erase(s.host.key, store.SumOf(s.host.key, value))
+		}
 	}
 	s.savedBytes -= int64(len(value))
 }

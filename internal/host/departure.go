@@ -181,7 +181,8 @@ func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) 
 	}
 	d.fresh, d.sentKeys, d.sentBytes = 0, d.sentKeys+sent, d.sentBytes+int64(len(changes.Pairs))
 	earned := sent << maxSlowdown >> d.slowdown
-	if d.credit = min(d.credit+earned, 4*earned); d.journal.len() == 0 {
+	d.credit = min(d.credit+earned, 4*earned)
+	if d.journal.len() == 0 {
 		d.credit, d.lastJournal = max(0, d.credit), maxJournalKeys
 		switch {
 		case d.stage == following:
@@ -192,7 +193,8 @@ func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) 
 			h.report(d)
 		}
 	}
-	switch m := (&control.Message{Kind: &control.Message_Changes{Changes: changes}}); {
+	m := &control.Message{Kind: &control.Message_Changes{Changes: changes}}
+	switch {
 	case changes.Check != nil || changes.Seal != nil:
 		h.env.Tell(d.destination, m)
 	case len(changes.Pairs) > 0:
@@ -216,7 +218,8 @@ func (h *Host) describe(s *service, changes *control.Changes) *control.Seal {
 // look slows a service by one more step if its journal isn't shrinking.
 func (h *Host) look(d *departure) {
 	keys := d.journal.len()
-	if d.badLooks++; keys < d.lastJournal || d.sentKeys == 0 {
+	d.badLooks++
+	if keys < d.lastJournal || d.sentKeys == 0 {
 		d.badLooks = 0
 	}
 	switch {
@@ -295,14 +298,16 @@ func (h *Host) depart(s *service) {
 		h.forward(r, message)
 	}
 	delete(h.departures, d.move)
-	h.oldCopies[d.move], h.choresChanged = &oldCopy{space: s.space, began: d.began, freeAt: grid.Never}, true
+	h.oldCopies[d.move] = &oldCopy{space: s.space, began: d.began, freeAt: grid.Never}
+	h.choresChanged = true
 	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.frozenAt))}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Left{Left: left}})
 }
 
 func (h *Host) onRelease(m *control.Release) {
 	if old := h.oldCopies[grid.MoveID(m.Move)]; old != nil {
-		if old.freeAt = h.env.Now; !m.AtOnce && old.began != 0 {
+		old.freeAt = h.env.Now
+		if !m.AtOnce && old.began != 0 {
 			old.freeAt = h.env.Now.Add(lingerTime)
 		}
 	}

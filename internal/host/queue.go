@@ -28,7 +28,8 @@ func (q *queue[T]) pop() T {
 	v := q.ring[q.first]
 	q.ring[q.first] = zero
 	q.first = (q.first + 1) & (len(q.ring) - 1)
-	if q.size--; q.size == 0 && len(q.ring) > 1024 {
+	q.size--
+	if q.size == 0 && len(q.ring) > 1024 {
 		*q = queue[T]{}
 	}
 	return v

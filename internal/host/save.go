@@ -231,7 +231,8 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 		r.Fail()
 		return
 	}
-	if h.departures[move] = d; d.stage != queued {
+	h.departures[move] = d
+	if d.stage != queued {
 		d.service.leaving = d
 	}
 }

@@ -111,7 +111,8 @@ func (h *Host) expireSessions(s *service) grid.Time {
 		h.dropOutcomes(s, id, &known, min(known.ran, before+room), s.clock)
 		room -= known.dropped - before
 		if known.dropped == known.ran {
-			if known.checkAt = known.latest.Add(grid.SessionLife); known.checkAt <= s.clock {
+			known.checkAt = known.latest.Add(grid.SessionLife)
+			if known.checkAt <= s.clock {
 				h.env.Note("session expired")
 				s.sessions.remove(s, id)
 				continue

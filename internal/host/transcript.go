@@ -50,7 +50,8 @@ func (h *Host) Transcribed() (transcript []byte, err error) {
 		err = ErrTranscript
 	}
 	transcript = h.transcript
-	if h.mode, h.reading = running, (wire.Reader{}); cap(transcript) > 4<<20 {
+	h.mode, h.reading = running, wire.Reader{}
+	if cap(transcript) > 4<<20 {
 		h.transcript = nil
 	}
 	return transcript, err

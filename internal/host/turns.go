@@ -44,7 +44,8 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			continue
 		}
 		idle := false
-		for s.debt -= turnWork; s.debt < 0 && !idle && !s.slowed(); {
+		s.debt -= turnWork
+		for s.debt < 0 && !idle && !s.slowed() {
 			used := h.step(s)
 			s.debt, budget, idle = s.debt+used, budget-used, used == 0
 			s.meter.fuel += used
@@ -117,7 +118,8 @@ func (h *Host) setAlarm(s *service, at grid.Time) {
 	if s.alarm != 0 {
 		h.alarms.Delete(alarm{s.alarm, s.id})
 	}
-	if s.alarm = at; at != 0 {
+	s.alarm = at
+	if at != 0 {
 		h.alarms.Set(alarm{at, s.id})
 	}
 }
