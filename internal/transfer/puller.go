@@ -20,11 +20,6 @@ const (
 	soonPatience  = 3 * time.Second  // that one replica is given for its checkpoint
 	imagePatience = 15 * time.Second // that the holder of a half-read image is given to come back
 	hopelessAfter = 5 * time.Second  // without a page, for a copy that the group is no longer waiting for
-	// A copy is paced so that nobody notices it, unless its source is overloaded, or it is a whole store,
-	// for want of which a group is short of a replica. Then it may go this many times as fast.
-	urgentSpeed    = 6
-	adjustInterval = 250 * time.Millisecond
-	rampTime       = 3 * time.Second // over which the pace rises from a quarter
 )
 
 // A Status is how far a move's copy has got.
@@ -116,7 +111,8 @@ func (p *Puller) Want(copies []host.Copy) {
 			p.Failed(err)
 			return
 		}
-		if l.resume(progress); l.from != nil {
+		l.resume(progress)
+		if l.from != nil {
 			p.Event("copy resumed")
 		}
 		p.pulls = append(p.pulls, l)
@@ -239,39 +235,13 @@ func (p *Puller) fetch(l *pull) {
 	now := p.World.Elapsed()
 	// A page is charged when it is asked for, so that copies side by side can't overshoot together.
 	rate := cmp.Or(l.BytesPerSecond, p.sharedRate())
-	// With one page in flight, only larger pages fill a long link.
-	size := int(min(max(rate*p.roundTrips[l.Source].Microseconds()/5e5, int64(p.PageBytes)), 16*int64(p.PageBytes), rate/4+1))
+	size := p.pageSize(l.Source, rate)
 	if l.BytesPerSecond == 0 {
 		p.charge(min(int64(size), l.rank()+1))
 	}
 	l.nonce, l.askedAt, l.dueAt = p.World.Random()|1, now, now+fetchTimeout<<min(3, l.refusals/p.Replicas)
 	f := fetch{l.nonce, l.Copy.Move, l.image, l.atLeast, l.refusals >= p.Replicas-1, size, l.from}
 	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
-}
-
-func (p *Puller) sharedRate() int64 {
-	if p.pressedAt != 0 && p.World.Elapsed()-p.pressedAt < time.Second {
-		return urgentSpeed * p.BytesPerSecond
-	}
-	// An order starts many copies at once, on many replicas, and most are over in a moment.
-	ramp := min(p.World.Elapsed()-p.busySince, rampTime)
-	return p.BytesPerSecond/4 + p.BytesPerSecond*3/4*int64(ramp/time.Millisecond)/rampTime.Milliseconds() + p.bonus
-}
-
-func (p *Puller) charge(bytes int64) {
-	if now := p.World.Elapsed(); now-p.sharedPace > time.Second {
-		p.busySince, p.bonus = now, 0
-	} else if now-p.busySince > rampTime && now-p.adjustedAt > adjustInterval {
-		// A long copy goes faster still for as long as the log doesn't feel it.
-		if p.adjustedAt, p.bonus = now, min(p.bonus+p.BytesPerSecond/16, 2*p.BytesPerSecond); p.Strained() {
-			p.bonus /= 2
-		}
-	}
-	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-retryInterval) + timeFor(bytes, p.sharedRate())
-}
-
-func timeFor(bytes, bytesPerSecond int64) time.Duration {
-	return time.Duration(bytes * int64(time.Second) / bytesPerSecond)
 }
 
 // turn goes on to the source's next replica.
@@ -341,14 +311,16 @@ func (p *Puller) take(l *pull, got page) {
 		return
 	}
 	// The next page travels while this one is written.
-	if l.from, l.Done = got.next, got.next == nil; !l.Done {
+	l.from, l.Done = got.next, got.next == nil
+	if !l.Done {
 		p.run()
 	}
 	if err := l.intake.Add(got.pairs, got.next); err != nil {
 		p.abandon(l, err)
 		return
 	}
-	if l.Status.Bytes += int64(len(got.pairs)); l.Copy.Move != 0 {
+	l.Status.Bytes += int64(len(got.pairs))
+	if l.Copy.Move != 0 {
 		p.Took(l.Copy, got.pairs)
 	}
 	if l.Done {
@@ -371,7 +343,8 @@ func (p *Puller) open(l *pull, got page) bool {
 	}
 	if l.intake == nil {
 		var err error
-		if l.intake, err = p.Store.Intake(l.Space); err != nil {
+		l.intake, err = p.Store.Intake(l.Space)
+		if err != nil {
 			p.abandon(l, err)
 		}
 	}
