@@ -108,7 +108,8 @@ func (c *courier) sendDirty() {
 	if pause := c.sendAt - now; pause >= minPause {
 		c.sendTimer = true
 		c.r.control.After(pause, func() {
-			if c.sendTimer, c.sendAt = false, 0; c.r.leader == c.l {
+			c.sendTimer, c.sendAt = false, 0
+			if c.r.leader == c.l {
 				c.sendDirty()
 			}
 		})
@@ -129,7 +130,8 @@ func (c *courier) ackDelay() time.Duration { return time.Duration(8+len(c.all)) 
 
 // sendAcks sends the acknowledgements that no slice has carried or is about to.
 func (c *courier) sendAcks() {
-	if c.ackTimer = false; c.r.leader != c.l {
+	c.ackTimer = false
+	if c.r.leader != c.l {
 		return
 	}
 	for _, k := range c.all {
@@ -174,7 +176,8 @@ func (c *courier) send(k *link, want uint64) {
 	for k.leader.Known && (want != 0 || k.received > k.told || len(c.unsent(k)) > 0) {
 		slices, size := c.unsent(k), 0
 		for i, slice := range slices {
-			if size += len(slice.Data) + 4; size >= frameBytes {
+			size += len(slice.Data) + 4
+			if size >= frameBytes {
 				slices = slices[:i+1]
 				break
 			}
@@ -207,7 +210,8 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	if acked > k.acked {
 		c.drop(k, acked)
 		if !k.unlogged {
-			if k.unlogged, c.unlogged = true, append(c.unlogged, k); len(c.unlogged) == 1 {
+			k.unlogged, c.unlogged = true, append(c.unlogged, k)
+			if len(c.unlogged) == 1 {
 				c.acksSince = c.r.world.Elapsed()
 			}
 		}
@@ -269,8 +273,10 @@ func (c *courier) probe(k *link) {
 func (c *courier) tick() {
 	now := c.r.world.Elapsed()
 	for _, k := range c.all {
-		waiting, probeAfter := k.sent > k.acked, probeAfter+c.ackDelay()
-		if !k.leader.Known || waiting && now-max(k.heardAt, k.waitedAt) > probeAfter || waiting && k.resends > 0 && now-k.heardAt > probeAfter {
+		waiting, patience := k.sent > k.acked, probeAfter+c.ackDelay()
+		silent := now-k.heardAt > patience
+		overdue := now-k.waitedAt > patience || k.resends > 0
+		if !k.leader.Known || waiting && silent && overdue {
 			c.probe(k)
 		}
 		if waiting && now-k.waitedAt > resendAfter<<min(k.resends, 2) {

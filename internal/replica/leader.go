@@ -38,7 +38,7 @@ type leader struct {
 	queuedBytes int
 	wake        grid.Time // when the machine wants an entry
 	backlogged  bool      // the machine has calls waiting
-	urgent      bool      // so is some input
+	urgent      bool      // some input is a request, or a move's message, and gets no gap
 	proposedAt  time.Duration
 	crowdedAt   time.Duration // when an input last found another ahead of it
 	commitTime  time.Duration
@@ -122,14 +122,15 @@ func (l *leader) propose() bool {
 		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
 		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
-	if l.facts.offset == 0 || last-commit >= maxUncommitted || commit >= r.state.applied+maxUnapplied || commit > l.facts.majorityApplied+maxFollowerLag {
+	if l.facts.offset == 0 || !l.hasRoom(last, commit) {
 		return false
 	}
 	at, due := l.due(now, last)
 	if !due {
 		return false
 	}
-	if at = max(at, l.proposedAt+l.gap(now, last > commit)); at > now {
+	at = max(at, l.proposedAt+l.gap(now, last > commit))
+	if at > now {
 		l.wakeAt(at)
 		return false
 	}
@@ -142,16 +143,30 @@ func (l *leader) propose() bool {
 	}
 	l.facts.proposed()
 	l.courier.acksProposed()
-	if l.queuedBytes -= len(batch); len(l.batches) == 1 && cap(batch) <= entryBytes {
+	l.dequeue(batch)
+	l.proposedAt, l.urgent = now, false
+	if l.timed == 0 {
+		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
+	}
+	return true
+}
+
+// hasRoom reports whether the log and the machines are near enough to the last entry for another.
+func (l *leader) hasRoom(last, commit uint64) bool {
+	return last-commit < maxUncommitted &&
+		commit < l.r.state.applied+maxUnapplied &&
+		commit <= l.facts.majorityApplied+maxFollowerLag
+}
+
+// dequeue drops the first batch, which has been proposed. If it is the only one, its buffer is kept.
+func (l *leader) dequeue(batch machine.Inputs) {
+	l.queuedBytes -= len(batch)
+	if len(l.batches) == 1 && cap(batch) <= entryBytes {
 		l.batches[0] = batch[:0]
 	} else if len(l.batches) > 0 {
 		l.batches[0] = nil
 		l.batches = l.batches[1:]
 	}
-	if l.proposedAt, l.urgent = now, false; l.timed == 0 {
-		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
-	}
-	return true
 }
 
 // lowQuantile follows the shorter of its samples. On one core a commit is often seen late, behind the entry
@@ -180,7 +195,8 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	if l.queuedBytes > 0 || l.facts.news != nil {
 		return now, true
 	}
-	if at, due = l.courier.acksSince+l.courier.ackDelay(), len(l.courier.unlogged) > 0; l.wake == grid.Never {
+	at, due = l.courier.acksSince+l.courier.ackDelay(), len(l.courier.unlogged) > 0
+	if l.wake == grid.Never {
 		return at, due
 	}
 	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
@@ -248,31 +264,4 @@ func (l *leader) handOver() {
 		l.handedOverAt = now
 		l.r.node.HandOver(successor)
 	}
-}
-
-// A budget is how much work, in fuel's worth, each entry may do. Too little leaves the machine lane idle
-// between entries while calls wait; too much makes control messages wait behind them. Fuel is only a
-// rough measure of time, and commits may be slow, so the right amount is found by watching that lane.
-type budget struct {
-	work       time.Duration
-	spent      bool // by some entry, with calls left waiting
-	entries    int
-	busy       time.Duration
-	lookedAt   time.Duration
-	lookedBusy time.Duration
-}
-
-const maxWork = 48 * time.Millisecond
-
-func (b *budget) adjust(now, commitTime time.Duration) {
-	busy := b.busy - b.lookedBusy
-	// An entry that outlasts a commit leaves the lane no need to wait: if it is idle, the core is.
-	long := busy/time.Duration(max(1, b.entries)) > 2*max(commitTime, host.DefaultWork)
-	switch share := float64(busy) / float64(now-b.lookedAt+1); {
-	case !b.spent || long || share > 0.9:
-		b.work = b.work * 7 / 8
-	case share < 0.8:
-		b.work = min(max(b.work, host.DefaultWork)*5/4, maxWork)
-	}
-	b.spent, b.entries, b.lookedAt, b.lookedBusy = false, 0, now, b.busy
 }

@@ -145,7 +145,8 @@ func (a *applier) applyWithTranscript(entry machine.Opened) (machine.Output, err
 	}
 	own := transcript{index: a.machine.Index() + 1, before: a.machine.Trace()}
 	theirs, _ := a.received.from(own.index)
-	reads, records := theirs.index == own.index && theirs.before == own.before, a.leader != nil || scribe == a.r.cfg.Self.Index
+	reads := theirs.index == own.index && theirs.before == own.before
+	records := a.leader != nil || scribe == a.r.cfg.Self.Index
 	switch {
 	case reads:
 		a.host.Read(theirs.data)
@@ -157,10 +158,12 @@ func (a *applier) applyWithTranscript(entry machine.Opened) (machine.Output, err
 	if reads {
 		a.r.cfg.Event("read a transcript")
 	}
-	if err = errors.Join(err, misread); err != nil || reads || !records {
+	err = errors.Join(err, misread)
+	if err != nil || reads || !records {
 		return output, err
 	}
-	if own.digest = xxh3.HashSeed(data, a.machine.Trace()); a.leader != nil {
+	own.digest = xxh3.HashSeed(data, a.machine.Trace())
+	if a.leader != nil {
 		a.vouch(scribe, own)
 	} else {
 		own.data = slices.Clone(data)
