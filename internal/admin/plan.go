@@ -20,8 +20,9 @@ import (
 // maxPlanMoves is as many as one order may have.
 const maxPlanMoves = 50_000
 
-// usualPace is that of replicas with their default tuning. It is only for forecasts.
-var usualPace = balance.Pace{MoveBytesPerSecond: 80 << 20, GroupBytesPerSecond: 80 << 20, Slots: 64, Overhead: 300 * time.Millisecond}
+// usualPace is that of replicas with their default tuning (replica.DefaultTuning). It is only for forecasts:
+// a copy starts slower than this, and a long one, or one off an overloaded group, goes faster.
+var usualPace = balance.Pace{MoveBytesPerSecond: 48 << 20, GroupBytesPerSecond: 48 << 20, Slots: 64, Overhead: 300 * time.Millisecond}
 
 // A landscape is the grid as plans see it: the groups' loads, joined with what the registry knows.
 type landscape struct {
