@@ -1,0 +1,52 @@
+# Journal
+
+One page for each decision: the problem, the options and their figures, and the wrong guesses. A page tells how things stood
+when it was written; [the architecture](../docs/architecture.md) tells how they stand now.
+
+## Read these first
+
+- [changes-through-the-log](changes-through-the-log.md): how a copy made while the service writes is put right, so that the freeze is short.
+- [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
+- [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
+- [transcripts](transcripts.md): running a handler on two replicas, not seven.
+- [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
+
+## Moves
+
+- [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
+- [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
+- [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
+- [registry-state](registry-state.md): keeping the registry's other work out of a commit's way.
+
+## Calls
+
+- [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
+- [router-resends](router-resends.md): when a gateway sends a call again.
+- [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
+- [resident-records](resident-records.md): where a service's bookkeeping lives.
+- [metering](metering.md): fuel and a stack limit that are the same on every replica.
+- [guest-reset](guest-reset.md): putting a guest's memory back after each message.
+
+## Disks, links and processes
+
+- [log-format](log-format.md): the log on disk, and what a flush costs.
+- [store-cache](store-cache.md): the write-back cache above Pebble.
+- [store-tuning](store-tuning.md): Pebble's settings for ingests and cache misses.
+- [store-failures](store-failures.md): keeping Pebble from ending the process.
+- [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
+- [heap-slack](heap-slack.md): how much garbage a node may keep.
+
+## Operating
+
+- [replacing-a-machine](replacing-a-machine.md): shutting out a machine that may not be dead.
+- [command-line](command-line.md): what the commands print, and how they wait.
+- [console](console.md): a console with no build step.
+- [local-ports](local-ports.md): ports for many local grids at once.
+
+## Checking and measuring
+
+- [bugs](bugs.md): the bugs that were found, what found each, and its test.
+- [outside-check](outside-check.md): judging the promises from what clients saw.
+- [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.
+- [measuring-waits](measuring-waits.md): measuring waits without adding to them.
+- [peer](peer.md): giving Restate a fair run.
