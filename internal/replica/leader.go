@@ -19,6 +19,7 @@ const (
 	maxUncommitted = 4        // entries
 	minGap         = time.Millisecond
 	maxGap         = 40 * time.Millisecond
+	usualWait      = 4 * time.Millisecond // for a commit, on a machine that isn't crowded
 	crowdMemory    = 50 * time.Millisecond
 	// maxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog
 	// must wait in mailboxes, where control messages can pass it, and not in the log, where they can't.
@@ -187,7 +188,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	case hurried:
 		return minGap
 	}
-	return min(max(max(l.commitTime, l.commitWait)*3/2, l.courier.pause/2, minGap), maxGap)
+	return min(max(max(l.commitTime, l.commitWait-usualWait)*3/2, l.courier.pause/2, minGap), maxGap)
 }
 
 // due says when the next entry is wanted, if at all.

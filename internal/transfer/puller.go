@@ -246,6 +246,10 @@ func (p *Puller) fetch(l *pull) {
 
 // turn goes on to the source's next replica.
 func (p *Puller) turn(l *pull) {
+	if l.replica == int(p.Self.Index) && l.refusals == 1 && l.Copy.Move != 0 {
+		// Our counterpart probably leads. Its share is spread over the others, not piled on its neighbour.
+		l.replica += int(l.Copy.Move) % max(1, p.Replicas-1)
+	}
 	l.replica, l.turnedAt = (l.replica+1)%p.Replicas, p.World.Elapsed()
 	if l.Source == p.Self.Group && l.replica == int(p.Self.Index) {
 		l.replica = (l.replica + 1) % p.Replicas
