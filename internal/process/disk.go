@@ -48,10 +48,7 @@ func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) ti
 	defer d.mu.Unlock()
 	d.inflow, d.inflowAt = d.inflow*math.Exp(-now.Sub(d.inflowAt).Seconds()/inflowMemory.Seconds()), now
 	rate := max(compactionFloor, compactionFactor*d.inflow)
-	switch category {
-	case store.CategoryIntake: // its sender is paced
-		return 0
-	case store.CategoryCheckpoint:
+	if category == store.CategoryCheckpoint {
 		d.inflow += float64(bytes) / inflowMemory.Seconds()
 		rate = checkpointFloor + checkpointFactor*d.inflow
 	}
@@ -90,7 +87,8 @@ func (t *table) Write(p []byte) (int, error) {
 	if now.Sub(t.writtenAt) > 4*tableStint { // it has been waiting for something else
 		t.restedAt = now
 	}
-	if worked := now.Sub(t.restedAt); worked > tableStint || t.unpaced >= tableBufferBytes {
+	// A copy is paced by its sender, and rests between pages.
+	if worked := now.Sub(t.restedAt); t.category != store.CategoryIntake && (worked > tableStint || t.unpaced >= tableBufferBytes) {
 		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint {
 			time.Sleep(max(rest, tableRest))
 		}

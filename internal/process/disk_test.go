@@ -1,0 +1,56 @@
+package process
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meridian/internal/store"
+)
+
+func TestATableIsWholeOnceSyncedAndGoneSoonAfterItsRemoval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, disk := t.TempDir(), Disk()
+		name, backup := filepath.Join(dir, "1.sst"), filepath.Join(t.TempDir(), "1.sst")
+		block := bytes.Repeat([]byte("pairs"), 800)
+		for _, linked := range []bool{false, true} {
+			f, err := disk.Create(name, store.CategoryCheckpoint)
+			must(t, err)
+			for range 1000 {
+				_, err := f.Write(block)
+				must(t, err)
+			}
+			must(t, f.Sync())
+			expectWhole(t, name, block)
+			must(t, f.Close())
+
+			if linked {
+				must(t, os.Link(name, backup))
+			}
+			must(t, disk.Remove(name))
+			time.Sleep(reapSteps * reapInterval)
+			if left, _ := os.ReadDir(dir); len(left) > 0 {
+				t.Errorf("%s is left", left[0].Name())
+			}
+		}
+		expectWhole(t, backup, block) // a file with another name must not be cut short
+	})
+}
+
+func expectWhole(t *testing.T, name string, block []byte) {
+	t.Helper()
+	got, err := os.ReadFile(name)
+	if must(t, err); !bytes.Equal(got, bytes.Repeat(block, 1000)) {
+		t.Errorf("%s has %d bytes, or the wrong ones", name, len(got))
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
