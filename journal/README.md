@@ -34,6 +34,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [store-tuning](store-tuning.md): Pebble's settings for ingests and cache misses.
 - [store-failures](store-failures.md): keeping Pebble from ending the process.
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
+- [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
 
 ## Operating

@@ -15,7 +15,7 @@ because what a seed does changes with the code.
 | real processes | A replica that missed a copy while it caught up had to begin again, for as long as moves arrived. | A fresher state, and arrivals wait for a replica that is rebuilt twice running. | `TestCatchUpEndsThoughItIsSlowerThanMovesArrive` |
 | a story, after that fix | Asking for a fresher state made every interrupted catch-up begin again. | Not when one is half fetched. | `TestCatchUpResumesWhereItWasInterrupted` |
 | real processes | Laggards and a minority of rewound replicas outvoted a paused replica that alone had committed entries. 9,309 seeds had not found it. | Old disks are relied on to be few only after a majority has restarted. | `TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica`, and the fault "last holder out of touch" |
-| 1 seed in 9,309 | In a group of 3, one replica diverged while another was behind the log. That one fetched the diverged state, which then was the majority's. | **Not fixed.** Two states that differ can't be decided between, and `docs/guarantees.md` says so. The grid doesn't notice the tie, though, and should report it. | none. Replicas are now made to diverge only where a majority can outvote them; one that falls behind just afterwards could still fail a seed |
+| 1 seed in 9,309 | In a group of 3, one replica diverged while another was behind the log. That one fetched the diverged state, which then was the majority's. | A state is served only once most of the replicas that have one share it, and a tie waits and is reported. One case remains: the only state in touch is copied unchecked (`journal/disputed-states.md`). At first the simulation was narrowed instead, and that is undone. | `TestADisputedStateIsNotCopied`, `TestTheOnlyStateInTouchIsCopied` |
 | real processes, 1 call in 144,975 | A request was refused as a gap, and had run. The router counted refusals against attempts, so a stale or repeated one closed an attempt that was alive. The simulation can't see this: its network repeats frames, so its routers refuse nothing that they have sent. | A refusal names its attempt, and closes only that one, once. | `internal/router`: `TestARefusalThatComesTwiceClosesOneAttempt`, `TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute` |
 | a review, then a story | A replica that only fetched a state counted as restarted. With three bad disks that made a majority, so the rule for power cuts applied, and a paused replica's committed entries were lost. | One that has counted since its process started is still believed in elections and fences. | `TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut` |
 | a review | Only a stream's backlog held large replies back. A service that called itself could fill its mailbox with gigabytes, on every replica and again at each replay. | A large reply also needs room in the mailbox of a caller in the same group. | `internal/host`: `TestLargeRepliesDoNotPileUpInAMailbox` |
@@ -23,3 +23,5 @@ because what a seed does changes with the code.
 | a review | A damaged state, kept in case it is the last copy, was deleted as soon as the catch-up began. | It goes when a peer serves the first page. | `TestADamagedStateIsKeptUntilAPeerServesAnother` |
 | a review | A question that came upon a bad block was answered as if the store were empty. | It gets an error. | `internal/machine`: `TestAStoreThatHasFailedGivesNoAnswer` |
 | a review | Each call held in a freeze kept its whole log entry in memory. | Held calls are copied. | none: it changes no answer |
+| a review | A replica that fetched a move's copy late was ahead of the first check of digests, was taken to have a bad copy, and needed the whole group's state. | It goes on applying changes, and the seal decides. | `TestACopyThatIsFetchedLateNeedsNoRebuild` |
+| a review | A slow caller could be sent gigabytes of replies from other groups. | A large reply to a full mailbox becomes "ran, gave no reply". | `internal/host`: `TestALargeReplyToAFullMailboxBecomesNoReply` |

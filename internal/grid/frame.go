@@ -43,6 +43,7 @@ const (
 	FrameFetch                             // asks for a page of a copy
 	FramePage                              // answers a FrameFetch
 	FrameTranscripts                       // inside a group: what an entry's handlers did, or a digest of that
+	FrameTrace                             // inside a group: asks for a peer's trace, or gives it
 )
 
 // AppendExchange encodes a request or its response, which the asker's id ties together.

@@ -276,6 +276,29 @@ func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 	}
 }
 
+// A service that is slow to take its replies must not be sent more than its group can hold.
+func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
+	g := newBench(t)
+	s := g.host.rows[a].service
+	deliver := func(status grid.Status, size int) string {
+		sent := grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}
+		g.host.Deliver(sent.Append(nil))
+		var got grid.Message
+		for message := range s.mail.all {
+			if err := got.Decode(message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return fmt.Sprint(got.Number, got.Status, len(got.Body))
+	}
+	for s.mailBytes < maxRepliesBytes {
+		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
+	}
+	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
+	g.expect(deliver(grid.Replied, smallReplyBytes/2), fmt.Sprint(7, grid.Replied, smallReplyBytes/2))
+	g.expect(deliver(grid.Rejected, 2*smallReplyBytes), fmt.Sprint(7, grid.Rejected, 2*smallReplyBytes))
+}
+
 func TestOnlyTheRegistryChangesTheTable(t *testing.T) {
 	g := newBench(t)
 	rows := &control.Rows{Rows: []*control.Row{{Service: 1, Address: "a", Owner: 1, Epoch: 2}}}

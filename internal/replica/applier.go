@@ -83,6 +83,7 @@ func (a *applier) open() (index uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	a.r.traces.begin(a.machine.Index(), a.machine.Trace())
 	return a.machine.Index(), nil
 }
 
@@ -168,9 +169,8 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 		return false
 	}
 	index := a.machine.Index()
-	if a.r.cfg.Applied != nil {
-		a.r.cfg.Applied(index, a.machine.Trace())
-	}
+	a.r.traces.add(index, a.machine.Trace())
+	a.announce()
 	if output.Wake > output.Now {
 		a.clearAt = output.Now
 	}
@@ -187,6 +187,12 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	}
 	a.applied(size)
 	return reported
+}
+
+func (a *applier) announce() {
+	if a.r.cfg.Applied != nil {
+		a.r.cfg.Applied(a.machine.Index(), a.machine.Trace())
+	}
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
@@ -327,6 +333,7 @@ func (a *applier) restore(generation int, atLeast uint64) {
 						return
 					}
 					r.cfg.Event("catch-up done")
+					a.announce()
 					a.start(generation)
 				})
 			})

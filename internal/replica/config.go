@@ -32,6 +32,7 @@ type Config struct {
 	Tuning
 
 	// Applied, if set, is told each entry's index and the trace after it, on which replicas must agree.
+	// It is told the same of a state that has been fetched from a peer.
 	Applied func(index, trace uint64)
 	// Event, if set, is told the name of each rare thing that happens, from any lane.
 	Event func(name string)

@@ -324,6 +324,9 @@ func (f *facts) audit(from int, s *control.Standing) {
 			f.r.sendStanding(i, &control.Standing{Applied: s.Applied, Diverged: true})
 		}
 	}
+	if own := traces[f.r.cfg.Self.Index]; own != 0 && count(traces, own)+count(traces, 0) < len(traces) {
+		f.r.inquire() // if nobody comes to break the tie, that is reported
+	}
 }
 
 func count(values []uint64, v uint64) (n int) {

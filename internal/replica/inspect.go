@@ -40,6 +40,8 @@ func (r *Replica) publishHealth() {
 	switch {
 	case r.state.restoring && r.known.Known:
 		h.WaitingFor = "the state of a peer, which it is fetching"
+	case r.state.inquiry.dispute != "":
+		h.WaitingFor = r.state.inquiry.dispute
 	case r.state.chores.Hollow:
 		h.WaitingFor = "the end of a move whose copy it missed, after which it may need a peer's state"
 	case r.state.blocked:

@@ -7,7 +7,7 @@
 //	machine   applying entries (applier.go)
 //	and, in the background, checkpoints, compiling, and both directions of package transfer.
 //
-// Each piece of state belongs to one lane. Lanes share nothing else, and talk by handing over functions.
+// Each piece of state belongs to one lane, unless it has a lock. Lanes talk by handing over functions.
 package replica
 
 import (
@@ -49,6 +49,7 @@ type Replica struct {
 	stopped  atomic.Bool
 	strained atomic.Bool
 	health   atomic.Pointer[control.Health]
+	traces   recentTraces
 
 	// These belong to the control lane.
 	node       *consensus.Node
@@ -88,6 +89,7 @@ type state struct {
 	choresAt   time.Duration // when they changed
 	compiled   [][]byte
 	copies     []transfer.Status
+	inquiry    inquiry
 }
 
 // Open starts a replica from whatever its disk holds, which may be nothing.
@@ -106,6 +108,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background),
 		NeedCheckpoint: r.applier.needCheckpoint, ReadLive: r.applier.readLive,
+		NeedWitnesses: func() { r.control.Do(r.inquire) },
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
@@ -184,6 +187,8 @@ func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte
 		r.onStanding(int(from.Index), content)
 	case kind == grid.FrameTranscripts && fromPeer:
 		r.onTranscripts(from.Index, content)
+	case kind == grid.FrameTrace && fromPeer:
+		r.onTrace(from.Index, content)
 	case kind == grid.FrameAsk:
 		r.onAsk(from, content)
 	case kind == grid.FrameLeader:
@@ -306,6 +311,7 @@ func (r *Replica) restore(atLeast uint64, why string) {
 		atLeast = max(atLeast, r.node.Commit())
 	}
 	r.state = state{generation: r.state.generation + 1, restoring: true}
+	r.server.Confirm(0)
 	r.node.Distrust()
 	generation := r.state.generation
 	r.applier.lane.Do(func() { r.applier.restore(generation, atLeast) })
@@ -387,6 +393,7 @@ func (r *Replica) tick() {
 	if r.world.Elapsed()-r.stoodAt >= r.standingInterval() {
 		r.stand()
 	}
+	r.askWitnesses()
 	if r.ticks%ticksPerSecond == 0 {
 		r.truncateLog()
 		r.chore.Do(r.measureDisk)

@@ -101,6 +101,10 @@ func FuzzTranscripts(f *testing.F) {
 	fuzzFrames(f, grid.FrameTranscripts, 0, transcriptsFrame(true, some)[1:], transcriptsFrame(false, some)[1:])
 }
 
+func FuzzTraces(f *testing.F) {
+	fuzzFrames(f, grid.FrameTrace, 0, traceFrame{asks: true, index: 2}.frame()[1:], traceFrame{hasState: true, index: 2, trace: 7}.frame()[1:])
+}
+
 func FuzzQuestions(f *testing.F) {
 	ask := func(q *control.Question) []byte { return control.Append(wire.Fixed(nil, 1), q) }
 	fuzzFrames(f, grid.FrameAsk, grid.Gateways,

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/registry/request"
+	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
 )
 
@@ -22,6 +24,9 @@ const (
 // conclude heals the grid, sees it come to rest, and checks the promises.
 func (s *simulation) conclude() {
 	s.heal()
+	for _, g := range s.groups {
+		s.settleDisputes(g, 0)
+	}
 	s.await(patience, s.unreadyReplicas)
 	s.await(patience, s.operator.pending)
 	s.resumeMoves()
@@ -38,6 +43,29 @@ func (s *simulation) conclude() {
 		s.fail("%w", err)
 	}
 	s.reached["calls checked"] += len(a.outcomes)
+}
+
+// settleDisputes plays the operator of a healed group: once that has reported a dispute for ten seconds on
+// end, the replica that was made to diverge is wiped. Nothing is done for a group that doesn't say so.
+func (s *simulation) settleDisputes(g *group, seconds int) {
+	if !slices.ContainsFunc(g.members, func(m *member) bool { return !m.agrees() }) {
+		return
+	}
+	if seconds++; !slices.ContainsFunc(g.members, (*member).disputed) {
+		seconds = 0
+	}
+	if i := slices.IndexFunc(g.members, func(m *member) bool { return !m.agrees() }); i >= 0 && seconds > 10 {
+		if restart := s.wipe(g.members[i]); restart != nil {
+			s.count("dispute settled by the operator")
+			restart()
+			seconds = 0
+		}
+	}
+	s.After(time.Second, func() { s.settleDisputes(g, seconds) })
+}
+
+func (m *member) disputed() bool {
+	return m.running() && strings.HasPrefix(m.replica.Health().WaitingFor, replica.Disputed)
 }
 
 // awaitOutcomes allows for the deadline of a deferred reply, but only if one will never be given.

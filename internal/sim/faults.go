@@ -358,7 +358,7 @@ func (s *simulation) fillDisks(m *member) func() {
 }
 
 func (s *simulation) diverge(m *member) func() {
-	if !m.running() || m.id.Group == grid.Registry || !m.agrees() || !m.group.tolerates([]*member{m}, true) || !m.group.canOutvote(m) {
+	if !m.running() || m.id.Group == grid.Registry || !m.agrees() || !m.group.tolerates([]*member{m}, true) {
 		return nil
 	}
 	m.stray.armed = true

@@ -38,19 +38,6 @@ func (g *group) tolerates(down []*member, spoil bool) bool {
 	return bad <= len(g.members)-majority && (steady >= majority || bad <= oldDisks)
 }
 
-// canOutvote reports whether a majority, without this member, has a state that is nearly as far on as its
-// own. A replica that is down or far behind may need a peer's state, and could be given the odd one's.
-func (g *group) canOutvote(odd *member) bool {
-	const near = 4 // entries
-	voters := 0
-	for _, m := range g.members {
-		if m != odd && m.running() && m.wasReady && m.agrees() && m.applied+near >= odd.applied {
-			voters++
-		}
-	}
-	return voters >= grid.Majority(len(g.members))
-}
-
 // leader returns the running member that leads in the highest term, or nil.
 func (g *group) leader() (leader *member) {
 	var term uint64

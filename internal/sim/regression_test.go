@@ -194,3 +194,89 @@ func TestADamagedStateIsKeptUntilAPeerServesAnother(t *testing.T) {
 		s.expect(!kept(), "the damaged state outlasts the repair")
 	})
 }
+
+// strandWithDivergence leaves a group of three with one sound state, one that has diverged, and a replica
+// that is cut off and will need one of them.
+func (s *simulation) strandWithDivergence(leaderIsOdd bool) (sound, odd, laggard *member, mend func()) {
+	keeper, g := s.deployOn(0)[0], s.groups[0]
+	sound, laggard = g.leader(), s.follower(g)
+	if odd = g.members[3-sound.id.Index-laggard.id.Index]; leaderIsOdd {
+		sound, odd = odd, sound
+	}
+	mend = s.cutOff(laggard)
+	s.diverge(odd)
+	stop := s.keepCalling(keeper, 10*time.Millisecond, witness.Task{Writes: 1})
+	s.pass(5 * time.Second) // until the log has been cut
+	stop()
+	s.awaitCalls()
+	return sound, odd, laggard, mend
+}
+
+// A copy would be a second vote for whichever state it was taken from.
+func TestADisputedStateIsNotCopied(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = shortLog
+	for name, leaderIsOdd := range map[string]bool{"a follower has diverged": false, "the leader has": true} {
+		t.Run(name, func(t *testing.T) {
+			story(t, shape, func(s *simulation) {
+				sound, odd, laggard, mend := s.strandWithDivergence(leaderIsOdd)
+				mend()
+				s.expectEvent("catch-up begun")
+				s.outcomeOf(s.ask(s.services[0], witness.Task{Writes: 1}))
+				s.pass(time.Minute)
+				s.expect(s.reached["event: catch-up done"] == 0, "a disputed state was copied: %v", laggard)
+				s.expect(sound.disputed() && odd.disputed(), "the dispute is not reported:\n%s", s.describe())
+
+				resume := s.pause(sound) // which doesn't make the other one right
+				s.pass(time.Minute)
+				s.expect(s.reached["event: catch-up done"] == 0, "a disputed state was copied when its rival fell silent")
+				resume()
+			})
+		})
+	}
+}
+
+// With nothing to compare it to, the one state that is left has to do.
+func TestTheOnlyStateInTouchIsCopied(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		laggard := s.follower(g)
+		lost := g.members[3-g.leader().id.Index-laggard.id.Index]
+		mend := s.cutOff(laggard)
+		stop := s.keepCalling(keeper, 10*time.Millisecond, witness.Task{Writes: 1})
+		s.pass(5 * time.Second)
+		stop()
+		s.awaitCalls()
+		s.cutOff(lost)
+		mend()
+		s.expectEvent("catch-up done")
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+	})
+}
+
+// A copy that is fetched after the digests were first checked is ahead of them, and still good.
+func TestACopyThatIsFetchedLateNeedsNoRebuild(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		mover, late := s.deployOn(0)[0], s.follower(s.groups[1])
+		s.fill(mover, 200<<10)
+		s.awaitCalls()
+		stop := s.keepCalling(mover, 10*time.Millisecond, witness.Task{Keys: 50, Writes: 2})
+
+		var allowFreeze func()
+		s.when(phaseExpect, func(*sighting) { allowFreeze = s.cutLinks(grid.Registry, 0) })
+		allowCopy := s.sever(func(from, to grid.NodeID) bool { return from.Group == 0 && to == late.id })
+		id := s.startMove(mover, 1)
+		s.awaitPhase(id, phaseChecked)
+		s.pass(time.Second)
+		allowCopy()
+		s.expectEvent("hollow: wrong digest")
+		allowFreeze()
+		s.expectDone(id)
+		stop()
+		s.await(patience, s.unreadyReplicas)
+		s.await(patience, s.laggingReplicas)
+		s.expect(s.reached["event: catch-up begun"] == 0, "a replica was rebuilt")
+	})
+}

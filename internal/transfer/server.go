@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/grid"
@@ -35,12 +36,18 @@ type Server struct {
 	Lane  world.Lane
 	// NeedCheckpoint asks for a checkpoint at an index or later.
 	NeedCheckpoint func(index uint64)
+	// NeedWitnesses asks for the state to be compared with the peers', and for Confirm to be called.
+	NeedWitnesses func()
 	// ReadLive reads a page of a move's space as the state machine has it, and calls done on any lane.
 	ReadLive func(move grid.MoveID, from []byte, maxBytes int, done func(pairs, next []byte, ok bool))
 
-	mu     sync.Mutex
-	shelf  Shelf
-	images map[uint64]*image // on Lane
+	mu        sync.Mutex
+	shelf     Shelf
+	confirmed atomic.Uint64
+
+	// On Lane:
+	images  map[uint64]*image
+	waiting uint64 // the image that is to be served once it is confirmed
 }
 
 type image struct {
@@ -55,6 +62,10 @@ func (s *Server) Stock(shelf Shelf) {
 	defer s.mu.Unlock()
 	s.shelf = shelf
 }
+
+// Confirm says, from any lane, up to which index the state is known not to have diverged. No later image
+// is given to a peer.
+func (s *Server) Confirm(index uint64) { s.confirmed.Store(index) }
 
 func (s *Server) stocked() Shelf {
 	s.mu.Lock()
@@ -116,7 +127,7 @@ func (s *Server) serveStore(f *fetch) page {
 			return page{verdict: busy}
 		}
 		var v verdict
-		if f.image, v = s.pin(f.atLeast); v != served {
+		if f.image, v = s.pinConfirmed(f.atLeast); v != served {
 			return page{verdict: v}
 		}
 	}
@@ -129,6 +140,21 @@ func (s *Server) serveStore(f *fetch) page {
 		return page{verdict: unknown}
 	}
 	return page{image: f.image, pairs: pairs, next: next}
+}
+
+// pinConfirmed keeps to one image while it waits, as checkpoints may come faster than they are confirmed.
+func (s *Server) pinConfirmed(atLeast uint64) (id uint64, v verdict) {
+	s.NeedWitnesses()
+	if pinned := s.images[s.waiting]; pinned == nil || pinned.Index() < atLeast {
+		if s.waiting, v = s.pin(atLeast); v != served {
+			return 0, v
+		}
+	}
+	if s.images[s.waiting].Index() > s.confirmed.Load() {
+		return 0, soon
+	}
+	id, s.waiting = s.waiting, 0
+	return id, served
 }
 
 // Pin pins the last checkpoint, on Lane, if that is at an index or later. Otherwise it asks for one.

@@ -41,7 +41,7 @@ type verdict uint8
 
 const (
 	served  verdict = iota
-	soon            // a checkpoint is on its way
+	soon            // a checkpoint, or its confirmation, is on its way
 	busy            // ask another replica
 	unknown         // no such move or image here
 )

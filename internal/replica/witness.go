@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/wire"
+)
+
+// A copy of a state has that state's trace, so it votes with its original in every audit. Were a diverged
+// replica copied, the two could outvote a sound one. So before a replica gives its state to another, it asks
+// its peers for their traces, and goes ahead only if those that share its own, itself included, outnumber
+// the others that have a state. In a tie nobody serves, and each side says why.
+//
+// A replica that finds no other state in touch serves its own after a wait, or one lost machine and one
+// laggard would stop a group of three for good. But a peer that is known to differ counts against it, silent
+// or not, until that peer agrees or has given up its state.
+const (
+	keptTraces = 4096
+	// witnessPatience is the silence after which a peer is taken to be out of touch.
+	witnessPatience = 2 * time.Second
+	// inquiryLife is how long a replica goes on asking after it last had cause to.
+	inquiryLife = 10 * time.Second
+)
+
+// recentTraces holds the trace after each of the last entries. The machine lane writes it and the control
+// lane reads it, so that a replica whose machine is busy isn't taken to be out of touch.
+type recentTraces struct {
+	mu          sync.Mutex
+	first, last uint64
+	ring        [keptTraces]uint64
+}
+
+// begin forgets all but the trace of a state that has just been opened.
+func (t *recentTraces) begin(index, trace uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.first, t.last, t.ring[index%keptTraces] = index, index, trace
+}
+
+func (t *recentTraces) add(index, trace uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last, t.ring[index%keptTraces] = index, trace
+}
+
+// upTo returns the last trace at or before an index. It returns index 0 if that is forgotten.
+func (t *recentTraces) upTo(limit uint64) (index, trace uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if index = min(limit, t.last); index < t.first || t.last-index >= keptTraces {
+		return 0, 0
+	}
+	return index, t.ring[index%keptTraces]
+}
+
+// An inquiry is what a replica has learned of its peers' traces. It belongs to the control lane.
+type inquiry struct {
+	open  bool
+	until time.Duration
+	// Answers have been coming from since to heardAt. Only that time counts as a peer's silence: in any
+	// other, it may be this replica that was paused or cut off.
+	since, heardAt time.Duration
+	witnesses      [grid.MaxReplicas]witness
+	dispute        string // in words, while no majority can settle it
+}
+
+type witness struct {
+	heardAt   time.Duration
+	hasState  bool
+	agreedAt  uint64 // the last index at which its trace was ours
+	differsAt uint64 // the first at which it was seen not to be, or 0
+}
+
+// inquire has the peers asked for their traces, now and at each tick for a while.
+func (r *Replica) inquire() {
+	q := &r.state.inquiry
+	if q.until = r.world.Elapsed() + inquiryLife; !q.open {
+		q.open = true
+		r.askWitnesses()
+	}
+}
+
+func (r *Replica) askWitnesses() {
+	q := &r.state.inquiry
+	if !q.open {
+		return
+	}
+	if _, differing := q.differing(); r.state.restoring || r.world.Elapsed() > q.until && len(differing) == 0 {
+		*q = inquiry{}
+		r.server.Confirm(0)
+		return
+	}
+	for i := range uint16(r.cfg.Replicas) {
+		if i != r.cfg.Self.Index {
+			r.sendTrace(i, traceFrame{asks: true, index: r.state.applied})
+		}
+	}
+	r.weighWitnesses()
+}
+
+func (r *Replica) onTrace(from uint16, content []byte) {
+	f, err := decodeTrace(content)
+	switch q := &r.state.inquiry; {
+	case err != nil:
+	case f.asks:
+		answer := traceFrame{hasState: !r.state.restoring}
+		if answer.hasState {
+			answer.index, answer.trace = r.traces.upTo(f.index)
+		}
+		r.sendTrace(from, answer)
+	case q.open && !r.state.restoring:
+		now := r.world.Elapsed()
+		if q.heardAt == 0 || now-q.heardAt > witnessPatience/2 {
+			q.since = now
+		}
+		q.heardAt = now
+		q.witnesses[from].take(f, &r.traces, now)
+		r.weighWitnesses()
+	}
+}
+
+func (w *witness) take(f traceFrame, ours *recentTraces, now time.Duration) {
+	w.heardAt, w.hasState = now, f.hasState
+	switch index, trace := ours.upTo(f.index); {
+	case !f.hasState:
+		w.agreedAt, w.differsAt = 0, 0
+	case index == 0 || index != f.index:
+	case trace == f.trace && index >= w.differsAt:
+		w.agreedAt, w.differsAt = max(w.agreedAt, index), 0
+	case trace != f.trace && w.differsAt == 0:
+		w.agreedAt, w.differsAt = 0, index
+	}
+}
+
+// differing returns the peers whose traces aren't ours, and an index by which all of them weren't.
+func (q *inquiry) differing() (index uint64, peers []int) {
+	for i, w := range q.witnesses {
+		if w.differsAt != 0 {
+			index, peers = max(index, w.differsAt), append(peers, i)
+		}
+	}
+	return index, peers
+}
+
+// A tally counts the peers by what they say of our state at one index. Those with no state aren't in it.
+type tally struct{ agree, differ, behind, unheard int }
+
+func (r *Replica) tally(index uint64) (t tally) {
+	q := &r.state.inquiry
+	for i, w := range q.witnesses[:r.cfg.Replicas] {
+		switch {
+		case i == int(r.cfg.Self.Index):
+		case w.differsAt != 0:
+			t.differ++
+		case w.agreedAt >= index:
+			t.agree++
+		case q.heardAt-max(w.heardAt, q.since) >= witnessPatience:
+		case w.heardAt == 0:
+			t.unheard++
+		case w.hasState:
+			t.behind++
+		}
+	}
+	return t
+}
+
+func (t tally) confirms() bool {
+	return 1+t.agree > t.differ+t.behind && (t.agree > 0 || t.unheard == 0)
+}
+
+// weighWitnesses tells the server how far our state may be given away, and reports a dispute.
+func (r *Replica) weighWitnesses() {
+	q, confirmed := &r.state.inquiry, uint64(0)
+	if r.tally(r.state.applied).confirms() {
+		confirmed = r.state.applied
+	}
+	for _, w := range q.witnesses {
+		if w.agreedAt > confirmed && r.tally(w.agreedAt).confirms() {
+			confirmed = w.agreedAt
+		}
+	}
+	r.server.Confirm(confirmed)
+
+	before := q.dispute
+	q.dispute = ""
+	index, peers := q.differing()
+	if t := r.tally(index); t.differ > t.agree && t.differ < grid.Majority(r.cfg.Replicas) && t.behind+t.unheard == 0 {
+		q.dispute = fmt.Sprintf("%s: its state differs from that of replicas %v, and no majority can say which is right. "+
+			"Start any replica that is down, or else see the runbook", Disputed, peers)
+	}
+	if before == "" && q.dispute != "" {
+		r.cfg.Log.Error("this replica's state is disputed, and no majority can settle it", "index", index, "peers", peers)
+		r.cfg.Event("state disputed")
+	}
+}
+
+// Disputed begins the Health.WaitingFor of a replica whose state no majority can confirm or outvote.
+const Disputed = "a dispute to be settled"
+
+// A traceFrame asks for a peer's trace at an index, or answers with that at the index or the last before it.
+type traceFrame struct {
+	asks, hasState bool
+	index, trace   uint64
+}
+
+func (r *Replica) sendTrace(to uint16, f traceFrame) {
+	r.world.Send(grid.NodeID{Group: r.cfg.Self.Group, Index: to}, grid.Urgent, f.frame())
+}
+
+func (f traceFrame) frame() []byte {
+	b := wire.Bool(wire.Bool([]byte{byte(grid.FrameTrace)}, f.asks), f.hasState)
+	return wire.Fixed(wire.Uint(b, f.index), f.trace)
+}
+
+func decodeTrace(content []byte) (traceFrame, error) {
+	r := wire.Read(content)
+	return traceFrame{r.Bool(), r.Bool(), r.Uint(), r.Fixed()}, r.Err()
+}
