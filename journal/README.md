@@ -51,3 +51,4 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.
 - [measuring-waits](measuring-waits.md): measuring waits without adding to them.
 - [peer](peer.md): giving Restate a fair run.
+- [separate-machines](separate-machines.md): climbing from 3 groups to 48, and the wrong guesses on the way.
