@@ -49,7 +49,25 @@ Each was reviewed by someone who didn't write the change.
 | `2b05cf7`: the ambushes skip one more field of a frame | Yes. The frame had gained one in `5d1b826`. | Yes. In between, stories failed but seeds passed without seeing the phases, so runs at those commits don't count. A second reviewer counted the five fields in `courier.go`, and agrees. |
 | `f8ab5da`: a story's trap for the freeze shuts at once | Yes. The trap could wait 5 ms, and in the failing run Prepared left 1.2 ms after the freeze. The move committed, so no call was held: the story missed its premise, and no promise was broken. | Yes. No check changed, the draw is still made, and seeds keep their late traps. |
 | `f8ab5da`: the story of cancels cuts the link only for its first move | Yes. The cancel beat the first move's Expect, so the trap cut the link for the second, which was rightly aborted. | Yes in what it checks. The cancel at `begin` now has that link cut too if Expect is sent, as all other phases do, where it had none cut. |
-| the trace of a fetched state is checked too, and the healing settles reported disputes | Its author holds so: see `journal/disputed-states.md`. | **Not yet reviewed by anyone else.** |
+| `c1bd04d`: the trace of a fetched state is checked too (`applier.announce`) | Yes. In an idle group a rebuilt replica applied no entry, so it was taken to be still diverged. | Yes, and a little stricter. The same comparison decides, a rebuilt replica is held to it sooner, and a wrong state now fails as it is fetched. Judged by reading. |
+| `c1bd04d`: the healing wipes the diverged replica of a group that has reported a dispute for 10 s (`settleDisputes`) | In part. It demanded a repair with no operator even in a tie, which nothing can decide. Divergence is again injected as before `dccd703`. | **No.** It takes the group's word that there is a tie: see below. |
+
+### What `settleDisputes` lets through
+
+It never checks that the dispute is real, so a group that asks for an operator where its majority could have acted now passes.
+To measure that, the system was broken so that it outvotes nobody and calls every difference a dispute. Of seeds 1 to 300, at `c1bd04d`:
+
+| the healing | seeds that catch it |
+|---|---|
+| with no operator, as before `dccd703` | 19 |
+| as it is | 6 |
+| if it also failed the run when a majority is running, ready and agrees | 18, and the unbroken system passes all 300 |
+
+The nineteenth is seed 191, a true tie. The third row was tried and **is not in the code**. No check of a call, a diary or a move
+was loosened, and `TestADivergedReplicaIsRebuiltAndSaysSo` still catches this mutant.
+
+The simulated operator also knows which replica is wrong. So the runbook's advice, to keep the leader's state, is not what is
+tested: where the leader is the one that diverged, it keeps the wrong state.
 
 What was done to the stories before they were first committed, in `035bd7c`, left no trace to review.
 
