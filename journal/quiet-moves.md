@@ -24,6 +24,12 @@ before it; runs between them gave 111 and 116 ms.
 shrunk slowed it, and since credit was capped at zero, any slowing meant one message an entry. It now takes two looks in a row, and a
 service earns half of what is sent.
 
+That was still wrong. On the full grid the 4 GB service waited 91 s, and on a crowded machine the busiest one 31 s. A slowed service paid
+for every write, also of keys that were in the journal already, and each call rewrites two of those. So it got a third of what it
+had earned, which was less than its callers sent. It now pays only for keys that lengthen the journal. This was found by reading, after
+those runs, and **neither has been repeated**. The journal of a large service is also simply long: 170,000 keys through two logs. A
+second bulk pass of the changed keys, which [I had argued away](changes-through-the-log.md), would shorten it.
+
 **Speed against quiet.** A gentle copy delays relief. So a source whose calls have waited for a second says so with each page, and is
 copied six times as fast; and a long copy speeds up for as long as the log's flushes don't feel it. A gigabyte takes 22 to 27 s
 instead of 15.

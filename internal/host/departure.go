@@ -60,12 +60,12 @@ func (s *service) slowed() bool {
 }
 
 func (d *departure) note(key []byte) {
-	d.credit -= 1 << maxSlowdown
 	if _, ok := d.noted[string(key)]; !ok {
 		k := string(key)
 		d.noted[k] = struct{}{}
 		d.journal.push(k)
 		d.fresh++
+		d.credit -= 1 << maxSlowdown // a key that is in the journal already adds nothing to send
 	}
 }
 
