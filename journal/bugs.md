@@ -25,3 +25,5 @@ because what a seed does changes with the code.
 | a review | Each call held in a freeze kept its whole log entry in memory. | Held calls are copied. | none: it changes no answer |
 | a review | A replica that fetched a move's copy late was ahead of the first check of digests, was taken to have a bad copy, and needed the whole group's state. | It goes on applying changes, and the seal decides. | `TestACopyThatIsFetchedLateNeedsNoRebuild` |
 | a review | A slow caller could be sent gigabytes of replies from other groups. | A large reply to a full mailbox becomes "ran, gave no reply". | `internal/host`: `TestALargeReplyToAFullMailboxBecomesNoReply` |
+| 1 seed in 20,000 | Only the replica that had been asked for its state knew of a dispute. When it fell silent, the diverged one was copied unchecked. | Whoever finds a difference tells the other side. | `TestADisputeThatOnlyTheSoundSideFoundBindsBoth` |
+| separate machines | A slowed service paid for rewriting keys that were already in its journal, so its callers waited for minutes. | It pays for new keys only. | `internal/host`: `TestASlowedServicePaysOnlyForKeysThatLengthenTheJournal` |

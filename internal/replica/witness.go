@@ -95,7 +95,7 @@ func (r *Replica) askWitnesses() {
 	}
 	for i := range uint16(r.cfg.Replicas) {
 		if i != r.cfg.Self.Index {
-			r.sendTrace(i, traceFrame{asks: true, index: r.state.applied})
+			r.sendTrace(i, traceFrame{asks: true, differs: q.witnesses[i].differsAt != 0, index: r.state.applied})
 		}
 	}
 	r.weighWitnesses()
@@ -111,6 +111,9 @@ func (r *Replica) onTrace(from uint16, content []byte) {
 			answer.index, answer.trace = r.traces.upTo(f.index)
 		}
 		r.sendTrace(from, answer)
+		if f.differs { // both sides must know, or ours would be served unchecked if the asker fell silent
+			r.inquire()
+		}
 	case q.open && !r.state.restoring:
 		now := r.world.Elapsed()
 		if q.heardAt == 0 || now-q.heardAt > witnessPatience/2 {
@@ -203,6 +206,7 @@ const Disputed = "a dispute to be settled"
 // A traceFrame asks for a peer's trace at an index, or answers with that at the index or the last before it.
 type traceFrame struct {
 	asks, hasState bool
+	differs        bool // the asker has found the receiver's state to differ from its own
 	index, trace   uint64
 }
 
@@ -211,11 +215,11 @@ func (r *Replica) sendTrace(to uint16, f traceFrame) {
 }
 
 func (f traceFrame) frame() []byte {
-	b := wire.Bool(wire.Bool([]byte{byte(grid.FrameTrace)}, f.asks), f.hasState)
+	b := wire.Bool(wire.Bool(wire.Bool([]byte{byte(grid.FrameTrace)}, f.asks), f.hasState), f.differs)
 	return wire.Fixed(wire.Uint(b, f.index), f.trace)
 }
 
 func decodeTrace(content []byte) (traceFrame, error) {
 	r := wire.Read(content)
-	return traceFrame{r.Bool(), r.Bool(), r.Uint(), r.Fixed()}, r.Err()
+	return traceFrame{r.Bool(), r.Bool(), r.Bool(), r.Uint(), r.Fixed()}, r.Err()
 }

@@ -236,6 +236,24 @@ func TestADisputedStateIsNotCopied(t *testing.T) {
 	}
 }
 
+func TestADisputeThatOnlyTheSoundSideFoundBindsBoth(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		sound, odd, laggard, mend := s.strandWithDivergence(false)
+		rejoin := s.sever(func(from, to grid.NodeID) bool { return from == laggard.id && to == odd.id })
+		mend()
+		s.expectEvent("state disputed") // only the sound one has been asked for its state
+		s.pass(200 * time.Millisecond)
+
+		resume := s.pause(sound)
+		rejoin()
+		s.pass(time.Minute)
+		s.expect(s.reached["event: catch-up done"] == 0, "a disputed state was copied when its rival fell silent")
+		resume()
+	})
+}
+
 // With nothing to compare it to, the one state that is left has to do.
 func TestTheOnlyStateInTouchIsCopied(t *testing.T) {
 	shape := calm(1, 3)
