@@ -63,7 +63,7 @@ To measure that, the system was broken so that it outvotes nobody and calls ever
 | as it is | 6 |
 | if it also failed the run when a majority is running, ready and agrees | 18, and the unbroken system passes all 300 |
 
-The nineteenth is seed 191, a true tie. The third row was tried and **is not in the code**. No check of a call, a diary or a move
+The nineteenth is seed 191, a true tie. The third row is now in the code; its reviewer found that it only adds a way to fail, and 2,500 seeds pass with it. No check of a call, a diary or a move
 was loosened, and `TestADivergedReplicaIsRebuiltAndSaysSo` still catches this mutant.
 
 The simulated operator also knows which replica is wrong. So the runbook's advice, to keep the leader's state, is not what is

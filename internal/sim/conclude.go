@@ -55,6 +55,15 @@ func (s *simulation) settleDisputes(g *group, seconds int) {
 		seconds = 0
 	}
 	if i := slices.IndexFunc(g.members, func(m *member) bool { return !m.agrees() }); i >= 0 && seconds > 10 {
+		sound := 0
+		for _, m := range g.members {
+			if m.running() && m.agrees() && m.replica.Health().Ready {
+				sound++
+			}
+		}
+		if sound >= grid.Majority(len(g.members)) {
+			s.fail("group %v reports a dispute that its majority could settle", g.id)
+		}
 		if restart := s.wipe(g.members[i]); restart != nil {
 			s.count("dispute settled by the operator")
 			restart()
