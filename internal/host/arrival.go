@@ -50,7 +50,7 @@ func (h *Host) onExpect(m *control.Expect) {
 	h.env.Note("destination expecting")
 	a := &arrival{
 		move: move, source: grid.GroupID(m.Source), bytes: m.Bytes, bytesPerSecond: m.BytesPerSecond,
-		service: &service{host: h, id: grid.ServiceID(m.Service), space: arrivedSpace(move)},
+		service: h.newService(grid.ServiceID(m.Service), arrivedSpace(move)),
 	}
 	h.arrivals[move], h.choresChanged = a, true
 	if m.Small {
@@ -142,7 +142,7 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 
 // applyChanges also leaves the keys that the service is using in the cache, ready for its first calls.
 func (s *service) applyChanges(pairs []byte) {
-	st := s.host.env.Store
+	st := s.crew.store
 	for r := wire.Read(pairs); r.More(); {
 		key, present, value := r.Bytes(), r.Bool(), r.Bytes()
 		if len(key) == 0 {

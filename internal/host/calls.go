@@ -25,33 +25,32 @@ func (a earlyKey) compare(b earlyKey) int {
 
 // hasRoom is asked when a handler makes a call, with what the handler has sent before it. Once a call is
 // accepted nothing on its way may push back, because two groups that did so could wait for each other.
-func (h *Host) hasRoom(s *service, to grid.ServiceID, sent tally) bool {
+func (w *crew) hasRoom(s *service, to grid.ServiceID, sent tally) bool {
 	c, _ := s.callees.get(calleeID(to))
-	r := &h.rows[to]
+	r := &w.host.rows[to]
 	total := s.pending.len() + sent.calls
 	return c.calls+sent.calls < maxCallsToOne && c.bytes+sent.bytes < maxBytesToOne &&
 		r.owed.calls < maxGroupCallsToOne && r.owed.bytes < maxGroupBytesToOne &&
-		h.env.Streams.Backlog(r.Owner) < h.limits.BacklogBytes && h.freeBytes >= reserveBytes &&
-		(total < manyCalls || total < maxCalls && c.calls < fewCalls && h.env.Streams.Waited(r.Owner) < stalled)
+		w.env.Streams.Backlog(r.Owner) < w.host.limits.BacklogBytes && w.host.freeBytes >= reserveBytes &&
+		(total < manyCalls || total < maxCalls && c.calls < fewCalls && w.env.Streams.Waited(r.Owner) < stalled)
 }
 
 // call sends a call whose handler has succeeded.
-func (h *Host) call(s *service, p pendingCall, method, body []byte) {
+func (w *crew) call(s *service, p pendingCall, method, body []byte) {
 	s.lastCall++
 	c, _ := s.callees.get(calleeID(p.callee))
 	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Method: method, Body: body}
 	c.last = s.lastCall
-	h.owe(s, p, c, +1)
+	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
-	h.send(&m)
+	w.send(&m)
 }
 
 // owe counts a call in or out of what its callee owes this service, and this group.
-func (h *Host) owe(s *service, p pendingCall, c callee, sign int) {
-	for _, t := range [...]*tally{&c.tally, &h.rows[p.callee].owed} {
-		t.calls += sign
-		t.bytes += sign * int(p.bytes)
-	}
+func (w *crew) owe(s *service, p pendingCall, c callee, sign int) {
+	change := tally{sign, sign * int(p.bytes)}
+	c.add(change)
+	w.owed = append(w.owed, debt{p.callee, change})
 	if c.calls > 0 {
 		s.callees.put(s, calleeID(p.callee), c)
 	} else {
@@ -60,38 +59,38 @@ func (h *Host) owe(s *service, p pendingCall, c callee, sign int) {
 }
 
 // onMessage handles a message from a service, in the receiver's turn.
-func (h *Host) onMessage(s *service, message []byte) int64 {
+func (w *crew) onMessage(s *service, message []byte) int64 {
 	var m grid.Message
 	if m.Decode(message) != nil {
 		return 0
 	}
 	switch m.Kind {
 	case grid.KindCall:
-		return h.onCall(s, &m, message)
+		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
-		return h.onOutcome(s, &m)
+		return w.onOutcome(s, &m)
 	case grid.KindMayForget:
 		if _, unanswered := s.callees.get(calleeID(m.From)); !unanswered {
-			h.send(&grid.Message{Kind: grid.KindForget, To: m.From, From: s.id, Number: m.Number})
+			w.send(&grid.Message{Kind: grid.KindForget, To: m.From, From: s.id, Number: m.Number})
 		}
 	case grid.KindForget:
 		if c, ok := s.callers.get(callerID(m.From)); ok && c.lastRun == m.Number {
-			h.env.Note("forgot a caller")
+			w.env.Note("forgot a caller")
 			s.callers.remove(s, callerID(m.From))
 		}
 	}
 	return 0
 }
 
-func (h *Host) onCall(s *service, m *grid.Message, message []byte) int64 {
+func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	if m.After != 0 {
 		if c, _ := s.callers.get(callerID(m.From)); c.lastRun < m.After {
-			h.env.Note("early call")
-			h.keepEarly(s, earlyKey{m.From, m.After}, slices.Clone(message))
+			w.env.Note("early call")
+			s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
 			return 0
 		}
 	}
-	askAt := s.clock.Add(h.limits.ForgetAfter)
+	askAt := s.clock.Add(w.host.limits.ForgetAfter)
 	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: askAt})
 	s.sweepBy(askAt)
 	if len(s.early) > 0 {
@@ -100,42 +99,42 @@ func (h *Host) onCall(s *service, m *grid.Message, message []byte) int64 {
 			s.mail.pushFront(next)
 		}
 	}
-	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: h.rows[m.From].address}
-	used, _ := h.run(s, call, &asker{service: m.From, number: m.Number})
+	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
+	used, _ := w.run(s, call, &asker{service: m.From, number: m.Number})
 	return used
 }
 
-func (h *Host) keepEarly(s *service, key earlyKey, message []byte) {
+func (s *service) keepEarly(key earlyKey, message []byte) {
 	if s.early == nil {
 		s.early = map[earlyKey][]byte{}
 	}
 	s.early[key] = message
-	h.countMail(s, len(message))
+	s.countMail(len(message))
 }
 
-func (h *Host) onOutcome(s *service, m *grid.Message) int64 {
+func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 	p, ok := s.pending.get(callNumber(m.Number))
 	if !ok || p.callee != m.From {
 		return 0
 	}
 	s.pending.remove(s, callNumber(m.Number))
 	c, _ := s.callees.get(calleeID(p.callee))
-	h.owe(s, p, c, -1)
+	w.owe(s, p, c, -1)
 	if p.handler == 0 {
 		return 0
 	}
-	used, _ := h.run(s, sandbox.Message{
+	used, _ := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: p.note[:p.handler], Context: p.note[p.handler:],
-		Status: sandbox.Status(m.Status), Body: m.Body, Caller: h.rows[m.From].address,
+		Status: sandbox.Status(m.Status), Body: m.Body, Caller: w.host.rows[m.From].address,
 	}, nil)
 	return used
 }
 
 // conclude gives a call its one outcome.
-func (h *Host) conclude(s *service, to *asker, status grid.Status, body []byte) {
+func (w *crew) conclude(s *service, to *asker, status grid.Status, body []byte) {
 	if to.service == 0 {
-		h.concludeClient(s, to, status, body)
+		w.concludeClient(s, to, status, body)
 		return
 	}
-	h.send(&grid.Message{Kind: grid.KindOutcome, To: to.service, From: s.id, Number: to.number, Status: status, Body: body})
+	w.send(&grid.Message{Kind: grid.KindOutcome, To: to.service, From: s.id, Number: to.number, Status: status, Body: body})
 }

@@ -41,19 +41,19 @@ func (a clientCallID) compare(b clientCallID) int {
 }
 
 // refuse answers one attempt at a client's call, and leaves no record.
-func (h *Host) refuse(message []byte, status grid.Status) {
+func (w *crew) refuse(message []byte, status grid.Status) {
 	var c grid.ClientCall
 	if c.Decode(message) != nil {
 		return
 	}
 	a := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: status, Attempt: c.Attempt}
-	if h.knows(c.To) {
-		a.Route = h.rows[c.To].Route
+	if w.host.knows(c.To) {
+		a.Route = w.host.rows[c.To].Route
 	}
-	h.env.Answer(c.Gateway, &a)
+	w.tell(c.Gateway, &a)
 }
 
-func (h *Host) onClientCall(s *service, message []byte) int64 {
+func (w *crew) onClientCall(s *service, message []byte) int64 {
 	var c grid.ClientCall
 	if c.Decode(message) != nil {
 		return 0
@@ -62,34 +62,34 @@ func (h *Host) onClientCall(s *service, message []byte) int64 {
 	known, exists := s.sessions.get(id.session)
 	switch {
 	case c.Number <= known.dropped:
-		h.refuse(message, grid.Expired)
+		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
-		h.answerAgain(s, id, c.Gateway)
+		w.answerAgain(s, id, c.Gateway)
 	case c.FirstSent < s.clock.Add(-grid.OutcomeLife):
-		h.env.Note("expired resend")
-		h.refuse(message, grid.Expired)
+		w.env.Note("expired resend")
+		w.refuse(message, grid.Expired)
 	case c.FirstSent > s.clock.Add(grid.MaxStampLead):
-		h.refuse(message, grid.BadStamp)
+		w.refuse(message, grid.BadStamp)
 	case c.Number > known.ran+1:
-		h.env.Note("early client call")
-		h.holdEarly(s, id, slices.Clone(message), s.clock.Add(grid.MaxGapWait))
+		w.env.Note("early client call")
+		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(grid.MaxGapWait))
 		s.sweepBy(s.earlyClients[id].until)
 	default:
 		if exists {
-			h.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
+			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		}
 		if s.savedBytes < maxSavedBytes && (exists || s.sessions.len() < maxSessions) {
-			return h.runClientCall(s, &c, known)
+			return w.runClientCall(s, &c, known)
 		}
 		if exists {
 			s.sessions.put(s, id.session, known)
 		}
-		h.refuse(message, grid.Busy)
+		w.refuse(message, grid.Busy)
 	}
 	return 0
 }
 
-func (h *Host) runClientCall(s *service, c *grid.ClientCall, known session) int64 {
+func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int64 {
 	id := sessionID(c.Session)
 	known.latest = max(known.latest, c.FirstSent, s.clock)
 	if known.ran == known.dropped {
@@ -105,11 +105,11 @@ func (h *Host) runClientCall(s *service, c *grid.ClientCall, known session) int6
 		delete(s.earlyClients, next)
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
-	used, _ := h.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
+	used, _ := w.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
 	return used
 }
 
-func (h *Host) holdEarly(s *service, id clientCallID, message []byte, until grid.Time) {
+func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid.Time) {
 	if s.earlyClients == nil {
 		s.earlyClients = map[clientCallID]*hold{}
 	}
@@ -119,19 +119,19 @@ func (h *Host) holdEarly(s *service, id clientCallID, message []byte, until grid
 		s.earlyClients[id] = held
 	}
 	if len(held.attempts) == maxHeldAttempts {
-		h.refuse(message, grid.Busy)
+		w.refuse(message, grid.Busy)
 		return
 	}
 	held.attempts = append(held.attempts, message)
-	h.countMail(s, len(message))
+	s.countMail(len(message))
 }
 
 // answerAgain answers a resend. If the reply is still to come, it will go to the resend's gateway.
-func (h *Host) answerAgain(s *service, id clientCallID, gateway uint16) {
-	h.env.Note("resend answered from its record")
+func (w *crew) answerAgain(s *service, id clientCallID, gateway uint16) {
+	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
 	if o.status != deferred {
-		h.answer(s, gateway, id, o)
+		w.answer(s, gateway, id, o)
 		return
 	}
 	r := wire.Read(o.body)
@@ -142,27 +142,27 @@ func (h *Host) answerAgain(s *service, id clientCallID, gateway uint16) {
 	}
 }
 
-func (h *Host) answer(s *service, gateway uint16, id clientCallID, o outcome) {
-	h.env.Answer(gateway, &grid.Answer{
+func (w *crew) answer(s *service, gateway uint16, id clientCallID, o outcome) {
+	w.tell(gateway, &grid.Answer{
 		Service: s.id, Session: grid.SessionID(id.session), Number: id.number, Status: o.status, Route: o.route, Body: o.body,
 	})
 }
 
 // concludeClient saves a call's outcome and answers it, or saves that it is deferred.
-func (h *Host) concludeClient(s *service, to *asker, status grid.Status, body []byte) {
+func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []byte) {
 	id := clientCallID{to.session, to.number}
-	o := outcome{status: status, route: h.rows[s.id].Route, body: body}
+	o := outcome{status: status, route: w.host.rows[s.id].Route, body: body}
 	if known, ok := s.sessions.get(id.session); ok && id.number > known.dropped {
 		o.expires = max(known.latest, s.clock).Add(grid.OutcomeLife)
 		s.saveOutcome(id, o)
 	}
 	if status != deferred {
-		h.answer(s, to.gateway, id, o)
+		w.answer(s, to.gateway, id, o)
 	}
 }
 
 // dropOutcomes drops a session's outcomes up to a number, stopping at one that expires after a time.
-func (h *Host) dropOutcomes(s *service, id sessionID, known *session, upTo uint64, expiredBy grid.Time) {
+func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint64, expiredBy grid.Time) {
 	for known.dropped < upTo {
 		next := clientCallID{id, known.dropped + 1}
 		if expiredBy != grid.Never {
@@ -185,8 +185,8 @@ func (s *service) savedOutcome(id clientCallID) []byte {
 	if value, ok := s.outcomes[id]; ok {
 		return value
 	}
-	s.host.key = id.appendKey(s.host.key[:0])
-	value, _ := s.host.env.Store.Get(s.space, s.host.key)
+	s.crew.key = id.appendKey(s.crew.key[:0])
+	value, _ := s.crew.store.Get(s.space, s.crew.key)
 	return value
 }
 
@@ -196,8 +196,8 @@ func (s *service) saveOutcome(id clientCallID, o outcome) {
 	value = append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
 	s.savedBytes += int64(len(value))
 	if s.leaving != nil || len(value) > heldOutcomeBytes {
-		s.host.key = id.appendKey(s.host.key[:0])
-		s.write(s.host.key, value, store.Sum{})
+		s.crew.key = id.appendKey(s.crew.key[:0])
+		s.write(s.crew.key, value, store.Sum{})
 		return
 	}
 	if s.outcomes == nil {
@@ -211,9 +211,9 @@ func (s *service) dropOutcome(id clientCallID) {
 	if held {
 		delete(s.outcomes, id)
 	} else {
-		value = s.savedOutcome(id) // which leaves the key in s.host.key
+		value = s.savedOutcome(id) // which leaves the key in s.crew.key
 		if value != nil {
-			s.erase(s.host.key, store.SumOf(s.host.key, value))
+			s.erase(s.crew.key, store.SumOf(s.crew.key, value))
 		}
 	}
 	s.savedBytes -= int64(len(value))

@@ -190,6 +190,7 @@ func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) 
 		case d.stage == level && mayFreeze:
 			h.env.Note("source frozen")
 			d.stage, d.frozenAt, changes.Seal = frozen, h.env.Now, h.describe(s, changes)
+			s.delist()
 			h.report(d)
 		}
 	}
@@ -204,7 +205,7 @@ func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) 
 }
 
 func (s *service) appendChange(pairs, key []byte) []byte {
-	value, present := s.host.env.Store.Get(s.space, key)
+	value, present := s.crew.store.Get(s.space, key)
 	return wire.Bytes(wire.Bool(wire.Bytes(pairs, key), present), value)
 }
 
@@ -264,7 +265,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	}
 	delete(h.departures, move)
 	d.service.leaving, h.choresChanged = nil, true
-	h.enlist(d.service)
+	d.service.enlist()
 }
 
 // An oldCopy is the space of a service that has left. Replicas of the destination that missed the copy
@@ -284,8 +285,8 @@ func (h *Host) depart(s *service) {
 	d, r := s.leaving, &h.rows[s.id]
 	r.service = nil
 	h.countOwed(s, -1)
-	h.setAlarm(s, grid.Never)
-	h.countMail(s, -s.mailBytes)
+	h.setAlarm(s, 0)
+	s.countMail(-s.mailBytes)
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		h.forward(r, s.early[key])
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meridian/internal/grid"
+	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -69,10 +70,10 @@ type stagedTimer struct {
 }
 
 // run runs one handler, gives a call its outcome, and returns the fuel used. An error is the handler's.
-func (h *Host) run(s *service, m sandbox.Message, from *asker) (int64, error) {
-	t := &h.handler
+func (w *crew) run(s *service, m sandbox.Message, from *asker) (int64, error) {
+	t := &w.handler
 	t.begin(s, from)
-	m.Self, m.Now = h.rows[s.id].address, int64(s.clock)
+	m.Self, m.Now = w.host.rows[s.id].address, int64(s.clock)
 	m.Seed = (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.clock)
 	t.message = m
 	used, err := t.invoke()
@@ -85,8 +86,8 @@ func (h *Host) run(s *service, m sandbox.Message, from *asker) (int64, error) {
 	}
 	t.rollBack()
 	if from != nil {
-		h.meters.rejects++
-		h.conclude(s, t.asker, grid.Rejected, []byte(err.Error()))
+		w.rejects++
+		w.conclude(s, t.asker, grid.Rejected, []byte(err.Error()))
 	}
 	return used, err
 }
@@ -122,10 +123,10 @@ func (t *handler) invoke() (used int64, err error) {
 }
 
 func (t *handler) commit() {
-	s, h := t.service, t.service.host
+	s, w := t.service, t.service.crew
 	if len(t.undo) > 0 {
 		s.data, s.sum = s.data.Plus(t.grown), s.sum.Plus(t.grown)
-		h.env.Trace(t.grown.Digest)
+		w.trace = machine.Mix(w.trace, t.grown.Digest)
 		if s.leaving != nil {
 			for i := range t.undo {
 				s.leaving.note(t.undo[i].key)
@@ -133,7 +134,7 @@ func (t *handler) commit() {
 		}
 	}
 	for i := range t.calls {
-		h.call(s, t.calls[i].pendingCall, t.calls[i].method, t.calls[i].body)
+		w.call(s, t.calls[i].pendingCall, t.calls[i].method, t.calls[i].body)
 	}
 	for _, staged := range t.timers {
 		if staged.cancel {
@@ -145,10 +146,10 @@ func (t *handler) commit() {
 	if t.ticket != 0 {
 		t.commitTicket()
 	} else if t.asker != nil {
-		h.conclude(s, t.asker, grid.Replied, t.reply)
+		w.conclude(s, t.asker, grid.Replied, t.reply)
 	}
 	for _, staged := range t.replies {
-		h.redeem(s, staged.ticket, grid.Replied, staged.body)
+		w.redeem(s, staged.ticket, grid.Replied, staged.body)
 	}
 }
 
@@ -160,7 +161,7 @@ func (t *handler) commitTicket() {
 	s.sweepBy(deadline)
 	if t.asker.service == 0 {
 		t.key = wire.Uint(t.key[:0], t.ticket)
-		s.host.concludeClient(s, t.asker, deferred, t.key)
+		s.crew.concludeClient(s, t.asker, deferred, t.key)
 	}
 }
 
@@ -168,9 +169,9 @@ func (t *handler) rollBack() {
 	s := t.service
 	for _, u := range slices.Backward(t.undo) {
 		if u.existed {
-			s.host.env.Store.Set(s.space, u.key, u.value)
+			s.crew.store.Set(s.space, u.key, u.value)
 		} else {
-			s.host.env.Store.Unset(s.space, u.key)
+			s.crew.store.Unset(s.space, u.key)
 		}
 	}
 }
@@ -189,15 +190,15 @@ func (t *handler) dataKey(key []byte) []byte {
 }
 
 func (t *handler) Get(key []byte) ([]byte, bool) {
-	return t.service.host.env.Store.Get(t.service.space, t.dataKey(key))
+	return t.service.crew.store.Get(t.service.space, t.dataKey(key))
 }
 
 func (t *handler) Put(key, value []byte) error { return t.change(t.dataKey(key), value, true) }
 func (t *handler) Delete(key []byte) error     { return t.change(t.dataKey(key), nil, false) }
 
 func (t *handler) change(key, value []byte, present bool) error {
-	s, h := t.service, t.service.host
-	old, existed := h.env.Store.Get(s.space, key)
+	s, w := t.service, t.service.crew
+	old, existed := w.store.Get(s.space, key)
 	if !existed && !present {
 		return nil
 	}
@@ -212,53 +213,53 @@ func (t *handler) change(key, value []byte, present bool) error {
 	switch t.spent += len(value); {
 	case t.spent > maxEffectBytes:
 		return errTooMuch
-	case grown.Bytes > 0 && s.data.Bytes+grown.Bytes > h.limits.StoredBytes:
+	case grown.Bytes > 0 && s.data.Bytes+grown.Bytes > w.host.limits.StoredBytes:
 		return errStoreFull
-	case grown.Bytes > 0 && h.freeBytes < minFreeBytes && t.message.Kind != sandbox.KindOutcome:
+	case grown.Bytes > 0 && w.host.freeBytes < minFreeBytes && t.message.Kind != sandbox.KindOutcome:
 		// A call is rejected and a timer put off. An outcome comes only once, so it may use the reserve.
-		h.env.Note("disk full")
+		w.env.Note("disk full")
 		return errDiskFull
 	}
 	t.grown = grown
 	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
 	if t.recording {
-		h.transcript = appendWrite(h.transcript, key, value, present, existed)
+		w.transcript = appendWrite(w.transcript, key, value, present, existed)
 	}
 	if present {
-		h.env.Store.Set(s.space, key, value)
+		w.store.Set(s.space, key, value)
 	} else {
-		h.env.Store.Unset(s.space, key)
+		w.store.Unset(s.space, key)
 	}
 	return nil
 }
 
 func (t *handler) Next(from, to []byte) (key, value []byte, ok bool) {
-	s, h := t.service, t.service.host
-	h.key = append(h.key[:0], tagData+1)
+	s, w := t.service, t.service.crew
+	w.key = append(w.key[:0], tagData+1)
 	if len(to) > 0 {
-		h.key = append(append(h.key[:0], tagData), to...)
+		w.key = append(append(w.key[:0], tagData), to...)
 	}
-	if slices.Compare(t.dataKey(from), h.key) >= 0 {
+	if slices.Compare(t.dataKey(from), w.key) >= 0 {
 		return nil, nil, false
 	}
-	h.env.Store.Scan(s.space, t.key, h.key, func(k, v []byte) bool {
-		h.value = append(append(h.value[:0], k[1:]...), v...)
-		key, value, ok = h.value[:len(k)-1], h.value[len(k)-1:], true
+	w.store.Scan(s.space, t.key, w.key, func(k, v []byte) bool {
+		w.value = append(append(w.value[:0], k[1:]...), v...)
+		key, value, ok = w.value[:len(k)-1], w.value[len(k)-1:], true
 		return false
 	})
 	return key, value, ok
 }
 
 func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
-	h := t.service.host
-	to, known := h.ids[string(address)]
+	w := t.service.crew
+	to, known := w.host.ids[string(address)]
 	switch {
 	case !known:
 		return sandbox.ErrUnknownAddress
 	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || len(onOutcome)+len(context) > maxNoteBytes:
 		return sandbox.ErrTooLarge
-	case len(t.calls) == maxEffects || t.spent+len(body) > maxEffectBytes || !h.hasRoom(t.service, to, t.sent):
-		h.env.Note("no room for a call")
+	case len(t.calls) == maxEffects || t.spent+len(body) > maxEffectBytes || !w.hasRoom(t.service, to, t.sent):
+		w.env.Note("no room for a call")
 		return sandbox.ErrNoRoom
 	}
 	p := pendingCall{callee: to, bytes: int32(len(method) + len(body) + len(onOutcome) + len(context))}
@@ -275,12 +276,12 @@ func (t *handler) roomForReply(to *asker, body []byte) bool {
 	if len(body) <= smallReplyBytes || to.service == 0 {
 		return true
 	}
-	h := t.service.host
-	r := &h.rows[to.service]
+	w := t.service.crew
+	r := &w.host.rows[to.service]
 	if r.service != nil {
-		return r.service.mailBytes < maxMailboxBytes+maxGroupBytesToOne
+		return !slices.Contains(w.host.swamped, r.service)
 	}
-	return h.env.Streams.Backlog(r.Owner) < 2*h.limits.BacklogBytes
+	return w.env.Streams.Backlog(r.Owner) < 2*w.host.limits.BacklogBytes
 }
 
 func (t *handler) Reply(body []byte) error {
@@ -341,6 +342,7 @@ func (t *handler) importPage(page []byte) error {
 	if !t.service.importing {
 		return errBadImport
 	}
+	t.service.crew.flushWrites()
 	return store.EachPair(page, func(key, value []byte) error {
 		if len(key) == 0 || key[0] != tagData || len(key) > 1+sandbox.MaxKey || len(value) > sandbox.MaxValue {
 			return errBadImport

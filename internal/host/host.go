@@ -2,7 +2,8 @@
 //
 // A message for a service is routed (routes.go) into its mailbox. At the end of each entry the services
 // take turns (turns.go): a call from a service (calls.go) or a client (clients.go) is put in order, and
-// its handler runs as one transaction (handler.go). Control messages don't wait for a turn, so an
+// its handler runs as one transaction (handler.go). Services are divided among crews (crew.go), which may
+// take their turns side by side. Control messages don't wait for a turn, so an
 // overloaded group can still give a service away (departure.go) or take one in (arrival.go).
 //
 // All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that
@@ -20,7 +21,6 @@ import (
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
-	"meridian/internal/wire"
 )
 
 // The spaces of the store. A service's is named for what brought it, so that neither A → B → A nor a
@@ -30,9 +30,16 @@ const (
 	moduleSpace store.SpaceID = 2
 )
 
-func bornSpace(id grid.ServiceID) store.SpaceID    { return 1<<56 | store.SpaceID(id) }
-func arrivedSpace(move grid.MoveID) store.SpaceID  { return 2<<56 | store.SpaceID(move) }
-func deletedSpace(id grid.ServiceID) store.SpaceID { return 3<<56 | store.SpaceID(id) }
+func bornSpace(id grid.ServiceID) store.SpaceID   { return scatter(1<<48 | store.SpaceID(id)) }
+func arrivedSpace(move grid.MoveID) store.SpaceID { return scatter(2<<48 | store.SpaceID(move)) }
+func deletedSpace(s *service) store.SpaceID {
+	return (3<<48 | store.SpaceID(s.id)).In(s.space.Part())
+}
+
+// scatter picks a service's part of the store, and with it its crew. The first is kept for the spaces above.
+func scatter(sp store.SpaceID) store.SpaceID {
+	return sp.In(1 + int(sp*0x9e3779b97f4a7c15>>32%(store.Parts-1)))
+}
 
 // A Host is a machine.Logic.
 type Host struct {
@@ -44,9 +51,10 @@ type Host struct {
 	ids     map[string]grid.ServiceID
 	parked  map[grid.ServiceID][][]byte // by the row that they wait for
 
-	turns        queue[*service]
-	alarms       *btree.BTreeG[alarm]
-	waitingBytes int
+	crews       [store.Parts]*crew
+	alarms      *btree.BTreeG[alarm]
+	swamped     []*service // those that get no large replies, as of the start of a round
+	parkedBytes int
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy
@@ -57,17 +65,15 @@ type Host struct {
 	compiling  map[moduleHash]struct{}
 
 	// The rest is this replica's own, and has no effect on the above.
-	load          func(code []byte) (sandbox.Program, error)
-	programs      map[moduleHash]sandbox.Program
+	programs      programs
+	hands         Hands
 	choresChanged bool
 	tidied        int
 	meters        meters
-	handler       handler
 	mode          mode
 	transcript    []byte
-	reading       wire.Reader
-	key, value    []byte // scratch for records
-	message       []byte // scratch for sending
+	key, value    []byte // scratch for rows
+	message       []byte // scratch for forwarding
 }
 
 // Control implements machine.Logic.
@@ -120,6 +126,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	}
 	h.ringAlarms()
 	wake := h.takeTurns(max(DefaultWork.Microseconds(), int64(facts.GetWorkMicros())) * sandbox.FuelPerMicrosecond)
+	h.merge(h.desk())
 	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm())
 }
 

@@ -270,8 +270,8 @@ func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "flood")
 	for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
-		if g.host.waitingBytes > maxWaitingBytes {
-			t.Fatalf("one call has left %d MiB waiting", g.host.waitingBytes>>20)
+		if g.host.waitingBytes() > maxWaitingBytes {
+			t.Fatalf("one call has left %d MiB waiting", g.host.waitingBytes()>>20)
 		}
 	}
 }
@@ -336,7 +336,11 @@ func FuzzTranscript(f *testing.F) {
 		{replies: []stagedReply{{ticket: 9}}},
 		{timers: []stagedTimer{{name: "set", timer: timer{at: 1}}, {name: "unset", cancel: true}}},
 	} {
-		f.Add(effects.appendEffects(nil, 1))
+		var transcript []byte
+		for range store.Parts {
+			transcript = wire.Bytes(transcript, effects.appendEffects(nil, 1))
+		}
+		f.Add(transcript)
 	}
 	f.Fuzz(func(t *testing.T, transcript []byte) {
 		g := newBench(t)

@@ -23,9 +23,9 @@ type meter struct {
 }
 
 type meters struct {
-	calls, rejects, forwarded uint64
-	fuel                      int64
-	busy                      float64
+	calls, forwarded uint64
+	fuel             int64
+	busy             float64
 }
 
 // Work returns about how long all handlers have run since the host was loaded.
@@ -80,7 +80,10 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
 		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
-		Calls: h.meters.calls, Rejects: h.meters.rejects, Forwarded: h.meters.forwarded,
+		Calls: h.meters.calls, Forwarded: h.meters.forwarded,
+	}
+	for _, w := range h.crews {
+		load.Rejects += w.rejects
 	}
 	for _, parked := range h.parked {
 		load.Waiting += int64(len(parked))

@@ -55,6 +55,9 @@ const (
 	stepWork = 1 * sandbox.FuelPerMicrosecond   // charged for each message beside its handler
 )
 
+// roundBytes is what a crew may send before its round ends. Until then no limit of the group's knows of it.
+const roundBytes = 256 << 10
+
 // How a move is paced.
 const (
 	changesBytes   = 256 << 10 // of one Changes message, and so of what is sent in a freeze

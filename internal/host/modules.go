@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"meridian/internal/grid/control"
 	"meridian/internal/sandbox"
@@ -18,7 +19,8 @@ type moduleHash = [sha256.Size]byte
 
 const (
 	modulePartBytes = 256 << 10 // a module is stored in parts, so that none is a giant in the cache
-	maxPrograms     = 64        // kept compiled; others are loaded again when needed
+	maxPrograms     = 96        // instances kept; others are loaded again when needed
+	maxLoans        = 8         // that a crew holds at once
 )
 
 func readModuleHash(r *wire.Reader) (hash moduleHash) {
@@ -65,20 +67,68 @@ func (h *Host) Code(hash [sha256.Size]byte) (code []byte) {
 	}
 }
 
-// Warm hands over a module that was compiled on another lane, so that no call waits for that.
-func (h *Host) Warm(hash [sha256.Size]byte, p sandbox.Program) {
-	for other := range h.programs {
-		if len(h.programs) < maxPrograms {
-			break
-		}
-		delete(h.programs, other)
-	}
-	h.programs[hash] = p
+// programs holds the instances that no crew is using. A module has as many as have ever run at once.
+type programs struct {
+	mu    sync.Mutex // during a round, also for the store's first part and for Env.Fail
+	load  func(code []byte) (sandbox.Program, error)
+	idle  map[moduleHash][]sandbox.Program
+	count int
 }
 
-// program returns a module's instance. It has to compile only after a restart.
-func (h *Host) program(hash moduleHash) (sandbox.Program, error) {
-	if p := h.programs[hash]; p != nil {
+// A loan is an instance that a crew has until the end of its round.
+type loan struct {
+	hash    moduleHash
+	program sandbox.Program
+}
+
+// Warm hands over a module that was compiled on another lane, so that no call waits for that.
+func (h *Host) Warm(hash [sha256.Size]byte, p sandbox.Program) {
+	pool := &h.programs
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pool.count >= maxPrograms {
+		for other, instances := range pool.idle {
+			if delete(pool.idle, other); len(instances) > 0 {
+				pool.count -= len(instances)
+				break
+			}
+		}
+	}
+	pool.idle[hash], pool.count = append(pool.idle[hash], p), pool.count+1
+}
+
+func (w *crew) program(hash *moduleHash) (sandbox.Program, error) {
+	for i := range w.loans {
+		if w.loans[i].hash == *hash {
+			return w.loans[i].program, nil
+		}
+	}
+	if len(w.loans) == maxLoans {
+		w.returnPrograms()
+	}
+	p, err := w.host.lend(*hash)
+	if err == nil {
+		w.loans = append(w.loans, loan{*hash, p})
+	}
+	return p, err
+}
+
+func (w *crew) returnPrograms() {
+	for _, l := range w.loans {
+		w.host.Warm(l.hash, l.program)
+	}
+	clear(w.loans)
+	w.loans = w.loans[:0]
+}
+
+// lend returns an instance of a module. It has to compile only after a restart.
+func (h *Host) lend(hash moduleHash) (sandbox.Program, error) {
+	pool := &h.programs
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if idle := pool.idle[hash]; len(idle) > 0 {
+		p := idle[len(idle)-1]
+		pool.idle[hash], pool.count = slices.Delete(idle, len(idle)-1, len(idle)), pool.count-1
 		return p, nil
 	}
 	code := h.Code(hash)
@@ -87,13 +137,11 @@ func (h *Host) program(hash moduleHash) (sandbox.Program, error) {
 		h.env.Fail(err)
 		return nil, err
 	}
-	p, err := h.load(code)
+	p, err := pool.load(code)
 	if errors.Is(err, sandbox.ErrInvalidModule) {
 		return nil, sandbox.ErrInvalidModule
 	} else if err != nil {
 		h.env.Fail(err) // this machine's trouble must not become the service's outcome
-		return nil, err
 	}
-	h.Warm(hash, p)
-	return p, nil
+	return p, err
 }

@@ -84,16 +84,16 @@ func (t *records[K, V]) put(s *service, key K, value V) {
 
 func (t *records[K, V]) remove(s *service, key K) {
 	if r := t.rows[key]; r.size != 0 {
-		s.host.key = key.appendKey(s.host.key[:0])
-		s.erase(s.host.key, r.stored())
+		s.crew.key = key.appendKey(s.crew.key[:0])
+		s.erase(s.crew.key, r.stored())
 	}
 	delete(t.rows, key)
 }
 
 func (t *records[K, V]) write(s *service, key K, r *record[V]) {
-	h := s.host
-	h.key, h.value = key.appendKey(h.key[:0]), r.value.appendValue(h.value[:0])
-	r.setStored(s.write(h.key, h.value, r.stored()))
+	w := s.crew
+	w.key, w.value = key.appendKey(w.key[:0]), r.value.appendValue(w.value[:0])
+	r.setStored(s.write(w.key, w.value, r.stored()))
 }
 
 // save writes the records that have changed. With anew it writes all, to an empty space.

@@ -20,6 +20,8 @@ type row struct {
 
 type tally struct{ calls, bytes int }
 
+func (t *tally) add(u tally) { t.calls, t.bytes = t.calls+u.calls, t.bytes+u.bytes }
+
 func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h.rows[id].Epoch != 0 }
 
 // Deliver implements machine.Logic. It is the one way into a mailbox: calls to self come through it too.
@@ -36,7 +38,7 @@ func (h *Host) Deliver(message []byte) {
 	}
 	if kind == grid.KindClientCall {
 		if h.crowded(r.service.mail.len()+len(r.service.earlyClients), r.service.mailBytes) {
-			h.refuse(message, grid.Busy)
+			h.desk().refuse(message, grid.Busy)
 			return
 		}
 	} else if sender := wire.Read(rest); !h.knowsSender(grid.ServiceID(sender.Uint()), message) {
@@ -68,25 +70,33 @@ func (h *Host) knowsSender(from grid.ServiceID, message []byte) bool {
 }
 
 func (h *Host) crowded(messages, bytes int) bool {
-	return messages >= maxMailboxMessages || bytes >= maxMailboxBytes || h.waitingBytes >= maxWaitingBytes
+	return messages >= maxMailboxMessages || bytes >= maxMailboxBytes || h.waitingBytes() >= maxWaitingBytes
+}
+
+func (h *Host) waitingBytes() int {
+	bytes := h.parkedBytes
+	for _, w := range h.crews {
+		bytes += w.mailBytes
+	}
+	return bytes
 }
 
 // park keeps a message from a sender that has heard from the registry sooner than we have.
 func (h *Host) park(awaited grid.ServiceID, message []byte) {
 	if grid.Kind(message[0]) == grid.KindClientCall && h.crowded(len(h.parked[awaited]), 0) {
-		h.refuse(message, grid.Busy)
+		h.desk().refuse(message, grid.Busy)
 		return
 	}
 	h.env.Note("parked")
 	h.parked[awaited] = append(h.parked[awaited], slices.Clone(message))
-	h.waitingBytes += len(message)
+	h.parkedBytes += len(message)
 }
 
 // forward sends a message on with our higher epoch. Epochs only rise, so nothing loops. A client's call
 // is in nobody's custody, so it is simply turned back with the new route.
 func (h *Host) forward(r *row, message []byte) {
 	if grid.Kind(message[0]) == grid.KindClientCall {
-		h.refuse(message, grid.Moved)
+		h.desk().refuse(message, grid.Moved)
 		return
 	}
 	h.env.Note("forwarded")
@@ -97,15 +107,10 @@ func (h *Host) forward(r *row, message []byte) {
 }
 
 // send routes a new message toward the owner that we know of.
-func (h *Host) send(m *grid.Message) {
-	r := &h.rows[m.To]
+func (w *crew) send(m *grid.Message) {
+	r := &w.host.rows[m.To]
 	m.Epoch = r.Epoch
-	h.message = m.Append(h.message[:0])
-	if r.service != nil {
-		h.Deliver(slices.Clone(h.message))
-	} else {
-		h.env.Streams.Send(r.Owner, h.message)
-	}
+	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))
 }
 
 func (h *Host) onRows(m *control.Rows) {
@@ -133,7 +138,7 @@ func (h *Host) onRow(change *control.Row) {
 	}
 	if s := r.service; s != nil {
 		if len(change.Module) == len(s.module) {
-			s.module, s.program, s.unsaved = moduleHash(change.Module), nil, true
+			s.module, s.unsaved = moduleHash(change.Module), true
 		}
 		if r.deleted && !s.deleted {
 			h.bury(s)
@@ -142,7 +147,7 @@ func (h *Host) onRow(change *control.Row) {
 	parked := h.parked[id]
 	delete(h.parked, id)
 	for _, message := range parked {
-		h.waitingBytes -= len(message)
+		h.parkedBytes -= len(message)
 		h.Deliver(message)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 1
+const savedFormat = 2
 
 // tidyRecords is about how many records one call of Tidy reads: a few hundred microseconds' worth.
 const tidyRecords = 1024
@@ -38,15 +38,15 @@ func (h *Host) Tidy() (done bool) {
 
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
-	b := append(make([]byte, 0, 64<<10+h.waitingBytes+h.waitingBytes/8), savedFormat)
+	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
 	b = wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.freeBytes)
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
 	}
 	b = wire.Uint(b, 0)
-	for s := range h.turns.all {
-		if h.rows[s.id].service == s {
+	for _, w := range h.crews {
+		for s := range w.turns.all {
 			b = wire.Uint(b, s.id)
 		}
 	}
@@ -64,12 +64,15 @@ func (h *Host) Save() []byte {
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: limits.withDefaults(), load: load, freeBytes: math.MaxInt64, choresChanged: true,
+		env: env, limits: limits.withDefaults(), freeBytes: math.MaxInt64, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
 		alarms:     btree.NewBTreeGOptions(alarm.before, btree.Options{NoLocks: true}),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
 		arrivals: map[grid.MoveID]*arrival{}, settling: map[grid.MoveID]uint64{},
-		compiling: map[moduleHash]struct{}{}, programs: map[moduleHash]sandbox.Program{},
+		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, idle: map[moduleHash][]sandbox.Program{}},
+	}
+	for i := range h.crews {
+		h.crews[i] = &crew{host: h, env: env, store: env.Store}
 	}
 	if saved == nil {
 		return h, nil
@@ -81,19 +84,20 @@ func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sand
 	h.version, h.pumpedAt, h.freeBytes = r.Uint(), grid.Time(r.Uint()), int64(r.Uint())
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
-		s := &service{host: h, id: id}
+		s := h.newService(id, store.SpaceID(r.Uint()))
 		s.readState(&r)
 		s.loadRecords()
 		h.adopt(s)
+		h.watchMailbox(s)
 	}
 	for s := h.readService(&r); s != nil; s = h.readService(&r) {
-		h.enlist(s)
+		s.enlist()
 	}
 	for range r.Count() {
 		id := grid.ServiceID(r.Uint())
 		for _, message := range readMessages(&r) {
 			h.parked[id] = append(h.parked[id], message)
-			h.waitingBytes += len(message)
+			h.parkedBytes += len(message)
 		}
 	}
 	for range r.Count() {
@@ -156,18 +160,18 @@ func (s *service) appendState(b []byte) []byte {
 }
 
 func (s *service) readState(r *wire.Reader) {
-	s.space, s.sum, s.debt = store.SpaceID(r.Uint()), readSum(r), int64(r.Uint())
+	s.sum, s.debt = readSum(r), int64(r.Uint())
 	for _, message := range readMessages(r) {
 		s.mail.push(message)
-		s.host.countMail(s, len(message))
+		s.countMail(len(message))
 	}
 	for range r.Count() {
-		s.host.keepEarly(s, earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
+		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
 	}
 	for range r.Count() {
 		id, until := clientCallID{readSessionID(r), r.Uint()}, grid.Time(r.Uint())
 		for _, attempt := range readMessages(r) {
-			s.host.holdEarly(s, id, attempt, until)
+			s.crew.holdEarly(s, id, attempt, until)
 		}
 	}
 }
@@ -247,8 +251,9 @@ func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()),
 		paused: r.Bool(), copied: r.Bool(), checkedAt: r.Uint(), hollow: r.Bool(), missing: r.Bool(), sealed: r.Bool(),
-		service: &service{host: h, id: grid.ServiceID(r.Uint()), space: arrivedSpace(move), sum: readSum(r)},
+		service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
 	}
+	a.service.sum = readSum(r)
 	if a.copied && !a.missing {
 		a.service.loadRecords()
 	}

@@ -6,14 +6,13 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
 
 // A service is one copy of a service: the one that runs here, or one that is arriving.
 type service struct {
-	host  *Host
+	crew  *crew
 	id    grid.ServiceID
 	space store.SpaceID
 	sum   store.Sum // of the whole space
@@ -42,7 +41,6 @@ type service struct {
 	alarm      grid.Time // at which it is in Host.alarms, or 0
 	storedHead store.Sum
 	unsaved    bool
-	program    sandbox.Program
 	meter      meter
 }
 
@@ -85,7 +83,13 @@ func readHead(r *wire.Reader) head {
 var headKey = []byte{tagHead}
 
 func (h *Host) create(id grid.ServiceID, row *control.Row) {
-	h.adopt(&service{host: h, id: id, space: bornSpace(id), unsaved: true, head: head{sweepAt: grid.Never, importing: row.Importing}})
+	s := h.newService(id, bornSpace(id))
+	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
+	h.adopt(s)
+}
+
+func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
+	return &service{crew: h.crews[space.Part()], id: id, space: space}
 }
 
 // adopt makes s the copy that runs here.
@@ -98,22 +102,20 @@ func (h *Host) adopt(s *service) {
 // countOwed keeps the group's totals, which are derived from its services' records.
 func (h *Host) countOwed(s *service, sign int) {
 	for id, c := range s.callees.rows {
-		owed := &h.rows[id].owed
-		owed.calls += sign * c.value.calls
-		owed.bytes += sign * c.value.bytes
+		h.rows[id].owed.add(tally{sign * c.value.calls, sign * c.value.bytes})
 	}
 }
 
 // write replaces a pair whose sum the caller knows, and returns the new sum.
 func (s *service) write(key, value []byte, old store.Sum) store.Sum {
-	s.host.env.Store.Set(s.space, key, value)
+	s.crew.store.Set(s.space, key, value)
 	sum := store.SumOf(key, value)
 	s.changed(key, sum.Minus(old))
 	return sum
 }
 
 func (s *service) erase(key []byte, old store.Sum) {
-	s.host.env.Store.Unset(s.space, key)
+	s.crew.store.Unset(s.space, key)
 	s.changed(key, store.Sum{}.Minus(old))
 }
 
@@ -143,20 +145,20 @@ func (s *service) saveRecords(anew bool) {
 	s.sessions.save(s, anew)
 	s.timers.save(s, anew)
 	for _, id := range slices.SortedFunc(maps.Keys(s.outcomes), clientCallID.compare) {
-		s.host.key = id.appendKey(s.host.key[:0])
-		s.write(s.host.key, s.outcomes[id], store.Sum{})
+		s.crew.key = id.appendKey(s.crew.key[:0])
+		s.write(s.crew.key, s.outcomes[id], store.Sum{})
 	}
 	s.outcomes = nil
 }
 
 func (s *service) saveHead() {
-	s.host.value = s.head.appendValue(s.host.value[:0])
-	s.storedHead = s.write(headKey, s.host.value, s.storedHead)
+	s.crew.value = s.head.appendValue(s.crew.value[:0])
+	s.storedHead = s.write(headKey, s.crew.value, s.storedHead)
 }
 
 // loadRecords reads the resident part of the space.
 func (s *service) loadRecords() {
-	s.host.env.Store.Scan(s.space, []byte{tagCallee}, nil, func(key, value []byte) bool {
+	s.crew.store.Scan(s.space, []byte{tagCallee}, nil, func(key, value []byte) bool {
 		s.restore(key, value, store.SumOf(key, value))
 		return true
 	})
@@ -190,7 +192,7 @@ func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
 	s.deleted, s.unsaved = true, true
 	s.clock = max(s.clock, h.env.Now)
-	h.expireTickets(s, grid.Never)
+	s.crew.expireTickets(s, grid.Never)
 	s.timers, s.timerOrder = records[timerName, timer]{}, timerOrder{}
 
 	var outcomes []byte
@@ -199,10 +201,11 @@ func (h *Host) bury(s *service) {
 		return true
 	})
 	h.env.Store.Drop(s.space)
-	s.space, s.sum, s.data, s.storedHead = deletedSpace(s.id), store.Sum{}, store.Sum{}, store.Sum{}
+	s.space, s.sum, s.data, s.storedHead = deletedSpace(s), store.Sum{}, store.Sum{}, store.Sum{}
 	for r := wire.Read(outcomes); r.More(); {
 		s.write(r.Bytes(), r.Bytes(), store.Sum{})
 	}
 	s.saveRecords(true)
 	h.arm(s)
+	h.merge(s.crew)
 }

@@ -24,9 +24,9 @@ func (s *service) sweepBy(at grid.Time) {
 }
 
 // sweep ends whatever has waited too long in one service, and returns the fuel to charge.
-func (h *Host) sweep(s *service) int64 {
+func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
-	next := min(h.expireTickets(s, s.clock), h.expireHolds(s), h.askToForget(s), h.expireSessions(s))
+	next := min(w.expireTickets(s, s.clock), w.expireHolds(s), w.askToForget(s), w.expireSessions(s))
 	s.sweepAt = grid.Never
 	if next > s.clock {
 		next = max(next, s.clock.Add(sweepRest))
@@ -45,26 +45,26 @@ func some[K any](keys []K, next grid.Time) ([]K, grid.Time) {
 
 // Each of the following returns when it next has something to do.
 
-func (h *Host) expireTickets(s *service, by grid.Time) grid.Time {
+func (w *crew) expireTickets(s *service, by grid.Time) grid.Time {
 	ids, next := s.tickets.due(by, func(t ticket) grid.Time { return t.deadline }, cmp.Compare)
 	for _, id := range ids {
-		h.env.Note("no reply")
-		h.redeem(s, id, grid.NoReply, nil)
+		w.env.Note("no reply")
+		w.redeem(s, id, grid.NoReply, nil)
 	}
 	return next
 }
 
 // redeem gives the outcome that was put off.
-func (h *Host) redeem(s *service, id ticketID, status grid.Status, body []byte) {
+func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) {
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
 	if t.service == 0 {
 		s.dropOutcome(clientCallID{t.session, t.number})
 	}
-	h.conclude(s, &t.asker, status, body)
+	w.conclude(s, &t.asker, status, body)
 }
 
-func (h *Host) expireHolds(s *service) grid.Time {
+func (w *crew) expireHolds(s *service) grid.Time {
 	next := grid.Never
 	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
 		held := s.earlyClients[id]
@@ -77,8 +77,8 @@ func (h *Host) expireHolds(s *service) grid.Time {
 			status = grid.Gap
 		}
 		for _, attempt := range held.attempts {
-			h.countMail(s, -len(attempt))
-			h.refuse(attempt, status)
+			s.countMail(-len(attempt))
+			w.refuse(attempt, status)
 		}
 		delete(s.earlyClients, id)
 	}
@@ -87,33 +87,33 @@ func (h *Host) expireHolds(s *service) grid.Time {
 
 // askToForget asks idle callers for their consent. Without it a record can't go: a call on its way may
 // name the last one that ran.
-func (h *Host) askToForget(s *service) grid.Time {
+func (w *crew) askToForget(s *service) grid.Time {
 	ids, next := some(s.callers.due(s.clock, func(c caller) grid.Time { return c.askAt }, cmp.Compare))
 	for _, id := range ids {
 		c, _ := s.callers.get(id)
-		c.askAt = s.clock.Add(h.limits.ForgetAfter)
+		c.askAt = s.clock.Add(w.host.limits.ForgetAfter)
 		s.callers.put(s, id, c)
 		next = min(next, c.askAt)
 		// Questions must not pile up toward a group that is down.
-		if to := grid.ServiceID(id); h.env.Streams.Waited(h.rows[to].Owner) < stalled {
-			h.send(&grid.Message{Kind: grid.KindMayForget, To: to, From: s.id, Number: c.lastRun})
+		if to := grid.ServiceID(id); w.env.Streams.Waited(w.host.rows[to].Owner) < stalled {
+			w.send(&grid.Message{Kind: grid.KindMayForget, To: to, From: s.id, Number: c.lastRun})
 		}
 	}
 	return next
 }
 
-func (h *Host) expireSessions(s *service) grid.Time {
+func (w *crew) expireSessions(s *service) grid.Time {
 	ids, next := some(s.sessions.due(s.clock, func(k session) grid.Time { return k.checkAt }, sessionID.compare))
 	room := uint64(sweepItems)
 	for _, id := range ids {
 		known, _ := s.sessions.get(id)
 		before := known.dropped
-		h.dropOutcomes(s, id, &known, min(known.ran, before+room), s.clock)
+		w.dropOutcomes(s, id, &known, min(known.ran, before+room), s.clock)
 		room -= known.dropped - before
 		if known.dropped == known.ran {
 			known.checkAt = known.latest.Add(grid.SessionLife)
 			if known.checkAt <= s.clock {
-				h.env.Note("session expired")
+				w.env.Note("session expired")
 				s.sessions.remove(s, id)
 				continue
 			}

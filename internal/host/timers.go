@@ -60,12 +60,12 @@ func (s *service) cancelTimer(name timerName) {
 
 // fireTimer runs the earliest timer. It fires once, whether or not its handler succeeds, unless a full
 // disk may be what made that fail.
-func (h *Host) fireTimer(s *service) int64 {
+func (w *crew) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
-	used, err := h.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
-	if err != nil && h.freeBytes < minFreeBytes {
+	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
+	if err != nil && w.host.freeBytes < minFreeBytes {
 		t.at = s.clock.Add(time.Second)
 		s.setTimer(name, t)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/store"
 	"meridian/internal/wire"
 )
 
@@ -39,44 +40,51 @@ const (
 )
 
 // Record has the next entry's handlers written down.
-func (h *Host) Record() { h.mode, h.transcript = recording, h.transcript[:0] }
+func (h *Host) Record() { h.mode = recording }
 
 // Read has the next entry's handlers read from a transcript, which must stay as it is until Transcribed.
-func (h *Host) Read(transcript []byte) { h.mode, h.reading = reading, wire.Read(transcript) }
+func (h *Host) Read(transcript []byte) {
+	r := wire.Read(transcript)
+	for _, w := range h.crews {
+		w.reading = wire.Read(r.Bytes())
+	}
+	if h.mode = reading; r.More() || r.Err() != nil {
+		h.desk().reading.Fail()
+	}
+}
 
 // Transcribed ends an entry that was recorded or read. What it returns is valid until the next.
 func (h *Host) Transcribed() (transcript []byte, err error) {
-	if h.mode == reading && (h.reading.More() || h.reading.Err() != nil) {
-		err = ErrTranscript
+	transcript = h.transcript[:0]
+	for _, w := range h.crews {
+		if w.reading.More() || w.reading.Err() != nil {
+			err = ErrTranscript
+		}
+		transcript = wire.Bytes(transcript, w.transcript)
+		w.reading, w.transcript = wire.Reader{}, emptied(w.transcript)
 	}
-	transcript = h.transcript
-	h.mode, h.reading = running, wire.Reader{}
-	if cap(transcript) > 4<<20 {
-		h.transcript = nil
-	}
+	h.mode, h.transcript = running, emptied(transcript)
 	return transcript, err
 }
 
 func (t *handler) runProgram() (used int64, err error) {
-	s, h := t.service, t.service.host
-	if h.mode == reading {
-		return t.read(&h.reading)
+	w, mode := t.service.crew, t.service.crew.host.mode
+	if mode == reading {
+		return t.read(&w.reading)
 	}
-	start := len(h.transcript)
-	if s.program == nil {
-		s.program, err = h.program(s.module)
-	}
+	start := len(w.transcript)
+	program, err := w.program(&t.service.module)
 	if err == nil {
-		t.recording = h.mode == recording
-		used, err = s.program.Run(t, &t.message, sandbox.MaxFuel)
+		t.recording = mode == recording
+		used, err = program.Run(t, &t.message, sandbox.MaxFuel)
 		t.recording = false
 	}
 	switch {
-	case h.mode != recording:
+	case mode != recording:
 	case err != nil:
-		h.transcript = wire.Bytes(wire.Uint(append(h.transcript[:start], opFailed), used), err.Error())
+		w.transcript = wire.Bytes(wire.Uint(append(w.transcript[:start], opFailed), used), err.Error())
 	default:
-		h.transcript = t.appendEffects(h.transcript, used)
+		w.transcript = t.appendEffects(w.transcript, used)
 	}
 	return used, err
 }
@@ -124,7 +132,7 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 		case opCall:
 			p := pendingCall{callee: grid.ServiceID(r.Uint()), bytes: int32(r.Uint()), note: slices.Clone(r.Bytes()), handler: int32(r.Uint())}
 			t.calls = append(t.calls, stagedCall{p, r.Bytes(), r.Bytes()})
-			if !t.service.host.knows(p.callee) || p.handler < 0 || int(p.handler) > len(p.note) {
+			if !t.service.crew.host.knows(p.callee) || p.handler < 0 || int(p.handler) > len(p.note) {
 				r.Fail()
 			}
 		case opReplyTo:
@@ -159,12 +167,33 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 		r.Fail()
 		return
 	}
-	switch t.undo = append(t.undo, undo{key: key}); op {
-	case opInsert:
-		s.host.env.Store.Insert(s.space, key, r.Bytes())
-	case opSet:
-		s.host.env.Store.Set(s.space, key, r.Bytes())
-	default:
-		s.host.env.Store.Unset(s.space, key)
+	t.undo = append(t.undo, undo{key: key})
+	w, write := s.crew, lateWrite{op: op}
+	if op != opUnset {
+		write.value = r.Bytes()
 	}
+	if w.lateKeys, w.late = append(w.lateKeys, store.Key{Space: s.space, Name: key}), append(w.late, write); len(w.late) == store.FetchKeys {
+		w.flushWrites()
+	}
+}
+
+// A lateWrite is one from a transcript. No handler will read it, so it can wait to be made with others.
+type lateWrite struct {
+	op    uint64
+	value []byte
+}
+
+func (w *crew) flushWrites() {
+	w.store.Fetch(w.lateKeys)
+	for i, key := range w.lateKeys {
+		switch write := w.late[i]; write.op {
+		case opInsert:
+			w.store.Insert(key.Space, key.Name, write.value)
+		case opSet:
+			w.store.Set(key.Space, key.Name, write.value)
+		default:
+			w.store.Unset(key.Space, key.Name)
+		}
+	}
+	w.lateKeys, w.late = w.lateKeys[:0], w.late[:0]
 }

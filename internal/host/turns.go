@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/store"
 )
 
 // post puts a message in a service's mailbox. A frozen service's mailbox is where its calls are held.
@@ -16,85 +17,135 @@ func (h *Host) post(s *service, message []byte) {
 		message = slices.Clone(message) // it may wait long, and would keep its whole entry in memory
 	}
 	s.mail.push(message)
-	h.countMail(s, len(message))
-	h.enlist(s)
+	s.countMail(len(message))
+	h.watchMailbox(s)
+	s.enlist()
 }
 
-func (h *Host) countMail(s *service, bytes int) {
+func (s *service) countMail(bytes int) {
 	s.mailBytes += bytes
-	h.waitingBytes += bytes
+	s.crew.mailBytes += bytes
 }
 
-func (h *Host) enlist(s *service) {
-	if !s.inTurns && !s.frozen() {
-		s.inTurns = true
-		h.turns.push(s)
+func (s *service) swamped() bool { return s.mailBytes >= maxMailboxBytes+maxGroupBytesToOne }
+
+func (h *Host) watchMailbox(s *service) {
+	if s.swamped() && !slices.Contains(h.swamped, s) {
+		h.swamped = append(h.swamped, s)
 	}
 }
 
-// takeTurns serves the services that have work, in a ring, until the entry's fuel is spent. A handler
-// can't be stopped halfway, so one that overruns its turn leaves a debt, paid by sitting turns out. It
-// returns when it wants the next entry.
+// enlist puts a service in its crew's ring. A frozen one never is.
+func (s *service) enlist() {
+	s.crew.posted++
+	if !s.inTurns && !s.frozen() {
+		s.inTurns = true
+		s.crew.turns.push(s)
+	}
+}
+
+func (s *service) delist() {
+	if !s.inTurns {
+		return
+	}
+	s.inTurns = false
+	for range s.crew.turns.len() {
+		if other := s.crew.turns.pop(); other != s {
+			s.crew.turns.push(other)
+		}
+	}
+}
+
+// takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when
+// it wants the next entry.
 func (h *Host) takeTurns(budget int64) grid.Time {
-	var resting []*service
-	for budget > 0 && h.turns.len() > 0 {
-		s := h.turns.pop()
-		if s.frozen() { // or gone: a copy that has left stays frozen
-			s.inTurns = false
-			continue
+	for budget > 0 {
+		var all [store.Parts]*crew
+		busy, waiting := all[:0], 0
+		for _, w := range h.crews {
+			if w.turns.len() > 0 {
+				busy, waiting = append(busy, w), waiting+w.turns.len()
+			}
 		}
-		idle := false
-		s.debt -= turnWork
-		for s.debt < 0 && !idle && !s.slowed() {
-			used := h.step(s)
-			s.debt, budget, idle = s.debt+used, budget-used, used == 0
-			s.meter.fuel += used
-			h.meters.fuel += used
+		if waiting == 0 {
+			break
 		}
-		s.debt = max(s.debt, 0)
-		switch {
-		case idle:
-			s.inTurns = false
-			h.arm(s)
-		case s.slowed():
-			resting = append(resting, s)
-		default:
-			h.turns.push(s)
+		for _, w := range busy {
+			w.budget = max(1, budget*int64(w.turns.len())/int64(waiting)) // fair to services, not to crews
+		}
+		h.swamped = slices.DeleteFunc(h.swamped, func(s *service) bool { return !s.swamped() })
+		h.runRound(busy)
+		for _, w := range busy {
+			budget -= w.spent
+			h.merge(w)
 		}
 	}
 	wake := grid.Never
-	if h.turns.len() > 0 {
-		wake = h.env.Now
-	} else if len(resting) > 0 {
-		wake = h.env.Now.Add(time.Millisecond)
-	}
-	for _, s := range resting {
-		h.turns.push(s)
+	for _, w := range h.crews {
+		if w.turns.len() > 0 {
+			wake = h.env.Now
+		} else if len(w.resting) > 0 {
+			wake = min(wake, h.env.Now.Add(time.Millisecond))
+		}
+		for _, s := range w.resting {
+			w.turns.push(s)
+		}
+		w.resting = nil
 	}
 	return wake
 }
 
+// work is a crew's part of a round: its services take turns in a ring. A handler can't be stopped halfway,
+// so one that overruns its turn leaves a debt, paid by sitting turns out.
+func (w *crew) work() {
+	w.spent, w.steps = 0, 0
+	for w.spent < w.budget && w.turns.len() > 0 && len(w.sent.data) < roundBytes {
+		s := w.turns.pop()
+		idle := false
+		s.debt -= turnWork
+		for s.debt < 0 && !idle && !s.slowed() {
+			used := w.step(s)
+			s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
+			s.meter.fuel += used
+		}
+		s.debt = max(s.debt, 0)
+		switch {
+		case idle:
+			if s.inTurns = false; s.alarm != s.nextAlarm() {
+				w.rearm = append(w.rearm, s)
+			}
+		case s.slowed():
+			w.resting = append(w.resting, s)
+		default:
+			w.turns.push(s)
+		}
+	}
+	w.flushWrites()
+	w.returnPrograms()
+}
+
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
-func (h *Host) step(s *service) int64 {
-	now := max(s.clock, h.env.Now)
+func (w *crew) step(s *service) int64 {
+	now := max(s.clock, w.env.Now)
 	sweep, timer, mail := s.sweepAt <= now, s.nextTimer().at <= now, s.mail.len() > 0
 	if !sweep && !timer && !mail {
 		return 0
 	}
 	s.clock, s.unsaved = now, true
 	s.handled++
+	w.steps++
 	switch {
 	case sweep:
-		return stepWork + h.sweep(s)
+		return stepWork + w.sweep(s)
 	case timer && (!mail || s.handled%2 == 0): // neither may starve the other
-		return stepWork + h.fireTimer(s)
+		return stepWork + w.fireTimer(s)
 	}
 	message := s.mail.pop()
-	h.countMail(s, -len(message))
+	s.countMail(-len(message))
 	if grid.Kind(message[0]) == grid.KindClientCall {
-		return stepWork + h.onClientCall(s, message)
+		return stepWork + w.onClientCall(s, message)
 	}
-	return stepWork + h.onMessage(s, message)
+	return stepWork + w.onMessage(s, message)
 }
 
 // An alarm is the next moment at which a service has work though nothing arrives.
@@ -105,13 +156,18 @@ type alarm struct {
 
 func (a alarm) before(b alarm) bool { return a.at < b.at || a.at == b.at && a.service < b.service }
 
+// nextAlarm returns 0 if the service needs none.
+func (s *service) nextAlarm() grid.Time {
+	if at := min(s.sweepAt, s.nextTimer().at); at != grid.Never {
+		return max(1, at)
+	}
+	return 0
+}
+
 // arm sets a service's alarm. One that is in the ring is armed when it leaves that.
-func (h *Host) arm(s *service) { h.setAlarm(s, max(1, min(s.sweepAt, s.nextTimer().at))) }
+func (h *Host) arm(s *service) { h.setAlarm(s, s.nextAlarm()) }
 
 func (h *Host) setAlarm(s *service, at grid.Time) {
-	if at == grid.Never {
-		at = 0
-	}
 	if at == s.alarm {
 		return
 	}
@@ -134,7 +190,7 @@ func (h *Host) nextAlarm() grid.Time {
 func (h *Host) ringAlarms() {
 	for a, ok := h.alarms.Min(); ok && a.at <= h.env.Now; a, ok = h.alarms.Min() {
 		s := h.rows[a.service].service
-		h.setAlarm(s, grid.Never)
-		h.enlist(s)
+		h.setAlarm(s, 0)
+		s.enlist()
 	}
 }

@@ -95,23 +95,26 @@ func (e *Env) Respond(to Request, body []byte) {
 // answerFrameBytes is where a frame of answers is closed.
 const answerFrameBytes = 1 << 20
 
-// Answer tells a gateway about a client's call. The answer may be lost.
-func (e *Env) Answer(gateway uint16, a *grid.Answer) {
-	if !e.leading {
-		return
-	}
+// Leading reports whether anyone will send answers. No replicated state may depend on it.
+func (e *Env) Leading() bool { return e.leading }
+
+// Answer gives a gateway an encoded grid.Answer, which may be lost.
+func (e *Env) Answer(gateway uint16, answer []byte) {
 	for i := range e.answers {
 		if f := &e.answers[i]; f.Gateway == gateway && len(f.Data) < answerFrameBytes {
-			f.Data = a.Append(f.Data)
+			f.Data = append(f.Data, answer...)
 			return
 		}
 	}
-	e.answers = append(e.answers, Frame{gateway, a.Append(append(make([]byte, 0, 1024), byte(grid.FrameAnswers)))})
+	e.answers = append(e.answers, Frame{gateway, append(append(make([]byte, 0, 2048), byte(grid.FrameAnswers)), answer...)})
 }
 
 // Trace mixes a digest of changed state into the figure that replicas compare.
-func (e *Env) Trace(digest uint64) {
-	e.trace = bits.RotateLeft64((e.trace^digest)*0x9e3779b97f4a7c15, 31)
+func (e *Env) Trace(digest uint64) { e.trace = Mix(e.trace, digest) }
+
+// Mix adds a digest to a running one.
+func Mix(trace, digest uint64) uint64 {
+	return bits.RotateLeft64((trace^digest)*0x9e3779b97f4a7c15, 31)
 }
 
 // Note reports an event.
@@ -233,6 +236,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	out := Output{Now: e.Now, Wake: m.logic.Advance(entry.Facts)}
 	out.Streams, out.Frames = e.Streams.End(), append(e.answers, e.frames...)
 	e.answers, e.frames = nil, nil
+	e.Store.Trim()
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {
 			e.Trace(xxh3.Hash(slice.Data))

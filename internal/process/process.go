@@ -36,6 +36,10 @@ type World struct {
 
 	mu    sync.Mutex
 	lanes []*lane
+
+	// These belong to the lane that spreads its work.
+	spreads chan *spread
+	hands   int
 }
 
 var _ world.World = (*World)(nil)
@@ -90,6 +94,12 @@ func (w *World) Stop() {
 		}
 		l.queue = nil
 		l.mu.Unlock()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.spreads != nil {
+		close(w.spreads)
+		w.spreads = nil
 	}
 }
 

@@ -162,6 +162,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	a.queue[0] = wal.Entry{}
 	a.queue = a.queue[1:]
 	began := a.r.world.Elapsed()
+	a.chooseHands()
 	output, err := a.applyWithTranscript(entry)
 	a.busy += a.r.world.Elapsed() - began
 	if err != nil {
@@ -187,6 +188,17 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	}
 	a.applied(size)
 	return reported
+}
+
+// chooseHands lets an entry have several cores if calls are waiting for it, or if one core can't keep up.
+func (a *applier) chooseHands() {
+	var hands host.Hands
+	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || a.loaded || len(a.queue) >= feedEntries) {
+		hands = host.Hands{Spread: a.r.world.Spread, Above: above}
+	}
+	if a.host != nil {
+		a.host.Use(hands)
+	}
 }
 
 func (a *applier) announce() {

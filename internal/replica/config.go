@@ -51,6 +51,8 @@ type Tuning struct {
 
 	// ScribeAbove is the share of a core that handlers must take for five followers to be spared them.
 	ScribeAbove float64
+	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
+	SpreadAbove time.Duration
 
 	PageBytes          int   // of one page of a copy
 	CopyBytesPerSecond int64 // that a replica takes in, for moves that name no rate
@@ -67,6 +69,7 @@ func DefaultTuning() Tuning {
 		CheckpointAge:      20 * time.Second,
 		KeepLogBytes:       256 << 20,
 		ScribeAbove:        0.01,
+		SpreadAbove:        150 * time.Microsecond,
 		PageBytes:          256 << 10,
 		CopyBytesPerSecond: 48 << 20,
 	}

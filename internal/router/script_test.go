@@ -37,9 +37,11 @@ type sentFrame struct {
 	frame []byte
 }
 
-func (s *script) Now() grid.Time                        { return grid.Time(s.now) }
-func (s *script) Elapsed() time.Duration                { return s.now }
-func (s *script) Random() uint64                        { s.random++; return s.random }
+func (s *script) Now() grid.Time         { return grid.Time(s.now) }
+func (s *script) Elapsed() time.Duration { return s.now }
+func (s *script) Random() uint64         { s.random++; return s.random }
+func (s *script) Spread(int, func(int))  { panic("a router has nothing to spread") }
+
 func (s *script) NewLane(string, world.Work) world.Lane { return s }
 func (s *script) Do(f func())                           { s.After(0, f) }
 

@@ -26,9 +26,9 @@ type cache struct {
 	ring
 	index   index
 	gaps    gaps
-	budget  int
 	dirty   *generation
 	frozen  *generation // nil unless a checkpoint is running
+	fetched uint32      // keeps the compiler from dropping the reads of fetch
 	retired []int       // swept chunks that the checkpoint may still be reading
 }
 
@@ -48,8 +48,8 @@ type change struct {
 
 const changeBytes = int(unsafe.Sizeof(change{}))
 
-func newCache(budget int) *cache {
-	return &cache{ring: newRing(budget), index: newIndex(budget), gaps: gaps{}, budget: budget, dirty: newGeneration(1, 0)}
+func newCache(shared *room) *cache {
+	return &cache{ring: newRing(shared), index: newIndex(shared.budget), gaps: gaps{}, dirty: newGeneration(1, 0)}
 }
 
 func newGeneration(epoch uint32, expected int) *generation {
@@ -80,6 +80,39 @@ func (c *cache) find(sp SpaceID, key []byte) place {
 			}
 		}
 	}
+}
+
+// fetch reads each key's first cell, and then its record, in loops so short that the processor runs ahead.
+func (c *cache) fetch(keys []Key) {
+	var hashes [FetchKeys]uint32
+	var cells [FetchKeys]cell
+	for i, key := range keys {
+		hashes[i] = c.index.hash(key.Space, key.Name)
+	}
+	for i, hash := range hashes[:len(keys)] {
+		shard := c.index.of(hash)
+		cells[i] = shard.cells[shard.home(hash)]
+	}
+	var found [FetchKeys]*record
+	records := found[:0]
+	for i, hash := range hashes[:len(keys)] {
+		shard, cell := c.index.of(hash), cells[i]
+		for j := shard.home(hash); cell.address != 0 && cell.hash != hash; cell = shard.cells[j] {
+			j = shard.after(j)
+		}
+		if cell.address != 0 {
+			records = append(records, c.at(cell.address))
+		}
+	}
+	var sum uint32
+	for _, r := range records {
+		sum += r.size
+	}
+	for _, r := range records {
+		b := r.bytes()
+		sum += uint32(b[min(len(b)-1, 64)]) + uint32(b[min(len(b)-1, 128)])
+	}
+	c.fetched = sum
 }
 
 // fill caches what the disk holds for a key that wasn't found.
@@ -157,19 +190,24 @@ func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
 // makeRoom does a bounded share of the work of getting back within budget. It comes last in each
 // operation, when the arguments, which may point into the cache, are no longer needed.
 func (c *cache) makeRoom(added int) {
-	if c.bytes <= c.budget {
+	if c.room.free() >= 0 {
 		return
 	}
+	keep := c.mustKeep()
+	most := min(len(c.queue), sweepChunks+2*added/c.chunkBytes)
+	for swept := 0; swept < most && c.room.free() < 0 && c.bytes > keep; swept++ {
+		c.sweep(c.takeOldest(), swept < lenientChunks)
+	}
+}
+
+// mustKeep is the size below which the ring is so full of records that must stay that sweeping it would
+// only move them round.
+func (c *cache) mustKeep() int {
 	unwritten := c.dirty.bytes
 	if c.frozen != nil {
 		unwritten += c.frozen.bytes
 	}
-	// Sweeping a ring that is full of records that must stay would only move them round.
-	limit := max(c.budget, unwritten+unwritten/2+2*c.chunkBytes)
-	most := min(len(c.queue), sweepChunks+2*added/c.chunkBytes)
-	for swept := 0; swept < most && c.bytes > limit; swept++ {
-		c.sweep(c.takeOldest(), swept < lenientChunks)
-	}
+	return unwritten + unwritten/2 + 2*c.chunkBytes
 }
 
 // sweep empties a chunk: records that stay go to the ring's tail, and the rest are forgotten.

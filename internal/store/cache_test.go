@@ -25,7 +25,7 @@ func TestCacheUnderConcurrentCheckpoints(t *testing.T) {
 			n = step / 3 % hot
 		}
 		key := benchKey(nil, n)
-		if step > 10*hot && n < hot && s.cache.find(1, key).record == nil {
+		if step > 10*hot && n < hot && s.parts[0].cache.find(1, key).record == nil {
 			misses++
 		}
 		if got, _ := s.Get(1, key); !bytes.Equal(got, values[n]) {
@@ -35,8 +35,8 @@ func TestCacheUnderConcurrentCheckpoints(t *testing.T) {
 			values[n] = bytes.Repeat([]byte{byte(step)}, rng.IntN(1000))
 			s.Put(1, key, values[n])
 		}
-		if c.step(t); s.cache.bytes > budget+budget/8 {
-			t.Fatalf("the cache holds %d bytes", s.cache.bytes)
+		if c.step(t); s.parts[0].cache.bytes > budget+budget/8 {
+			t.Fatalf("the cache holds %d bytes", s.parts[0].cache.bytes)
 		}
 	}
 	if misses > 0 {
@@ -77,7 +77,7 @@ func TestQueueSkipsItsDeletedKeys(t *testing.T) {
 		if !bytes.Equal(key, benchKey(nil, 2*n)) {
 			t.Fatalf("item %d is %q", n, key)
 		}
-		if steps := (&merge{disk: s.ranges}).steps(); steps > 2*worthwhileGap {
+		if steps := (&merge{disk: s.parts[0].ranges}).steps(); steps > 2*worthwhileGap {
 			t.Fatalf("item %d took %d steps", n, steps)
 		}
 		if s.Delete(1, key); n%500 == 0 {

@@ -27,9 +27,14 @@ type Checkpoint struct {
 	index   uint64
 	state   [][]byte
 	drops   []SpaceID
+	parts   [Parts]frozenPart
+	written bool
+}
+
+// A frozenPart is what one part of the cache has for a checkpoint.
+type frozenPart struct {
 	changes *generation
 	memory  chunkTable
-	written bool
 }
 
 // Cut starts a checkpoint of everything written so far, together with the caller's own state,
@@ -38,10 +43,9 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	if s.running != nil {
 		panic("store: a checkpoint is already running")
 	}
-	s.running = &Checkpoint{
-		store: s, era: s.era, index: index, state: state, drops: s.drops,
-		changes: s.cache.freeze(),
-		memory:  chunkTable{slices.Clone(s.cache.chunks), s.cache.offsetBits},
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops}
+	for i, in := range s.parts {
+		s.running.parts[i] = frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}}
 	}
 	s.drops = nil
 	return s.running
@@ -53,11 +57,13 @@ func (s *Store) Finish(c *Checkpoint) {
 		return // a restore has superseded it
 	}
 	s.running = nil
-	s.closeIterators()
 	if !c.written {
 		s.fail(errors.New("a checkpoint was finished without being written"))
 	}
-	s.cache.thaw()
+	for _, in := range s.parts {
+		in.closeIterators()
+		in.cache.thaw()
+	}
 }
 
 // Write makes the checkpoint durable, all or nothing, while the machine lane goes on.
@@ -164,13 +170,19 @@ type sortItem struct {
 func (c *Checkpoint) writeChanges(t *table) {
 	var items []sortItem
 	var key []byte
-	for _, sp := range slices.Sorted(maps.Keys(c.changes.latest)) {
+	var spaces []SpaceID
+	for _, in := range c.parts {
+		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
+	}
+	slices.Sort(spaces)
+	for _, sp := range spaces {
 		if _, dropped := slices.BinarySearch(c.drops, sp); dropped {
 			continue
 		}
-		items = c.sortSpace(sp, items[:0])
+		in := &c.parts[sp.Part()]
+		items = in.sortSpace(sp, items[:0])
 		for _, item := range items {
-			r := c.memory.at(item.address)
+			r := in.memory.at(item.address)
 			if key = appendDataKey(key[:0], sp, r.key()); r.absent {
 				t.delete(key)
 			} else {
@@ -181,7 +193,7 @@ func (c *Checkpoint) writeChanges(t *table) {
 }
 
 // sortSpace abbreviates each key to the eight bytes after the prefix that they all share.
-func (c *Checkpoint) sortSpace(sp SpaceID, items []sortItem) []sortItem {
+func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
 	var shared []byte
 	g := c.changes
 	for i := g.latest[sp]; i != 0; i = g.changes[i].previous {

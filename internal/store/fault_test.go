@@ -340,7 +340,7 @@ func TestOpenRefuses(t *testing.T) {
 		t.Fatalf("opening a store that is in use: %v", err)
 	}
 	must(t, s.Close())
-	must(t, fs.Rename("store/"+formatName, "store/"+formatPrefix+"2"))
+	must(t, fs.Rename("store/"+formatName, "store/"+formatPrefix+"99"))
 	if _, err := Open(fs, "store", smallOptions); !errors.Is(err, ErrFormat) {
 		t.Fatalf("opening a later format: %v", err)
 	}

@@ -3,10 +3,10 @@ package store
 import "hash/maphash"
 
 const (
-	minIndexBits = 6
+	minIndexBits = 3
 	// A large cache's index is in shards that grow one by one. As one table, it held up the machine lane
 	// for 30 ms when it doubled at half a million keys.
-	indexShards  = 256
+	indexShards  = 128
 	shardedBytes = 16 << 20
 )
 

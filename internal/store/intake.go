@@ -70,7 +70,7 @@ func (s *Store) Restore(id uint64) (*Intake, error) {
 		return nil, err
 	}
 	s.forget()
-	s.machine = machine{cache: newCache(s.cache.budget)}
+	s.machine = s.newMachine(s.parts[0].cache.room.budget)
 	in := &Intake{store: s, era: s.era, whole: true, id: id, table: s.newTable(CategoryIntake)}
 
 	unfinished, progress, found, err := s.readProgress(restoreKey)

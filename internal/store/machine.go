@@ -6,11 +6,26 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A machine is the part of the store that only the machine lane touches.
+// Parts is the number of parts that the spaces are divided into. Each has its own share of the cache, so
+// the machine lane may hand different parts to different goroutines, for all but Drop, Dirty, Trim, Cut and Finish.
+const Parts = 8
+
+// In returns the space with this number, which must be below 1<<56, in a part.
+func (sp SpaceID) In(part int) SpaceID { return SpaceID(part)<<56 | sp }
+
+// Part returns the part that a space is in.
+func (sp SpaceID) Part() int { return int(sp >> 56 % Parts) }
+
+// A machine is what only the machine lane touches of the store.
 type machine struct {
-	cache   *cache
+	parts   [Parts]*part
 	drops   []SpaceID // since the last cut
 	running *Checkpoint
+}
+
+type part struct {
+	store *Store
+	cache *cache
 
 	// Opening an iterator costs more than a seek, so these two are kept until the disk changes.
 	points, ranges *pebble.Iterator
@@ -19,9 +34,20 @@ type machine struct {
 	key, value     []byte // scratch
 }
 
-// Get returns a key's value, which is valid until the next call on the machine lane.
+func (s *Store) newMachine(cacheBytes int) (m machine) {
+	shared := &room{budget: cacheBytes}
+	for i := range m.parts {
+		m.parts[i] = &part{store: s, cache: newCache(shared)}
+	}
+	return m
+}
+
+func (s *Store) partOf(sp SpaceID) *part { return s.parts[sp.Part()] }
+
+// Get returns a key's value, which is valid until the next call for its part.
 func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
-	p := s.cache.find(sp, key)
+	in := s.partOf(sp)
+	p := in.cache.find(sp, key)
 	if p.record != nil {
 		p.hot = true
 		if p.absent {
@@ -29,59 +55,65 @@ func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
 		}
 		return p.value(), true
 	}
-	value, found := s.readDisk(sp, key)
-	s.cache.fill(p, sp, key, value, !found)
+	value, found := in.readDisk(sp, key)
+	in.cache.fill(p, sp, key, value, !found)
 	if !found {
 		return nil, false
 	}
 	// The copy survives the next call's own seek, so that it can be that call's argument.
-	s.value = append(s.value[:0], value...)
-	return s.value, true
+	in.value = append(in.value[:0], value...)
+	return in.value, true
 }
 
 // Put gives a key a value, and returns the change in its space's sum.
 func (s *Store) Put(sp SpaceID, key, value []byte) (delta Sum) {
-	p, old := s.findWithSum(sp, key)
+	in := s.partOf(sp)
+	p, old := in.findWithSum(sp, key)
 	delta = SumOf(key, value).Minus(old)
-	s.cache.write(p, sp, key, value, false, old.Keys == 0)
+	in.cache.write(p, sp, key, value, false, old.Keys == 0)
 	return delta
 }
 
 // Delete removes a key, and returns the change in its space's sum.
 func (s *Store) Delete(sp SpaceID, key []byte) (delta Sum) {
-	p, old := s.findWithSum(sp, key)
+	in := s.partOf(sp)
+	p, old := in.findWithSum(sp, key)
 	if p.record == nil || !p.absent {
-		s.cache.write(p, sp, key, nil, true, old.Keys == 0)
+		in.cache.write(p, sp, key, nil, true, old.Keys == 0)
 	}
 	return Sum{}.Minus(old)
 }
 
 // Set is Put for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Set(sp SpaceID, key, value []byte) {
-	s.cache.write(s.cache.find(sp, key), sp, key, value, false, false)
+	in := s.partOf(sp)
+	in.cache.write(in.cache.find(sp, key), sp, key, value, false, false)
 }
 
 // Insert is Set for a key that is known to have no value. If it is deleted before the next checkpoint,
 // it never reaches the disk.
 func (s *Store) Insert(sp SpaceID, key, value []byte) {
-	s.cache.write(s.cache.find(sp, key), sp, key, value, false, true)
+	in := s.partOf(sp)
+	in.cache.write(in.cache.find(sp, key), sp, key, value, false, true)
 }
 
 // Unset is Delete for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Unset(sp SpaceID, key []byte) {
-	if p := s.cache.find(sp, key); p.record == nil || !p.absent {
-		s.cache.write(p, sp, key, nil, true, false)
+	in := s.partOf(sp)
+	if p := in.cache.find(sp, key); p.record == nil || !p.absent {
+		in.cache.write(p, sp, key, nil, true, false)
 	}
 }
 
 // Warm caches a pair that the disk has, or will have before the space is next used. It takes only room that
 // is free, and reports false when there is none.
 func (s *Store) Warm(sp SpaceID, key, value []byte) bool {
-	if s.cache.bytes+recordSize(len(key), len(value)) > s.cache.budget-s.cache.budget/8 {
+	in := s.partOf(sp)
+	if in.cache.room.free()-recordSize(len(key), len(value)) < in.cache.room.budget/8 {
 		return false
 	}
-	if p := s.cache.find(sp, key); p.record == nil {
-		s.cache.fill(p, sp, key, value, false)
+	if p := in.cache.find(sp, key); p.record == nil {
+		in.cache.fill(p, sp, key, value, false)
 	}
 	return true
 }
@@ -94,12 +126,53 @@ func (s *Store) Drop(sp SpaceID) {
 }
 
 // Dirty returns the memory taken by the writes since the last cut, in bytes.
-func (s *Store) Dirty() int { return s.cache.dirty.bytes + len(s.drops)*changeBytes }
+func (s *Store) Dirty() int {
+	bytes := len(s.drops) * changeBytes
+	for _, in := range s.parts {
+		bytes += in.cache.dirty.bytes
+	}
+	return bytes
+}
 
-func (s *Store) findWithSum(sp SpaceID, key []byte) (place, Sum) {
-	p := s.cache.find(sp, key)
+// Trim keeps a little of the cache free, at the cost of the part that has the oldest records. A part that
+// finds the cache full can only evict its own, so without this an idle one would keep its share for ever.
+func (s *Store) Trim() {
+	shared := s.parts[0].cache.room
+	for swept := 0; swept < sweepChunks && shared.free() < shared.budget/64; swept++ {
+		var oldest *cache
+		for _, in := range s.parts {
+			if c := in.cache; len(c.queue) > 0 && c.bytes > c.mustKeep() && (oldest == nil || c.headAge() > oldest.headAge()) {
+				oldest = c
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		oldest.sweep(oldest.takeOldest(), swept < lenientChunks)
+	}
+}
+
+// A Key names a pair.
+type Key struct {
+	Space SpaceID
+	Name  []byte
+}
+
+// FetchKeys is how many keys are worth giving Fetch at a time.
+const FetchKeys = 32
+
+// Fetch brings the cached records of keys in one part near the processor, and changes nothing. Finding a
+// record is two waits for memory, which is most of what a write costs; those of many keys can overlap.
+func (s *Store) Fetch(keys []Key) {
+	if len(keys) > 0 {
+		s.partOf(keys[0].Space).cache.fetch(keys[:min(len(keys), FetchKeys)])
+	}
+}
+
+func (in *part) findWithSum(sp SpaceID, key []byte) (place, Sum) {
+	p := in.cache.find(sp, key)
 	if p.record == nil {
-		if value, found := s.readDisk(sp, key); found {
+		if value, found := in.readDisk(sp, key); found {
 			return p, SumOf(key, value)
 		}
 	} else if !p.absent {
@@ -108,51 +181,51 @@ func (s *Store) findWithSum(sp SpaceID, key []byte) (place, Sum) {
 	return p, Sum{}
 }
 
-func (s *Store) readDisk(sp SpaceID, key []byte) (value []byte, found bool) {
-	it := s.iterator(&s.points)
+func (in *part) readDisk(sp SpaceID, key []byte) (value []byte, found bool) {
+	it := in.iterator(&in.points)
 	if it == nil {
 		return nil, false
 	}
-	s.key = appendDataKey(s.key[:0], sp, key)
-	if it.SeekPrefixGE(s.key) {
+	in.key = appendDataKey(in.key[:0], sp, key)
+	if it.SeekPrefixGE(in.key) {
 		value, err := it.ValueAndErr()
-		return value, s.fail(err) == nil
+		return value, in.store.fail(err) == nil
 	}
-	s.fail(it.Error())
+	in.store.fail(it.Error())
 	return nil, false
 }
 
 // seekDisk returns an iterator at the first key in a range of a space, or nil if the store has failed.
-func (s *Store) seekDisk(sp SpaceID, from, to []byte) *pebble.Iterator {
-	it := s.iterator(&s.ranges)
+func (in *part) seekDisk(sp SpaceID, from, to []byte) *pebble.Iterator {
+	it := in.iterator(&in.ranges)
 	if it == nil {
 		return nil
 	}
-	if s.key = appendDataKey(s.key[:0], sp, to); len(to) == 0 {
-		s.key = appendSpaceKey(s.key[:0], sp, inSpaceEnd)
+	if in.key = appendDataKey(in.key[:0], sp, to); len(to) == 0 {
+		in.key = appendSpaceKey(in.key[:0], sp, inSpaceEnd)
 	}
 	// While the bounds stay, Pebble turns a short seek forward into a step.
-	if !bytes.Equal(s.key, s.rangesEnd) {
-		s.rangesEnd = append(s.rangesEnd[:0], s.key...)
-		it.SetBounds(nil, s.rangesEnd)
+	if !bytes.Equal(in.key, in.rangesEnd) {
+		in.rangesEnd = append(in.rangesEnd[:0], in.key...)
+		it.SetBounds(nil, in.rangesEnd)
 	}
-	s.key = appendDataKey(s.key[:0], sp, from)
+	in.key = appendDataKey(in.key[:0], sp, from)
 	it.ResetStats()
-	it.SeekGE(s.key)
+	it.SeekGE(in.key)
 	return it
 }
 
-func (s *Store) iterator(kept **pebble.Iterator) *pebble.Iterator {
-	if s.Err() != nil {
+func (in *part) iterator(kept **pebble.Iterator) *pebble.Iterator {
+	if in.store.Err() != nil {
 		return nil
 	}
-	if ingests := s.ingests.Load(); ingests != s.opened {
-		s.closeIterators()
-		s.opened = ingests
+	if ingests := in.store.ingests.Load(); ingests != in.opened {
+		in.closeIterators()
+		in.opened = ingests
 	}
 	if *kept == nil {
-		it, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-		if s.fail(err) != nil {
+		it, err := in.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		if in.store.fail(err) != nil {
 			return nil
 		}
 		*kept = it
@@ -161,11 +234,11 @@ func (s *Store) iterator(kept **pebble.Iterator) *pebble.Iterator {
 }
 
 // closeIterators also lets Pebble delete the files that they were holding on to.
-func (s *Store) closeIterators() {
-	for _, it := range []*pebble.Iterator{s.points, s.ranges} {
+func (in *part) closeIterators() {
+	for _, it := range []*pebble.Iterator{in.points, in.ranges} {
 		if it != nil {
-			s.fail(it.Close())
+			in.store.fail(it.Close())
 		}
 	}
-	s.points, s.ranges, s.rangesEnd = nil, nil, s.rangesEnd[:0]
+	in.points, in.ranges, in.rangesEnd = nil, nil, in.rangesEnd[:0]
 }

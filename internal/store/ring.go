@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/bits"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -14,7 +15,7 @@ const (
 	// Smaller chunks than this come from the Go heap: they aren't worth a system call.
 	mappedChunkBytes = 64 << 10
 	// idleChunks is how many empty chunks are kept for reuse.
-	idleChunks = 32
+	idleChunks = 8
 )
 
 // A record is the header of a cached pair; the key and the value follow it in memory.
@@ -58,6 +59,7 @@ type chunk struct {
 	memory []byte
 	used   int
 	mapped bool
+	serial int64 // when it was queued
 }
 
 // A chunkTable resolves addresses. A checkpoint takes a copy to its own lane.
@@ -75,11 +77,21 @@ func (t *chunkTable) address(number, offset int) address {
 	return address(number<<t.offsetBits | offset/recordAlignment)
 }
 
+// A room is the memory that the rings of all parts share.
+type room struct {
+	budget int
+	bytes  atomic.Int64
+	serial atomic.Int64 // of the last chunk queued
+}
+
+func (r *room) free() int { return r.budget - int(r.bytes.Load()) }
+
 // A ring is a queue of chunks of records. Records are added at the tail, and memory is reclaimed a
 // chunk at a time from the head. It is made of chunks, not one array, so that it can take memory
 // as it is needed and can exceed any budget when the records that must stay do.
 type ring struct {
 	chunkTable
+	room       *room
 	chunkBytes int
 	bytes      int   // in the queue and the tail
 	queue      []int // full chunks, oldest first
@@ -88,18 +100,30 @@ type ring struct {
 	vacant     []int // numbers with no memory
 }
 
-func newRing(budget int) ring {
-	size := min(max(1<<bits.Len(uint(budget/64)), minChunkBytes), maxChunkBytes)
+func newRing(shared *room) ring {
+	size := min(max(1<<bits.Len(uint(shared.budget/64)), minChunkBytes), maxChunkBytes)
 	offsetBits := uint(bits.TrailingZeros(uint(size / recordAlignment)))
-	return ring{chunkTable: chunkTable{make([]chunk, 1), offsetBits}, chunkBytes: size}
+	return ring{chunkTable: chunkTable{make([]chunk, 1), offsetBits}, room: shared, chunkBytes: size}
 }
+
+func (g *ring) count(bytes int) {
+	g.bytes += bytes
+	g.room.bytes.Add(int64(bytes))
+}
+
+func (g *ring) enqueue(number int) {
+	g.queue, g.chunks[number].serial = append(g.queue, number), g.room.serial.Add(1)
+}
+
+// headAge is the number of chunks, of all rings, that have been queued since this one's oldest.
+func (g *ring) headAge() int64 { return g.room.serial.Load() - g.chunks[g.queue[0]].serial }
 
 // allocate returns a place for a record. It never moves or frees another.
 func (g *ring) allocate(size int) address {
 	if size > g.chunkBytes/4 {
 		number := g.add(chunk{memory: make([]byte, size), used: size})
-		g.queue = append(g.queue, number)
-		g.bytes += size
+		g.enqueue(number)
+		g.count(size)
 		return g.address(number, 0)
 	}
 	if g.tail == 0 || g.chunks[g.tail].used+size > g.chunkBytes {
@@ -112,9 +136,9 @@ func (g *ring) allocate(size int) address {
 
 func (g *ring) startChunk() {
 	if g.tail != 0 {
-		g.queue = append(g.queue, g.tail)
+		g.enqueue(g.tail)
 	}
-	g.bytes += g.chunkBytes
+	g.count(g.chunkBytes)
 	if n := len(g.idle); n > 0 {
 		g.tail, g.idle = g.idle[n-1], g.idle[:n-1]
 		return
@@ -145,7 +169,7 @@ func (g *ring) add(c chunk) (number int) {
 // takeOldest removes the head chunk from the queue. Its records stay readable until it is freed.
 func (g *ring) takeOldest() (number int) {
 	number, g.queue = g.queue[0], g.queue[1:]
-	g.bytes -= len(g.chunks[number].memory)
+	g.count(-len(g.chunks[number].memory))
 	return number
 }
 

@@ -73,7 +73,8 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 	if len(to) == 0 {
 		to = nil
 	}
-	start, known := from, s.cache.gaps.around(sp, from)
+	in := s.partOf(sp)
+	start, known := from, in.cache.gaps.around(sp, from)
 	if known != nil {
 		if start = known.to; start == nil {
 			return
@@ -82,7 +83,7 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 	if to != nil && bytes.Compare(start, to) >= 0 {
 		return
 	}
-	m := merge{store: s, space: sp, to: to}
+	m := merge{part: in, space: sp, to: to}
 	m.seek(start)
 	key, value, ok := m.next()
 	if s.Err() != nil {
@@ -96,7 +97,7 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 	if known != nil {
 		known.to = bytes.Clone(firstLive)
 	} else if m.steps() >= worthwhileGap {
-		s.cache.gaps.add(sp, from, firstLive)
+		in.cache.gaps.add(sp, from, firstLive)
 	}
 	for ok && visit(key, value) {
 		key, value, ok = m.next()
@@ -105,7 +106,7 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 
 // A merge walks the disk and the keys that have changed since, side by side.
 type merge struct {
-	store         *Store
+	part          *part
 	space         SpaceID
 	to            []byte
 	dirty, frozen keyCursor
@@ -115,10 +116,10 @@ type merge struct {
 }
 
 func (m *merge) seek(from []byte) {
-	c := m.store.cache
+	c := m.part.cache
 	m.dirty.seek(c.sortedKeys(c.dirty, m.space), from)
 	m.frozen.seek(c.sortedKeys(c.frozen, m.space), from)
-	m.disk = m.store.seekDisk(m.space, from, m.to)
+	m.disk = m.part.seekDisk(m.space, from, m.to)
 }
 
 // steps returns the work done since the seek, counting the deleted keys that Pebble hid.
@@ -135,7 +136,7 @@ func (m *merge) next() (key, value []byte, ok bool) {
 		var onDisk []byte
 		if m.disk.Valid() {
 			onDisk = m.disk.Key()[dataPrefixBytes:]
-		} else if m.store.fail(m.disk.Error()) != nil {
+		} else if m.part.store.fail(m.disk.Error()) != nil {
 			break
 		}
 		key, ok = m.dirty.least(m.frozen.least(onDisk, m.disk.Valid()))
@@ -145,11 +146,11 @@ func (m *merge) next() (key, value []byte, ok bool) {
 		m.diskUsed = m.disk.Valid() && bytes.Equal(key, onDisk)
 		if inDirty, inFrozen := m.dirty.pass(key), m.frozen.pass(key); !inDirty && !inFrozen {
 			value, err := m.disk.ValueAndErr()
-			return key, value, m.store.fail(err) == nil
+			return key, value, m.part.store.fail(err) == nil
 		}
 		m.changesPassed++
 		// A change that was undone may have been evicted since; the disk lacks that key too.
-		if p := m.store.cache.find(m.space, key); p.record != nil && !p.absent {
+		if p := m.part.cache.find(m.space, key); p.record != nil && !p.absent {
 			return key, p.value(), true
 		}
 	}

@@ -9,8 +9,8 @@
 //
 // The package has no clock, and no goroutines but Pebble's, whose timing changes no answer.
 // Its caller runs it on serial lanes. The machine lane reads and writes through the cache, without
-// locks: Get, Put, Delete, Set, Unset, Scan, Drop, Dirty, Cut and Finish. Everything else is for
-// background lanes, which see only what is on the disk.
+// locks: what is in machine.go, Scan, Cut and Finish. Everything else is for background lanes, which
+// see only what is on the disk.
 //
 // The first I/O error or bad checksum fails the store for good: see [Store.Err].
 package store
@@ -49,7 +49,7 @@ var (
 // The format's version is the name of an empty file, which can't be half written.
 const (
 	formatPrefix = "store-format-"
-	formatName   = formatPrefix + "1"
+	formatName   = formatPrefix + "2"
 )
 
 // A SpaceID names an ordered set of keys. Every value is valid.
@@ -104,12 +104,12 @@ func Open(fsys vfs.FS, dir string, o Options) (*Store, error) {
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, defaultBlockCacheBytes)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	s := &Store{
-		machine:     machine{cache: newCache(cmp.Or(o.CacheBytes, defaultCacheBytes))},
 		fs:          fsys,
 		dir:         fsys.PathJoin(dir),
 		intakeBytes: cmp.Or(o.IntakeBytes, defaultIntakeBytes),
 		snapshots:   map[*Snapshot]struct{}{},
 	}
+	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
 	err := s.open(o)
 	if o.OnDamage != nil && err == nil {
 		s.onDamage.Store(&o.OnDamage)
@@ -268,8 +268,10 @@ func (s *Store) forget() {
 	for _, p := range snapshots {
 		p.Close()
 	}
-	s.closeIterators()
-	s.cache.close()
+	for _, in := range s.parts {
+		in.closeIterators()
+		in.cache.close()
+	}
 	s.dropped.newer, s.dropped.older = nil, nil
 }
 
@@ -283,7 +285,7 @@ func (s *Store) Close() (err error) {
 	}
 	s.closed = true
 	s.forget()
-	s.cache = newCache(0) // a stray call must not reach unmapped memory
+	s.machine = s.newMachine(0) // a stray call must not reach unmapped memory
 	if s.db != nil {
 		err = s.db.Close()
 	}

@@ -41,6 +41,9 @@ type World interface {
 	Random() uint64
 	// NewLane adds a lane.
 	NewLane(name string, work Work) Lane
+	// Spread calls job with each number below n, side by side if there are cores for that, and returns when
+	// all have returned. It begins with the lowest. Only one lane may use it.
+	Spread(n int, job func(i int))
 	// Send never blocks. The frame may be lost, delayed or repeated, but not changed, so neither end may
 	// write to it afterwards.
 	Send(to grid.NodeID, channel grid.Channel, frame []byte)

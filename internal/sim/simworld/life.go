@@ -94,6 +94,13 @@ func (l *Life) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 	}
 }
 
+// Spread implements world.World. Jobs that may run side by side must give the same result in any order.
+func (l *Life) Spread(n int, job func(i int)) {
+	for _, i := range l.u.Rand.Perm(n) {
+		job(i)
+	}
+}
+
 // NewLane implements world.World.
 func (l *Life) NewLane(_ string, work world.Work) world.Lane {
 	n := &lane{life: l, work: work}

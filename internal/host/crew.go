@@ -1,0 +1,162 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/machine"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// A crew runs the services whose spaces are in one part of the store.
+//
+// During a round it changes only those services and itself. It reads the table, the limits and the streams,
+// which nobody changes meanwhile. Whatever it has for the rest of the group waits in the crew until the round
+// is over, and the crews are then merged in a fixed order. So it makes no difference whether they ran side
+// by side or in any order, and each replica chooses for itself: a leader for speed, a follower for economy.
+type crew struct {
+	host  *Host
+	env   *machine.Env
+	store *store.Store
+
+	turns         queue[*service]
+	resting       []*service // slowed by their moves, until the next entry
+	mailBytes     int
+	budget, spent int64 // of fuel, in this round
+
+	// For the merge.
+	sent    outbox // by group
+	answers outbox // by gateway
+	owed    []debt
+	rearm   []*service
+	trace   uint64
+
+	// The rest is this replica's own.
+	handler       handler
+	loans         []loan
+	transcript    []byte
+	reading       wire.Reader
+	lateKeys      []store.Key
+	late          []lateWrite
+	key, value    []byte // scratch for records
+	posted, steps int64  // messages that are waiting, about; and that the last round took
+	stepFuel      int64  // lately
+	rejects       uint64
+}
+
+// A debt is a change in what a callee owes the group.
+type debt struct {
+	callee grid.ServiceID
+	tally
+}
+
+// An outbox is a list of encoded messages, each with the number of its receiver.
+type outbox struct {
+	data  []byte
+	items []outboxItem
+}
+
+type outboxItem struct {
+	to  uint16
+	end int
+}
+
+// add takes o.data with one more message appended.
+func (o *outbox) add(to uint16, data []byte) {
+	o.data, o.items = data, append(o.items, outboxItem{to, len(data)})
+}
+
+// drain yields the messages, and empties the outbox.
+func (o *outbox) drain(yield func(to uint16, message []byte) bool) {
+	start := 0
+	for _, item := range o.items {
+		if !yield(item.to, o.data[start:item.end]) {
+			break
+		}
+		start = item.end
+	}
+	o.data, o.items = emptied(o.data), o.items[:0]
+}
+
+// emptied returns a buffer for reuse, unless it has grown so large that it had better be freed.
+func emptied(b []byte) []byte {
+	if cap(b) > 1<<20 {
+		return nil
+	}
+	return b[:0]
+}
+
+// desk is the crew that has no services. It refuses the calls that get no further than routing.
+func (h *Host) desk() *crew { return h.crews[0] }
+
+func (w *crew) tell(gateway uint16, a *grid.Answer) {
+	if w.env.Leading() {
+		w.answers.add(gateway, a.Append(w.answers.data))
+	}
+}
+
+// merge gives the group what a crew has done.
+func (h *Host) merge(w *crew) {
+	for _, d := range w.owed {
+		h.rows[d.callee].owed.add(d.tally)
+	}
+	for _, s := range w.rearm {
+		h.arm(s)
+	}
+	for to, message := range w.sent.drain {
+		if group := grid.GroupID(to); group == h.env.Group {
+			h.Deliver(slices.Clone(message))
+		} else {
+			h.env.Streams.Send(group, message)
+		}
+	}
+	for gateway, answer := range w.answers.drain {
+		h.env.Answer(gateway, answer)
+	}
+	if w.trace != 0 {
+		h.env.Trace(w.trace)
+	}
+	clear(w.rearm)
+	w.owed, w.rearm, w.trace = w.owed[:0], w.rearm[:0], 0
+}
+
+// Hands says how a replica runs a round. The zero value runs the crews one after another.
+type Hands struct {
+	// Spread calls job with each number below n, maybe side by side, and returns when all have returned.
+	Spread func(n int, job func(i int))
+	// Above is the work, beside that of the busiest crew, for which it is worth waking other cores.
+	Above time.Duration
+}
+
+// Use sets the hands for the entries to come.
+func (h *Host) Use(hands Hands) { h.hands = hands }
+
+func (h *Host) runRound(crews []*crew) {
+	var all, most int64
+	for _, w := range crews {
+		all, most = all+w.expected(), max(most, w.expected())
+	}
+	if h.hands.Spread != nil && len(crews) > 1 && all-most >= h.hands.Above.Microseconds()*sandbox.FuelPerMicrosecond {
+		longest := slices.Clone(crews)
+		slices.SortStableFunc(longest, func(a, b *crew) int { return cmp.Compare(b.expected(), a.expected()) })
+		h.hands.Spread(len(longest), func(i int) { longest[i].work() })
+	} else {
+		for _, w := range crews {
+			w.work()
+		}
+	}
+	for _, w := range crews {
+		h.meters.fuel += w.spent
+		w.stepFuel += (w.spent/max(1, w.steps) - w.stepFuel) / 4
+		if w.posted = max(w.posted-w.steps, w.steps); w.turns.len() == 0 {
+			w.posted = 0
+		}
+	}
+}
+
+// expected guesses the fuel of a crew's next round.
+func (w *crew) expected() int64 { return min(w.posted*w.stepFuel, w.budget) }
