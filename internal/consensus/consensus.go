@@ -52,10 +52,11 @@ type Config struct {
 // sent or written until Drive.
 type Node struct {
 	Config
-	raft  *raft.RawNode
-	peers []peer // by index; this node's own is unused
-	trust trust
-	vote  election
+	raft   *raft.RawNode
+	peers  []peer // by index; this node's own is unused
+	trust  trust
+	vote   election
+	thrift thrift
 
 	role     raft.StateType
 	term     uint64
@@ -80,11 +81,14 @@ type peer struct {
 	bornAt  time.Duration // when we first heard of this life, if it was recovering
 
 	// While we lead:
-	id       uint64 // under which raft tracks it
-	fence    uint64 // the entry whose safety will admit it, if it is recovering
-	fencedAt time.Duration
-	flowing  bool        // its last response accepted an append
-	held     *pb.Message // an append that only brings the commit index, and may be overtaken
+	id        uint64 // under which raft tracks it
+	fence     uint64 // the entry whose safety will admit it, if it is recovering
+	fencedAt  time.Duration
+	flowing   bool // its last response accepted an append
+	batched   bool // it isn't among the prompt ones
+	dawdledAt time.Duration
+	held      *pb.Message // an append that has been kept back
+	heldBytes int
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
@@ -189,6 +193,7 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 // Tick lets time pass.
 func (n *Node) Tick() {
 	if n.Leading() {
+		n.choosePrompt()
 		n.releaseHeld()
 		// An idle group beats half as often: that is most of what it costs.
 		n.ticks++

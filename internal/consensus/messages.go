@@ -10,15 +10,6 @@ import (
 // Every message between raft and a peer passes through here. One that goes out is put in an envelope that
 // says how far we can be believed; one that comes in reaches raft only as far as its envelope allows.
 
-func (n *Node) releaseHeld() {
-	for i, p := range n.others {
-		if p.held != nil {
-			n.transmit(i, p.held)
-			p.held = nil
-		}
-	}
-}
-
 func (n *Node) send(m *pb.Message) {
 	to := indexOf(m.GetTo())
 	p := &n.peers[to]
@@ -26,12 +17,8 @@ func (n *Node) send(m *pb.Message) {
 		if !n.Leading() || m.GetTo() != p.id {
 			return
 		}
-		if m.GetType() == pb.MsgApp {
-			p.held = nil
-			if len(m.Entries) == 0 && p.flowing && !n.eager {
-				p.held = m
-				return
-			}
+		if m.GetType() == pb.MsgApp && n.hold(to, m) {
+			return
 		}
 	}
 	n.transmit(to, m)

@@ -336,7 +336,7 @@ func (r *Replica) onProgress(p progress) {
 	s.applied, s.trace, s.checkpoint, s.blocked = p.applied, p.trace, p.checkpoint, p.blocked
 	if p.chores != nil {
 		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
-		r.node.SetEager(true) // followers have these chores too, once they have applied as much
+		r.node.SetEager(!r.node.Busy()) // followers have these chores too, once they have applied as much
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
@@ -384,7 +384,9 @@ func (r *Replica) tick() {
 	}
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
-	r.node.SetEager(len(r.state.chores.Reached) > 0 || r.world.Elapsed()-r.state.choresAt < consensus.TickInterval)
+	// A busy group's followers are never far behind, and hurrying them would double its packets in mid-move.
+	awaited := len(r.state.chores.Reached) > 0 || r.world.Elapsed()-r.state.choresAt < consensus.TickInterval
+	r.node.SetEager(awaited && !r.node.Busy())
 	r.node.Tick()
 	r.settle()
 	if r.leader != nil {

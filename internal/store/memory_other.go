@@ -1,6 +1,7 @@
-//go:build !unix
+//go:build !linux
 
 package store
 
-func mapMemory(int) []byte { return nil }
-func unmapMemory([]byte)   {}
+func adviseHugePages([]byte) {}
+func mapMemory(int) []byte   { return nil }
+func unmapMemory([]byte)     {}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"math/bits"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -16,6 +18,9 @@ const (
 	mappedChunkBytes = 64 << 10
 	// idleChunks is how many empty chunks are kept for reuse.
 	idleChunks = 8
+
+	hugePageBytes = 2 << 20
+	hugeAbove     = 4 << 20 // a cache that holds less isn't worth rounding up to huge pages
 )
 
 // A record is the header of a cached pair; the key and the value follow it in memory.
@@ -82,6 +87,29 @@ type room struct {
 	budget int
 	bytes  atomic.Int64
 	serial atomic.Int64 // of the last chunk queued
+
+	mu    sync.Mutex
+	spare [][]byte // the rest of the last huge page
+}
+
+// mapChunk returns nil if the system has no memory to map.
+func (r *room) mapChunk(size int) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.spare) == 0 {
+		if r.bytes.Load() < hugeAbove {
+			return mapMemory(size)
+		}
+		page := mapMemory(hugePageBytes)
+		if page == nil {
+			return nil
+		}
+		adviseHugePages(page)
+		r.spare = slices.Collect(slices.Chunk(page, size))
+	}
+	memory := r.spare[0]
+	r.spare = r.spare[1:]
+	return memory
 }
 
 func (r *room) free() int { return r.budget - int(r.bytes.Load()) }
@@ -145,7 +173,7 @@ func (g *ring) startChunk() {
 	}
 	var c chunk
 	if g.chunkBytes >= mappedChunkBytes {
-		c.memory = mapMemory(g.chunkBytes)
+		c.memory = g.room.mapChunk(g.chunkBytes)
 	}
 	if c.mapped = c.memory != nil; !c.mapped {
 		c.memory = make([]byte, g.chunkBytes)
@@ -193,5 +221,8 @@ func (g *ring) close() {
 			unmapMemory(c.memory)
 		}
 	}
-	g.chunks = nil
+	for _, memory := range g.room.spare {
+		unmapMemory(memory)
+	}
+	g.chunks, g.room.spare = nil, nil
 }

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/grid"
+)
+
+// An entry costs each replica a wake-up, two packets and a flush, whatever its size, and only a majority's
+// are waited for. So a busy leader sends each entry at once to just enough followers, the prompt ones, and to
+// the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
+// behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
+const (
+	spareFollowers = 1 // prompt ones beyond what a commit needs
+	batchInterval  = 20 * time.Millisecond
+	batchBytes     = 256 << 10
+	batchEntries   = 64
+	hedgeEntries   = 3 // uncommitted, at which no follower's entries are held back
+	busyEntries    = 5 // in a tick
+)
+
+// thrift is a leader's record of this.
+type thrift struct {
+	busy    bool
+	last    uint64 // the log's last index, at the last tick
+	commit  uint64
+	waiting bool // for the batch timer
+}
+
+// Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
+func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
+
+// choosePrompt is called at each tick.
+func (n *Node) choosePrompt() {
+	t, match, now := &n.thrift, n.matches(), n.World.Elapsed()
+	var order []*peer
+	for step := 1; step < n.Replicas; step++ { // as they would campaign
+		i := (int(n.Self.Index) + step) % n.Replicas
+		p := &n.peers[i]
+		if !n.Live(i) || !p.flowing || match[i] < t.commit {
+			p.dawdledAt = now
+		}
+		order = append(order, p)
+	}
+	slices.SortStableFunc(order, func(a, b *peer) int { return int(a.dawdledAt - b.dawdledAt) })
+	t.busy, t.last, t.commit = n.Log.Last() >= t.last+busyEntries, n.Log.Last(), n.commit
+	for rank, p := range order {
+		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+	}
+}
+
+// hold reports whether it has kept an append back. Otherwise it has sent whatever must go before it.
+func (n *Node) hold(to int, m *pb.Message) bool {
+	p := &n.peers[to]
+	if held := p.held; len(held.GetEntries()) > 0 {
+		if m.GetTerm() != held.GetTerm() || m.GetIndex() != held.GetIndex()+uint64(len(held.Entries)) {
+			n.release(to)
+		} else {
+			held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
+			p.heldBytes += entryBytes(m)
+			if !n.mayBatch(p) {
+				n.release(to)
+			}
+			return true
+		}
+	}
+	p.held, p.heldBytes = nil, entryBytes(m)
+	switch {
+	case len(m.Entries) == 0: // it only brings the commit index, and the next entry may overtake it
+		if p.flowing && !n.eager {
+			p.held = m
+		}
+	case n.mayBatch(p):
+		m.Entries, p.held = slices.Clip(m.Entries), m
+		n.releaseLater()
+	}
+	return p.held != nil
+}
+
+func (n *Node) mayBatch(p *peer) bool {
+	return p.batched && p.flowing && !n.eager && p.heldBytes < batchBytes && len(p.held.GetEntries()) < batchEntries &&
+		n.Log.Last() < n.commit+hedgeEntries
+}
+
+func entryBytes(m *pb.Message) (bytes int) {
+	for _, e := range m.Entries {
+		bytes += len(e.Data)
+	}
+	return bytes
+}
+
+func (n *Node) releaseLater() {
+	if n.thrift.waiting {
+		return
+	}
+	n.thrift.waiting = true
+	n.Lane.After(batchInterval, func() {
+		n.thrift.waiting = false
+		for i, p := range n.others {
+			if len(p.held.GetEntries()) > 0 {
+				n.release(i)
+			}
+		}
+	})
+}
+
+func (n *Node) releaseHeld() {
+	for i := range n.others {
+		n.release(i)
+	}
+}
+
+func (n *Node) release(to int) {
+	if p := &n.peers[to]; p.held != nil {
+		n.transmit(to, p.held)
+		p.held = nil
+	}
+}
