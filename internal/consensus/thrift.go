@@ -28,10 +28,14 @@ type thrift struct {
 	last    uint64 // the log's last index, at the last tick
 	commit  uint64
 	waiting bool // for the batch timer
+	excused *peer
 }
 
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
 func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
+
+// Excuse names the follower that has other work, and is the last to be made prompt.
+func (n *Node) Excuse(index int) { n.thrift.excused = &n.peers[index] }
 
 // choosePrompt is called at each tick.
 func (n *Node) choosePrompt() {
@@ -40,7 +44,7 @@ func (n *Node) choosePrompt() {
 	for step := 1; step < n.Replicas; step++ { // as they would campaign
 		i := (int(n.Self.Index) + step) % n.Replicas
 		p := &n.peers[i]
-		if !n.Live(i) || !p.flowing || match[i] < t.commit {
+		if !n.Live(i) || !p.flowing || match[i] < t.commit || p == t.excused {
 			p.dawdledAt = now
 		}
 		order = append(order, p)

@@ -3,7 +3,6 @@ package host
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"meridian/internal/grid"
@@ -31,7 +30,7 @@ const (
 // for the journal to see. Replicas checkpoint at different moments, so a service's Sum is the same on all
 // of them only just after save.
 type records[K recordKey, V recordValue] struct {
-	rows map[K]record[V]
+	rows table[K, V]
 	// changed lists the unsaved keys, and maybe some that are gone, so that a save needn't read a large
 	// table. Once it is longer than the table it stops growing, and is ignored.
 	changed []K
@@ -60,34 +59,31 @@ func (r *record[V]) setStored(sum store.Sum) {
 	r.digest, r.size, r.unsaved = sum.Digest, int32(sum.Bytes), false
 }
 
-func (t *records[K, V]) len() int { return len(t.rows) }
+func (t *records[K, V]) len() int { return t.rows.count }
 
-func (t *records[K, V]) get(key K) (V, bool) {
-	r, ok := t.rows[key]
-	return r.value, ok
+func (t *records[K, V]) get(key K) (value V, ok bool) {
+	if r := t.rows.find(key); r != nil {
+		return r.value, true
+	}
+	return value, false
 }
 
 func (t *records[K, V]) put(s *service, key K, value V) {
-	if t.rows == nil {
-		t.rows = map[K]record[V]{}
-	}
-	r := t.rows[key]
+	r := t.rows.claim(key)
 	if !r.unsaved && !t.overrun && s.leaving == nil {
-		t.changed, t.overrun = append(t.changed, key), len(t.changed) > len(t.rows)
+		t.changed, t.overrun = append(t.changed, key), len(t.changed) >= t.len()
 	}
 	r.value, r.unsaved = value, true
 	if s.leaving != nil {
-		t.write(s, key, &r)
+		t.write(s, key, r)
 	}
-	t.rows[key] = r
 }
 
 func (t *records[K, V]) remove(s *service, key K) {
-	if r := t.rows[key]; r.size != 0 {
+	if r := t.rows.delete(key); r.size != 0 {
 		s.crew.key = key.appendKey(s.crew.key[:0])
 		s.erase(s.crew.key, r.stored())
 	}
-	delete(t.rows, key)
 }
 
 func (t *records[K, V]) write(s *service, key K, r *record[V]) {
@@ -100,7 +96,10 @@ func (t *records[K, V]) write(s *service, key K, r *record[V]) {
 func (t *records[K, V]) save(s *service, anew bool) {
 	if anew || t.overrun {
 		// The order of writes decides what the cache evicts, and so when checkpoints come: a simulation needs it fixed.
-		t.changed = slices.AppendSeq(t.changed[:0], maps.Keys(t.rows))
+		t.changed = t.changed[:0]
+		for key := range t.rows.all {
+			t.changed = append(t.changed, key)
+		}
 		var a, b []byte
 		slices.SortFunc(t.changed, func(x, y K) int {
 			a, b = x.appendKey(a[:0]), y.appendKey(b[:0])
@@ -108,13 +107,12 @@ func (t *records[K, V]) save(s *service, anew bool) {
 		})
 	}
 	for _, key := range t.changed {
-		r := t.rows[key]
+		r := t.rows.find(key)
 		if anew {
 			r.setStored(store.Sum{})
 		}
-		if anew || r.unsaved {
-			t.write(s, key, &r)
-			t.rows[key] = r
+		if anew || r != nil && r.unsaved {
+			t.write(s, key, r)
 		}
 	}
 	t.changed, t.overrun = t.changed[:0], false
@@ -123,22 +121,19 @@ func (t *records[K, V]) save(s *service, anew bool) {
 // restore takes a record that is in the store with this sum, or drops one whose sum is empty.
 func (t *records[K, V]) restore(key K, value V, sum store.Sum) {
 	if sum.Keys == 0 {
-		delete(t.rows, key)
+		t.rows.delete(key)
 		return
 	}
-	if t.rows == nil {
-		t.rows = map[K]record[V]{}
-	}
-	r := record[V]{value: value}
+	r := t.rows.claim(key)
+	r.value = value
 	r.setStored(sum)
-	t.rows[key] = r
 }
 
 // due returns, in order, the keys of the records whose time has come, and the next time after that.
 func (t *records[K, V]) due(now grid.Time, at func(V) grid.Time, compare func(a, b K) int) (keys []K, next grid.Time) {
 	next = grid.Never
-	for key, r := range t.rows {
-		if when := at(r.value); when <= now {
+	for key, value := range t.rows.all {
+		if when := at(value); when <= now {
 			keys = append(keys, key)
 		} else {
 			next = min(next, when)

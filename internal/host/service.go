@@ -101,8 +101,8 @@ func (h *Host) adopt(s *service) {
 
 // countOwed keeps the group's totals, which are derived from its services' records.
 func (h *Host) countOwed(s *service, sign int) {
-	for id, c := range s.callees.rows {
-		h.rows[id].owed.add(tally{sign * c.value.calls, sign * c.value.bytes})
+	for id, c := range s.callees.rows.all {
+		h.rows[id].owed.add(tally{sign * c.calls, sign * c.bytes})
 	}
 }
 

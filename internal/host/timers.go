@@ -27,8 +27,8 @@ func (a timerSlot) compare(b timerSlot) int {
 func (s *service) sortedTimers() []timerSlot {
 	if o := &s.timerOrder; !o.known {
 		o.known, o.sorted = true, o.sorted[:0]
-		for name, r := range s.timers.rows {
-			o.sorted = append(o.sorted, timerSlot{r.value.at, name})
+		for name, t := range s.timers.rows.all {
+			o.sorted = append(o.sorted, timerSlot{t.at, name})
 		}
 		slices.SortFunc(o.sorted, timerSlot.compare)
 	}

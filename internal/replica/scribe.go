@@ -56,6 +56,9 @@ func (l *leader) appointScribe() {
 		s.index = (s.index + 1) % r.cfg.Replicas
 		s.appointed = able(s.index)
 	}
+	if s.appointed {
+		r.node.Excuse(s.index)
+	}
 }
 
 // A transcript is what one entry's handlers did, from one state. A leader's has no data.
