@@ -14,7 +14,7 @@ import (
 // the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
 // behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
 const (
-	spareFollowers = 1 // prompt ones beyond what a commit needs
+	spareFollowers = 0 // prompt ones beyond what a commit needs
 	batchInterval  = 20 * time.Millisecond
 	batchBytes     = 256 << 10
 	batchEntries   = 64

@@ -100,7 +100,7 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	s.sessions.put(s, id, known)
 	if next := (clientCallID{id, c.Number + 1}); s.earlyClients[next] != nil {
 		for _, attempt := range s.earlyClients[next].attempts {
-			s.mail.pushFront(attempt)
+			s.lobby.pushFront(attempt)
 		}
 		delete(s.earlyClients, next)
 	}

@@ -24,7 +24,7 @@ type crew struct {
 	store *store.Store
 
 	turns         queue[*service]
-	resting       []*service // slowed by their moves, until the next entry
+	resting       []*service // until the next entry: slowed by their moves, or with only their lobbies left
 	mailBytes     int
 	budget, spent int64 // of fuel, in this round
 

@@ -295,6 +295,9 @@ func (h *Host) depart(s *service) {
 			h.forward(r, attempt)
 		}
 	}
+	for message := range s.lobby.all {
+		h.forward(r, message)
+	}
 	for message := range s.mail.all {
 		h.forward(r, message)
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ type bench struct {
 	host    *Host
 	now     grid.Time
 	numbers map[grid.GroupID]uint64
+	mu      sync.Mutex // for ran
 	ran     []string
 	answers []grid.Answer
 	sent    []grid.Message
@@ -88,12 +90,20 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 		for range 200 {
 			_ = h.Call([]byte(m.Self), []byte("large"), nil, nil, nil)
 		}
+	case "relay":
+		_ = h.Call([]byte("a"), []byte("set"), []byte(m.Self), nil, nil)
+	case "ask":
+		for range 200 {
+			_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil)
+		}
 	case "large":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(make([]byte, grid.MaxBodyBytes))
 	case "slow":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(old)
 	}
+	g.mu.Lock()
 	g.ran = append(g.ran, m.Self+":"+string(m.Body))
+	g.mu.Unlock()
 	if string(m.Method) == "defer" {
 		_, err := h.Defer()
 		return 1, err
@@ -263,6 +273,61 @@ func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
 	g.expect(g.ran, "[b:1001]")
 	if waiting := g.host.rows[a].service.mail.len(); waiting < 990 {
 		t.Errorf("only %d of the slow calls are left: the entries overran their budget", waiting)
+	}
+}
+
+func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
+	g := newBench(t)
+	g.expect(g.client(1, g.now, "ask"), "1 replied")
+	var flood [][]byte
+	for n := range uint64(1000) {
+		flood = append(flood, call(b, n+1, n, "slow"))
+	}
+	g.stream(1, flood...)
+	g.wait(behindAfter)
+	g.expect(g.client(2, g.now, "set"), "")
+	g.expect(g.client(3, g.now, "set"), "")
+	g.restart()
+	g.wait(time.Second)
+	g.expect(g.told(), "2 replied 1")
+
+	var outcomes [][]byte
+	for n := range uint64(200) {
+		outcomes = append(outcomes, (&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: n + 1}).Append(nil))
+	}
+	g.stream(1, outcomes...)
+	g.expect(g.told(), "3 replied 2")
+}
+
+// Any order of the crews, and so any number of cores, must give the same state and the same output.
+func TestCrewsSideBySideAgreeWithCrewsInTurn(t *testing.T) {
+	const services = 40
+	run := func(hands Hands) string {
+		g := newBench(t)
+		hash := sha256.Sum256([]byte("code"))
+		for id := range uint32(services) {
+			g.rows(&control.Row{Service: 4 + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+		}
+		g.host.Use(hands)
+		for entry := range uint64(50) {
+			var calls [][]byte
+			for id := range uint64(services) {
+				method := []string{"set", "trap", "ask", "relay", "defer"}[(entry+id)%5]
+				calls = append(calls, call(grid.ServiceID(4+id), entry*services+id+1, 0, method))
+			}
+			g.stream(1, calls...)
+		}
+		return fmt.Sprint(g.machine.Trace(), len(g.sent), len(g.ran))
+	}
+	sideBySide := Hands{Spread: func(n int, job func(int)) {
+		var all sync.WaitGroup
+		for i := range n {
+			all.Go(func() { job(i) })
+		}
+		all.Wait()
+	}}
+	if got, want := run(sideBySide), run(Hands{}); got != want {
+		t.Fatalf("side by side gives %s, and in turn %s", got, want)
 	}
 }
 

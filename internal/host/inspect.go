@@ -120,7 +120,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	return load
 }
 
-func (s *service) waiting() int64 { return int64(s.mail.len() + len(s.early) + len(s.earlyClients)) }
+func (s *service) waiting() int64 {
+	return int64(s.mail.len() + s.lobby.len() + len(s.early) + len(s.earlyClients))
+}
 
 func (h *Host) stuck() (reasons []string) {
 	for _, move := range inOrder(h.departures) {

@@ -37,7 +37,7 @@ func (h *Host) Deliver(message []byte) {
 		return
 	}
 	if kind == grid.KindClientCall {
-		if h.crowded(r.service.mail.len()+len(r.service.earlyClients), r.service.mailBytes) {
+		if h.crowded(r.service.mail.len()+r.service.lobby.len()+len(r.service.earlyClients), r.service.mailBytes) {
 			h.desk().refuse(message, grid.Busy)
 			return
 		}

@@ -39,7 +39,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
 	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
-	b = wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.freeBytes)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.clearAt), h.freeBytes)
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -81,7 +81,7 @@ func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sand
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.freeBytes = r.Uint(), grid.Time(r.Uint()), int64(r.Uint())
+	h.version, h.pumpedAt, h.clearAt, h.freeBytes = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint())
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
@@ -143,9 +143,11 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 
 func (s *service) appendState(b []byte) []byte {
 	b = wire.Uint(appendSum(wire.Uint(b, s.space), s.sum), s.debt)
-	b = wire.Uint(b, s.mail.len())
-	for message := range s.mail.all {
-		b = wire.Bytes(b, message)
+	for _, q := range [...]*queue[[]byte]{&s.mail, &s.lobby} {
+		b = wire.Uint(b, q.len())
+		for message := range q.all {
+			b = wire.Bytes(b, message)
+		}
 	}
 	b = wire.Uint(b, len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
@@ -161,9 +163,11 @@ func (s *service) appendState(b []byte) []byte {
 
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), int64(r.Uint())
-	for _, message := range readMessages(r) {
-		s.mail.push(message)
-		s.countMail(len(message))
+	for _, q := range [...]*queue[[]byte]{&s.mail, &s.lobby} {
+		for _, message := range readMessages(r) {
+			q.push(message)
+			s.countMail(len(message))
+		}
 	}
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))

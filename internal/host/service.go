@@ -29,7 +29,8 @@ type service struct {
 
 	// These stay with the group.
 	mail         queue[[]byte]
-	mailBytes    int                    // early calls included
+	lobby        queue[[]byte]          // clients' calls that have let the mail pass: see admitsClients
+	mailBytes    int                    // the lobby and early calls included
 	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
 	debt         int64                  // fuel used beyond its turns

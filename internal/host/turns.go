@@ -92,6 +92,9 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		}
 		w.resting = nil
 	}
+	if wake != h.env.Now {
+		h.clearAt = h.env.Now
+	}
 	return wake
 }
 
@@ -110,11 +113,11 @@ func (w *crew) work() {
 		}
 		s.debt = max(s.debt, 0)
 		switch {
-		case idle:
+		case idle && s.lobby.len() == 0:
 			if s.inTurns = false; s.alarm != s.nextAlarm() {
 				w.rearm = append(w.rearm, s)
 			}
-		case s.slowed():
+		case idle || s.slowed():
 			w.resting = append(w.resting, s)
 		default:
 			w.turns.push(s)
@@ -128,6 +131,10 @@ func (w *crew) work() {
 func (w *crew) step(s *service) int64 {
 	now := max(s.clock, w.env.Now)
 	sweep, timer, mail := s.sweepAt <= now, s.nextTimer().at <= now, s.mail.len() > 0
+	queue, admits := &s.mail, s.admitsClients(now)
+	if admits && s.lobby.len() > 0 {
+		queue, mail = &s.lobby, true
+	}
 	if !sweep && !timer && !mail {
 		return 0
 	}
@@ -140,12 +147,27 @@ func (w *crew) step(s *service) int64 {
 	case timer && (!mail || s.handled%2 == 0): // neither may starve the other
 		return stepWork + w.fireTimer(s)
 	}
-	message := s.mail.pop()
+	message := queue.pop()
+	fromClient := grid.Kind(message[0]) == grid.KindClientCall
+	if fromClient && !admits {
+		w.env.Note("kept in the lobby")
+		s.lobby.push(slices.Clone(message))
+		return stepWork
+	}
 	s.countMail(-len(message))
-	if grid.Kind(message[0]) == grid.KindClientCall {
+	if fromClient {
 		return stepWork + w.onClientCall(s, message)
 	}
 	return stepWork + w.onMessage(s, message)
+}
+
+// admitsClients keeps an overloaded grid finishing calls. Were it to begin all that it is asked to, each
+// client's call would become many between services, and hardly any would have all its outcomes. So while the
+// group is behind, a service that is waiting for many leaves its clients in the lobby, but for one a second.
+func (s *service) admitsClients(now grid.Time) bool {
+	const second = grid.Time(time.Second)
+	h := s.crew.host
+	return s.pending.len() < h.limits.LobbyCalls || h.env.Now.Sub(h.clearAt) < behindAfter || now/second != s.clock/second
 }
 
 // An alarm is the next moment at which a service has work though nothing arrives.

@@ -17,7 +17,7 @@ const (
 	// A replica has a handful of lanes. More processors only add threads that spin, and their caches.
 	replicaProcessors = 4
 
-	replicaHeapSlack = 96 << 20
+	replicaHeapSlack = 64 << 20
 	gatewayHeapSlack = 256 << 20
 	// wantedCycle is the time between collections that the slack is set for.
 	wantedCycle = 500 * time.Millisecond

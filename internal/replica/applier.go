@@ -190,10 +190,10 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	return reported
 }
 
-// chooseHands lets an entry have several cores if calls are waiting for it, or if one core can't keep up.
+// chooseHands lets an entry have several cores if calls are waiting for it, or if this replica is behind.
 func (a *applier) chooseHands() {
 	var hands host.Hands
-	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || a.loaded || len(a.queue) >= feedEntries) {
+	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || len(a.queue) > feedEntries) {
 		hands = host.Hands{Spread: a.r.world.Spread, Above: above}
 	}
 	if a.host != nil {

@@ -45,6 +45,7 @@ func (a *applier) needCheckpoint(index uint64) {
 
 func (a *applier) applied(bytes int) {
 	a.bytesLeft -= int64(bytes + entryOverheadBytes)
+	a.provideMemory()
 	a.maybeCheckpoint()
 }
 

@@ -69,7 +69,7 @@ func DefaultTuning() Tuning {
 		CheckpointAge:      20 * time.Second,
 		KeepLogBytes:       256 << 20,
 		ScribeAbove:        0.01,
-		SpreadAbove:        150 * time.Microsecond,
+		SpreadAbove:        400 * time.Microsecond,
 		PageBytes:          256 << 10,
 		CopyBytesPerSecond: 48 << 20,
 	}

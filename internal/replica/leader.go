@@ -188,7 +188,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	case hurried:
 		return minGap
 	}
-	return min(max(max(l.commitTime, l.commitWait-usualWait)*3/2, l.courier.pause/2, minGap), maxGap)
+	return min(max(2*l.commitTime, (l.commitWait-usualWait)*3/2, l.courier.pause/2, minGap), maxGap)
 }
 
 // due says when the next entry is wanted, if at all.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"meridian/internal/grid"
@@ -9,23 +8,24 @@ import (
 	"meridian/internal/store"
 )
 
-var errNoRoom = errors.New("the cache is full")
-
 // warm puts a page of a copy into whatever room the cache has free. A miss costs more than the rest of a call,
-// and a service that has just moved in would miss on nearly every key. It may be called from any lane: pages come at the pace of the copy, so entries get in between them.
+// and a service that has just moved in would miss on nearly every key. It may be called from any lane: pages
+// come at the pace of the copy, so entries get in between them.
 func (a *applier) warm(c host.Copy, pairs []byte) {
 	a.lane.Do(func() {
 		// Once the machine has begun on the copy, a page may be out of date.
 		if a.pressed || !slices.ContainsFunc(a.chores.Copies, func(wanted host.Copy) bool { return wanted.Move == c.Move }) {
 			return
 		}
-		_ = store.EachPair(pairs, func(key, value []byte) error {
-			if !a.r.store.Warm(c.Space, key, value) {
-				return errNoRoom
-			}
-			return nil
-		})
+		a.r.store.Warm(c.Space, pairs)
+		a.provideMemory()
 	})
+}
+
+func (a *applier) provideMemory() {
+	if a.r.store.WantsMemory() {
+		a.r.chore.Do(a.r.store.Provide)
+	}
 }
 
 // readLive reads a page of a leaving service through the cache. It may be called from any lane.

@@ -36,20 +36,20 @@ const (
 
 // A Replica is a world.Node.
 type Replica struct {
-	cfg      Config
-	world    world.World
-	log      *wal.Log
-	store    *store.Store
-	control  world.Lane
-	chore    world.Lane // for the log's spare files, and other small jobs on the disk
-	applier  *applier
-	server   *transfer.Server
-	puller   *transfer.Puller
-	stop     sync.Once
-	stopped  atomic.Bool
-	strained atomic.Bool
-	health   atomic.Pointer[control.Health]
-	traces   recentTraces
+	cfg     Config
+	world   world.World
+	log     *wal.Log
+	store   *store.Store
+	control world.Lane
+	chore   world.Lane // for the log's spare files, and other small jobs on the disk
+	applier *applier
+	server  *transfer.Server
+	puller  *transfer.Puller
+	stop    sync.Once
+	stopped atomic.Bool
+	strain  atomic.Uint32 // a transfer.Strain
+	health  atomic.Pointer[control.Health]
+	traces  recentTraces
 
 	// These belong to the control lane.
 	node       *consensus.Node
@@ -112,7 +112,8 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
-		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Took: r.applier.warm, Strained: r.strained.Load,
+		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Took: r.applier.warm,
+		Strain:    func() transfer.Strain { return transfer.Strain(r.strain.Load()) },
 		Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
 	}
 	index, err := r.applier.open()
@@ -404,7 +405,7 @@ func (r *Replica) tick() {
 	if len(r.state.chores.Copies) == 0 {
 		r.calmFlush += (r.node.FlushTime() - r.calmFlush) / 32
 	}
-	r.strained.Store(r.node.FlushTime() > r.calmFlush*5/4+100*time.Microsecond)
+	r.strain.Store(uint32(transfer.StrainOf(r.node.FlushTime(), r.calmFlush)))
 	r.ticks++
 	r.settle()
 	r.publishHealth()

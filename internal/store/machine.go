@@ -105,17 +105,27 @@ func (s *Store) Unset(sp SpaceID, key []byte) {
 	}
 }
 
-// Warm caches a pair that the disk has, or will have before the space is next used. It takes only room that
-// is free, and reports false when there is none.
-func (s *Store) Warm(sp SpaceID, key, value []byte) bool {
-	in := s.partOf(sp)
-	if in.cache.room.free()-recordSize(len(key), len(value)) < in.cache.room.budget/8 {
-		return false
+// Warm caches a page of pairs that the disk has, or will have before the space is next used. It takes only
+// room that is free.
+func (s *Store) Warm(sp SpaceID, page []byte) {
+	c := s.partOf(sp).cache
+	var keys [FetchKeys]Key
+	var values [FetchKeys][]byte
+	for ok := true; ok && c.room.free() > c.room.budget/8; {
+		n := 0
+		for ; n < FetchKeys; n++ {
+			if keys[n].Name, values[n], page, ok = cutPair(page); !ok {
+				break
+			}
+			keys[n].Space = sp
+		}
+		c.fetch(keys[:n])
+		for i, key := range keys[:n] {
+			if p := c.find(sp, key.Name); p.record == nil {
+				c.fill(p, sp, key.Name, values[i], false)
+			}
+		}
 	}
-	if p := in.cache.find(sp, key); p.record == nil {
-		in.cache.fill(p, sp, key, value, false)
-	}
-	return true
 }
 
 // Drop deletes a space, which must never be used again, and stops any intake into it.

@@ -6,9 +6,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// adviseHugePages asks for one entry in the processor's table of pages instead of 512. Without them nearly
+// populateHuge asks for one entry in the processor's table of pages instead of 512. Without them nearly
 // every lookup in a large cache misses that table too, which on a virtual machine costs more than the lookup.
-func adviseHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) }
+// It is only advice, and an older kernel may take none of it.
+func populateHuge(b []byte) {
+	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(b, unix.MADV_POPULATE_WRITE)
+}
 
 // mapMemory returns memory that the garbage collector doesn't count toward its pacing, or nil.
 func mapMemory(size int) []byte {

@@ -2,9 +2,6 @@ package store
 
 import (
 	"math/bits"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"unsafe"
 )
 
@@ -18,9 +15,6 @@ const (
 	mappedChunkBytes = 64 << 10
 	// idleChunks is how many empty chunks are kept for reuse.
 	idleChunks = 8
-
-	hugePageBytes = 2 << 20
-	hugeAbove     = 4 << 20 // a cache that holds less isn't worth rounding up to huge pages
 )
 
 // A record is the header of a cached pair; the key and the value follow it in memory.
@@ -82,38 +76,6 @@ func (t *chunkTable) address(number, offset int) address {
 	return address(number<<t.offsetBits | offset/recordAlignment)
 }
 
-// A room is the memory that the rings of all parts share.
-type room struct {
-	budget int
-	bytes  atomic.Int64
-	serial atomic.Int64 // of the last chunk queued
-
-	mu    sync.Mutex
-	spare [][]byte // the rest of the last huge page
-}
-
-// mapChunk returns nil if the system has no memory to map.
-func (r *room) mapChunk(size int) []byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.spare) == 0 {
-		if r.bytes.Load() < hugeAbove {
-			return mapMemory(size)
-		}
-		page := mapMemory(hugePageBytes)
-		if page == nil {
-			return nil
-		}
-		adviseHugePages(page)
-		r.spare = slices.Collect(slices.Chunk(page, size))
-	}
-	memory := r.spare[0]
-	r.spare = r.spare[1:]
-	return memory
-}
-
-func (r *room) free() int { return r.budget - int(r.bytes.Load()) }
-
 // A ring is a queue of chunks of records. Records are added at the tail, and memory is reclaimed a
 // chunk at a time from the head. It is made of chunks, not one array, so that it can take memory
 // as it is needed and can exceed any budget when the records that must stay do.
@@ -129,7 +91,7 @@ type ring struct {
 }
 
 func newRing(shared *room) ring {
-	size := min(max(1<<bits.Len(uint(shared.budget/64)), minChunkBytes), maxChunkBytes)
+	size := shared.chunkBytes()
 	offsetBits := uint(bits.TrailingZeros(uint(size / recordAlignment)))
 	return ring{chunkTable: chunkTable{make([]chunk, 1), offsetBits}, room: shared, chunkBytes: size}
 }
@@ -173,7 +135,7 @@ func (g *ring) startChunk() {
 	}
 	var c chunk
 	if g.chunkBytes >= mappedChunkBytes {
-		c.memory = g.room.mapChunk(g.chunkBytes)
+		c.memory = g.room.mapChunk()
 	}
 	if c.mapped = c.memory != nil; !c.mapped {
 		c.memory = make([]byte, g.chunkBytes)
@@ -221,8 +183,6 @@ func (g *ring) close() {
 			unmapMemory(c.memory)
 		}
 	}
-	for _, memory := range g.room.spare {
-		unmapMemory(memory)
-	}
-	g.chunks, g.room.spare = nil, nil
+	g.chunks = nil
+	g.room.close()
 }

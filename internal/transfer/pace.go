@@ -10,33 +10,63 @@ const (
 	// A copy is paced so that nobody notices it, unless its source is overloaded, or it is a whole store,
 	// for want of which a group is short of a replica. Then it may go this many times as fast.
 	urgentSpeed    = 6
-	adjustInterval = 250 * time.Millisecond
-	rampTime       = 3 * time.Second // over which the pace rises from a quarter
+	adjustInterval = 50 * time.Millisecond
+
+	// Its speed is in hundredths of Puller.BytesPerSecond.
+	leastSpeed = 12
+	firstSpeed = 25 // an order starts many copies at once, on many replicas, and most are over in a moment
+	usualSpeed = 100
+	mostSpeed  = 300
 )
+
+// Strain is how much slower the log's flushes are than they were before the copies began.
+type Strain uint32
+
+const (
+	Unfelt  Strain = iota // a copy may go faster than usual
+	Felt                  // it may go at the usual speed
+	Harmful               // it must back off
+)
+
+// StrainOf compares the time of a flush with what it was.
+func StrainOf(flush, calm time.Duration) Strain {
+	switch {
+	case flush > 2*calm+500*time.Microsecond:
+		return Harmful
+	case flush > calm*5/4+100*time.Microsecond:
+		return Felt
+	}
+	return Unfelt
+}
 
 // sharedRate is the bytes a second that the copies which name no rate may take together.
 func (p *Puller) sharedRate() int64 {
 	if p.pressedAt != 0 && p.World.Elapsed()-p.pressedAt < time.Second {
 		return urgentSpeed * p.BytesPerSecond
 	}
-	// An order starts many copies at once, on many replicas, and most are over in a moment.
-	ramp := min(p.World.Elapsed()-p.busySince, rampTime)
-	return p.BytesPerSecond/4 + p.BytesPerSecond*3/4*int64(ramp/time.Millisecond)/rampTime.Milliseconds() + p.bonus
+	return max(1, p.BytesPerSecond*max(p.speed, leastSpeed)/100)
 }
 
 // charge puts off the next fetch of those copies by the time that these bytes take.
 func (p *Puller) charge(bytes int64) {
-	if now := p.World.Elapsed(); now-p.sharedPace > time.Second {
-		p.busySince, p.bonus = now, 0
-	} else if now-p.busySince > rampTime && now-p.adjustedAt > adjustInterval {
-		// A long copy goes faster still for as long as the log doesn't feel it.
-		p.adjustedAt = now
-		p.bonus = min(p.bonus+p.BytesPerSecond/16, 2*p.BytesPerSecond)
-		if p.Strained() {
-			p.bonus /= 2
-		}
+	if now := p.World.Elapsed(); p.speed == 0 || now-p.sharedPace > time.Second {
+		p.speed, p.adjustedAt = firstSpeed, now
+	} else if now-p.adjustedAt >= adjustInterval {
+		p.speed, p.adjustedAt = adjusted(p.speed, p.Strain()), now
 	}
 	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-retryInterval) + timeFor(bytes, p.sharedRate())
+}
+
+func adjusted(speed int64, strain Strain) int64 {
+	switch {
+	case strain == Harmful:
+		return max(speed*15/16, leastSpeed)
+	case speed < usualSpeed:
+		return speed + 2
+	case strain == Felt:
+		return max(speed*15/16, usualSpeed)
+	}
+	return min(speed+2, mostSpeed)
 }
 
 func timeFor(bytes, bytesPerSecond int64) time.Duration {

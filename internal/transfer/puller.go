@@ -46,19 +46,17 @@ type Puller struct {
 	Took func(c host.Copy, pairs []byte)
 	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
 	Replacing func()
-	// Strained reports whether the log's flushes are slower than they were before the copies began.
-	Strained func() bool
-	Failed   func(error)
-	Event    func(name string)
+	Strain    func() Strain
+	Failed    func(error)
+	Event     func(name string)
 
 	pulls      []*pull
 	restored   func()
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
 	roundTrips map[grid.GroupID]time.Duration // the shortest seen
 	pressedAt  time.Duration                  // when a source last said that it is overloaded
-	bonus      int64
+	speed      int64
 	adjustedAt time.Duration
-	busySince  time.Duration
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
