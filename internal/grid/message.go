@@ -5,7 +5,7 @@ import "meridian/internal/wire"
 // A Kind is the first byte of a message.
 type Kind uint8
 
-// The kinds of message. All but the last two are addressed to a service, and start with the same header.
+// The kinds of message. All but KindControl are addressed to a service, and start with the same header.
 const (
 	KindCall       Kind = iota + 1
 	KindOutcome         // answers the call with the same Number
@@ -13,7 +13,6 @@ const (
 	KindForget          // caller to callee: yes, no call of mine will name it
 	KindClientCall      // a ClientCall; it never travels on a stream
 	KindControl         // a control.Message
-	KindReturned        // a message that reached an old owner, with the route that that one knows
 )
 
 // A Message goes from one service to another.
@@ -43,19 +42,6 @@ func Header(message []byte) (kind Kind, to ServiceID, epoch Epoch, rest []byte) 
 func Restamp(b, message []byte, epoch Epoch) []byte {
 	kind, to, _, rest := Header(message)
 	return append(appendHeader(b, kind, to, epoch), rest...)
-}
-
-// AppendReturned appends message to b as one that goes back to its sender's group, with a newer route.
-func AppendReturned(b, message []byte, route Route) []byte {
-	return Restamp(wire.Uint(append(b, byte(KindReturned)), route.Owner), message, route.Epoch)
-}
-
-// DecodeReturned returns the newer route's owner, and the message, which has that route's epoch.
-func DecodeReturned(b []byte) (owner GroupID, message []byte, ok bool) {
-	r := wire.Read(b[1:])
-	group, message := r.Uint(), r.Rest()
-	ok = r.Err() == nil && group < uint64(Registry) && len(message) > 0 && Kind(message[0]) >= KindCall && Kind(message[0]) <= KindForget
-	return GroupID(group), message, ok
 }
 
 // Append encodes m. Its length is left to the container.

@@ -24,10 +24,6 @@ func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h
 
 // Deliver implements machine.Logic. It is the one way into a mailbox: calls to self come through it too.
 func (h *Host) Deliver(message []byte) {
-	if grid.Kind(message[0]) == grid.KindReturned {
-		h.onReturned(message)
-		return
-	}
 	kind, to, epoch, rest := grid.Header(message)
 	if !h.knows(to) || epoch > h.rows[to].Epoch {
 		h.park(to, message)
@@ -86,54 +82,18 @@ func (h *Host) park(awaited grid.ServiceID, message []byte) {
 	h.waitingBytes += len(message)
 }
 
-// forward returns a message to its sender's group with our higher epoch, for that group to send on. Epochs
-// only rise, so nothing loops. A client's call is in nobody's custody, so it is simply turned back.
+// forward sends a message on with our higher epoch. Epochs only rise, so nothing loops. A client's call
+// is in nobody's custody, so it is simply turned back with the new route.
 func (h *Host) forward(r *row, message []byte) {
-	kind, _, _, rest := grid.Header(message)
-	if kind == grid.KindClientCall {
+	if grid.Kind(message[0]) == grid.KindClientCall {
 		h.refuse(message, grid.Moved)
 		return
 	}
-	sender := wire.Read(rest)
-	from := grid.ServiceID(sender.Uint())
-	if !h.knowsSender(from, message) {
-		return
-	}
-	home := h.rows[from].Owner
-	if home == h.env.Group {
-		h.sendOn(r.Route, message)
-		return
-	}
-	h.env.Note("returned")
-	h.message = grid.AppendReturned(h.message[:0], message, r.Route)
-	h.env.Streams.Send(home, h.message)
-	h.env.Streams.Hurry(home)
-}
-
-// onReturned sends a message on by the route that came with it, or by ours if that is no older.
-func (h *Host) onReturned(returned []byte) {
-	owner, message, ok := grid.DecodeReturned(returned)
-	if !ok {
-		return
-	}
-	_, to, epoch, _ := grid.Header(message)
-	route := grid.Route{Owner: owner, Epoch: epoch}
-	if h.knows(to) && h.rows[to].Epoch >= epoch {
-		route = h.rows[to].Route
-	}
-	h.sendOn(route, message)
-}
-
-func (h *Host) sendOn(route grid.Route, message []byte) {
 	h.env.Note("forwarded")
 	h.meters.forwarded++
-	h.message = grid.Restamp(h.message[:0], message, route.Epoch)
-	if route.Owner == h.env.Group {
-		h.Deliver(slices.Clone(h.message))
-		return
-	}
-	h.env.Streams.Send(route.Owner, h.message)
-	h.env.Streams.Hurry(route.Owner)
+	h.message = grid.Restamp(h.message[:0], message, r.Epoch)
+	h.env.Streams.Send(r.Owner, h.message)
+	h.env.Streams.Hurry(r.Owner)
 }
 
 // send routes a new message toward the owner that we know of.

@@ -252,7 +252,7 @@ func TestNoCallIsDroppedToKeepOrder(t *testing.T) {
 		s.outcomeOf(s.ask(caller, relay(mover, 1000)))
 		s.expectEvent("held")
 
-		mend := s.cutLinks(0, 2) // the held calls can't be returned, so later ones pass them
+		mend := s.cutLinks(0, 1) // the held calls can't follow, so later ones pass them
 		thaw()
 		s.expectDone(id)
 		s.outcomeOf(s.ask(caller, relay(mover, 1000)))
