@@ -63,8 +63,7 @@ type Node struct {
 	commit   uint64
 	floor    uint64 // every replica's log reaches this far
 	eager    bool
-	prompt   uint64 // a bit for each follower that is treated so all the same
-	hurried  bool   // by the leader
+	hurried  bool // by the leader
 	ticks    int
 	beatenAt uint64 // the log's last index at the last heartbeat
 
@@ -172,11 +171,6 @@ func (n *Node) SetEager(eager bool) {
 		n.releaseHeld()
 	}
 }
-
-// SetPrompt is SetEager for some followers only, given as a bit for each.
-func (n *Node) SetPrompt(followers uint64) { n.prompt = followers }
-
-func (n *Node) hurries(index int) bool { return n.eager || n.prompt>>index&1 != 0 }
 
 // Hurried reports whether the leader has asked that commits be applied at once.
 func (n *Node) Hurried() bool { return n.hurried }

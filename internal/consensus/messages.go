@@ -28,7 +28,7 @@ func (n *Node) send(m *pb.Message) {
 		}
 		if m.GetType() == pb.MsgApp {
 			p.held = nil
-			if len(m.Entries) == 0 && p.flowing && !n.hurries(to) {
+			if len(m.Entries) == 0 && p.flowing && !n.eager {
 				p.held = m
 				return
 			}
@@ -48,7 +48,7 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
 	e := envelope{standing: n.trust.standing, toLife: p.life, message: m}
 	if n.Leading() {
-		e.floor, e.admitted, e.hurry = n.floor, n.admits(to), n.hurries(to)
+		e.floor, e.admitted, e.hurry = n.floor, n.admits(to), n.eager
 	}
 	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, grid.Urgent, e.frame())
 }

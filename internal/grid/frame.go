@@ -37,7 +37,7 @@ const (
 
 // Frames between replicas.
 const (
-	FrameSlices      FrameKind = iota + 16 // to a leader: part of a stream
+	FrameSlices      FrameKind = iota + 16 // leader to leader: part of a stream
 	FrameConsensus                         // inside a group
 	FrameStanding                          // inside a group: what a replica has done
 	FrameFetch                             // asks for a page of a copy

@@ -26,8 +26,7 @@ type applier struct {
 	machine    *machine.Machine // nil while the state is being restored
 	host       *host.Host       // nil in the registry
 	queue      []wal.Entry
-	leader     *leader  // to whom output goes; only compared and handed back here
-	routes     carriage // of the last entry
+	leader     *leader // to whom output goes; only compared and handed back here
 	blocked    bool
 	clearAt    grid.Time // when an entry last left no call waiting
 	pressed    bool      // that is a while ago
@@ -56,7 +55,6 @@ type progress struct {
 	chores     *host.Chores  // if they have changed
 	leader     *leader
 	output     *machine.Output
-	routes     carriage // of that output
 }
 
 func newApplier(r *Replica) *applier {
@@ -173,10 +171,6 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	index := a.machine.Index()
 	a.r.traces.add(index, a.machine.Trace())
 	a.announce()
-	if a.routes = entry.Facts.GetCarriers(); a.carries(entry) {
-		routes := a.routes
-		a.r.control.Do(func() { a.r.carrier.take(output.Streams, routes) })
-	}
 	if output.Wake > output.Now {
 		a.clearAt = output.Now
 	}
@@ -202,7 +196,7 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, chores, a.leader, output, a.routes}
+	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, chores, a.leader, output}
 	if a.host != nil {
 		p.work = a.host.Work()
 	}

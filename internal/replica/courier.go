@@ -50,7 +50,6 @@ type link struct {
 	slices   []stream.Slice // numbered from acked+1
 	acked    uint64
 	sent     uint64
-	own      uint64        // the last that went from here, and not by a carrier
 	flying   int           // bytes sent and not acknowledged
 	waitedAt time.Duration // since when we have waited for the next acknowledgement
 	resends  int
@@ -81,22 +80,15 @@ func (c *courier) begin(streams []stream.Update) {
 }
 
 // update takes what an entry did to the streams.
-func (c *courier) update(updates []stream.Update, routes carriage) {
-	carried := 0
+func (c *courier) update(updates []stream.Update) {
 	for _, u := range updates {
 		k := c.link(u.Peer)
-		level := k.level()
 		k.slices = append(k.slices, u.Slices...)
 		c.drop(k, u.Acked)
 		k.received, k.queued = u.Received, max(k.queued, u.Received)
-		_, leader, routed := routes.of(u.Peer)
 		if u.Urgent {
 			k.urgent = true
-			k.rewind(k.own + 1) // it would overtake what the carrier has
 			c.send(k, 0)
-		} else if len(u.Slices) > 0 && routed && level && leader == k.leader.Index {
-			c.leaveToCarrier(k)
-			carried++
 		} else if len(u.Slices) > 0 && !k.dirty {
 			k.dirty, c.dirty = true, append(c.dirty, k)
 		}
@@ -106,25 +98,6 @@ func (c *courier) update(updates []stream.Update, routes carriage) {
 		}
 	}
 	c.sendDirty()
-	if carried > 0 {
-		c.pause = time.Duration(carried) * frameCost / time.Duration(max(1, len(c.l.carriers.indices)))
-	}
-}
-
-// level reports whether all has been sent, and the peer seems to be taking it.
-func (k *link) level() bool {
-	return k.leader.Known && k.resends == 0 && k.flying < flightBytes && k.sent == k.acked+uint64(len(k.slices))
-}
-
-// leaveToCarrier counts the new slices as sent. If they don't arrive they are sent again, from here.
-func (c *courier) leaveToCarrier(k *link) {
-	if k.sent == k.acked {
-		k.waitedAt = c.r.world.Elapsed()
-	}
-	for _, slice := range k.slices[k.sent-k.acked:] {
-		k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
-	}
-	k.told = k.received
 }
 
 func (c *courier) sendDirty() {
@@ -197,7 +170,7 @@ func (c *courier) unsent(k *link) []stream.Slice {
 	return k.slices[k.sent-k.acked:]
 }
 
-// send sends what a link has. A frame is our term (0 from a carrier), our acknowledgement, a number from which we want the
+// send sends what a link has. A frame is our term, our acknowledgement, a number from which we want the
 // peer's slices again or 0, whether it is urgent, and then slices from a number on.
 func (c *courier) send(k *link, want uint64) {
 	for k.leader.Known && (want != 0 || k.received > k.told || len(c.unsent(k)) > 0) {
@@ -218,7 +191,7 @@ func (c *courier) send(k *link, want uint64) {
 			frame = wire.Bytes(frame, slice.Data)
 			k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
 		}
-		k.told, k.own, want, k.urgent = k.received, k.sent, 0, false
+		k.told, want, k.urgent = k.received, 0, false
 		c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
 	}
 }
@@ -231,7 +204,7 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	}
 	k := c.link(from.Group)
 	var ask uint64
-	if term != 0 && c.learn(k, from, grid.Leadership{Term: term, Index: from.Index, Known: true}) {
+	if c.learn(k, from, grid.Leadership{Term: term, Index: from.Index, Known: true}) {
 		ask = k.queued + 1
 	}
 	if acked > k.acked {
@@ -248,7 +221,7 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	}
 	for ; r.More(); number++ {
 		switch data := r.Bytes(); {
-		case r.Err() != nil, number <= k.received && term == 0:
+		case r.Err() != nil:
 		case number <= k.received:
 			k.told = 0 // our acknowledgement was lost
 		case number == k.queued+1:

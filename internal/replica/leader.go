@@ -30,11 +30,10 @@ const (
 
 // A leader is a replica's extra duties for one term. It belongs to the control lane.
 type leader struct {
-	r        *Replica
-	courier  courier
-	facts    facts
-	scribes  scribes
-	carriers carriers
+	r       *Replica
+	courier courier
+	facts   facts
+	scribes scribes
 
 	batches     []machine.Inputs // each for one entry
 	queuedBytes int
@@ -58,7 +57,6 @@ func newLeader(r *Replica) *leader {
 	l := &leader{r: r, wake: grid.Never}
 	l.courier = courier{l: l, r: r}
 	l.facts = newFacts(r)
-	l.carriers.from = r.log.Last() + 1
 	return l
 }
 
@@ -68,7 +66,7 @@ func (l *leader) begin(streams []stream.Update) {
 	l.wake = 0
 }
 
-func (l *leader) onOutput(index uint64, out *machine.Output, routes carriage) {
+func (l *leader) onOutput(out *machine.Output) {
 	if out == nil {
 		return
 	}
@@ -77,10 +75,7 @@ func (l *leader) onOutput(index uint64, out *machine.Output, routes carriage) {
 	l.backlogged = out.Wake <= out.Now
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
-	if index < l.carriers.from {
-		routes = nil // our predecessor's carriers may be gone
-	}
-	l.courier.update(out.Streams, routes)
+	l.courier.update(out.Streams)
 	for _, f := range out.Frames {
 		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
 	}
@@ -241,9 +236,6 @@ func (l *leader) gatherFacts() *control.Facts {
 	if l.scribes.appointed {
 		note().Scribe = new(uint32(l.scribes.index))
 	}
-	if routes := l.carriage(); len(routes) > 0 {
-		note().Carriers = routes
-	}
 	if l.budget.work > host.DefaultWork {
 		note().WorkMicros = uint32(l.budget.work.Microseconds())
 	}
@@ -255,7 +247,6 @@ func (l *leader) tick() {
 	l.courier.tick()
 	l.facts.review()
 	l.appointScribe()
-	l.appointCarriers()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime)
 	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
 	if !r.fit() || stuck || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {

@@ -54,7 +54,6 @@ type Replica struct {
 	// These belong to the control lane.
 	node       *consensus.Node
 	leader     *leader // while this replica leads
-	carrier    carrier
 	gateways   [maxGateways]bool
 	state      state
 	known      grid.Leadership
@@ -105,7 +104,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if err := r.openDisk(); err != nil {
 		return nil, err
 	}
-	r.applier, r.carrier.r = newApplier(r), r
+	r.applier = newApplier(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background),
 		NeedCheckpoint: r.applier.needCheckpoint, ReadLive: r.applier.readLive,
@@ -341,7 +340,7 @@ func (r *Replica) onProgress(p progress) {
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
-		r.leader.onOutput(p.applied, p.output, p.routes)
+		r.leader.onOutput(p.output)
 		r.leader.scribes.work, r.leader.budget.busy = p.work, p.busy
 	}
 	if news {

@@ -40,23 +40,21 @@ type scribes struct {
 	workSince time.Duration // that, at since
 }
 
-// able reports whether a follower is fit for a duty.
-func (l *leader) able(i int) bool {
-	r, standing := l.r, l.facts.standings[i]
-	return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.facts.slow(i) && standing.Applied+scribeMaxLag >= r.state.applied
-}
-
 func (l *leader) appointScribe() {
 	r, s := l.r, &l.scribes
+	able := func(i int) bool {
+		standing := l.facts.standings[i]
+		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.facts.slow(i) && standing.Applied+scribeMaxLag >= r.state.applied
+	}
 	now := r.world.Elapsed()
-	if now-s.since < scribeTerm && (!s.appointed || l.able(s.index)) {
+	if now-s.since < scribeTerm && (!s.appointed || able(s.index)) {
 		return
 	}
 	busy := s.since != 0 && s.work > s.workSince && float64(s.work-s.workSince) >= r.cfg.ScribeAbove*float64(now-s.since)
 	s.appointed, s.since, s.workSince = false, now, s.work
 	for i := 0; busy && r.cfg.Replicas > 2 && i < r.cfg.Replicas && !s.appointed; i++ {
 		s.index = (s.index + 1) % r.cfg.Replicas
-		s.appointed = l.able(s.index)
+		s.appointed = able(s.index)
 	}
 }
 
@@ -119,7 +117,7 @@ func scribeOf(entry machine.Opened) (index uint16, ok bool) {
 // waitsForTranscript holds an entry back for a moment, if that is likely to save running it.
 func (a *applier) waitsForTranscript(entry machine.Opened) bool {
 	scribe, ok := scribeOf(entry)
-	if _, heard := a.received.from(a.machine.Index() + 1); heard || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index || a.carries(entry) {
+	if _, heard := a.received.from(a.machine.Index() + 1); heard || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index {
 		a.waitingSince = 0
 		return false
 	}

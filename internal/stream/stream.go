@@ -28,7 +28,6 @@ type Slice struct {
 type Update struct {
 	Peer     grid.GroupID
 	Slices   []Slice // new ones
-	First    uint64  // the number of the first of them
 	Acked    uint64  // the peer has taken this many of ours
 	Received uint64  // we have taken this many of the peer's
 	Urgent   bool    // the slices should not wait for more to share their frame
@@ -128,8 +127,7 @@ func (s *Set) End() []Update {
 }
 
 func (e *ends) update(newest int) Update {
-	older := len(e.unacked) - newest
-	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[older:]), First: e.acked + uint64(older) + 1, Acked: e.acked, Received: e.received, Urgent: e.urgent}
+	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received, Urgent: e.urgent}
 }
 
 // All describes every stream, between entries, with every slice that has not been acknowledged.

@@ -1515,9 +1515,7 @@ type Facts struct {
 	// How long this entry's handlers may run, if entries are far apart.
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	// The follower that runs this entry's handlers beside the leader, and tells the others what they did.
-	Scribe *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
-	// Who sends this entry's slices. Four bytes for each peer: two of its group, our follower, and its leader.
-	Carriers      []byte `protobuf:"bytes,10,opt,name=carriers,proto3" json:"carriers,omitempty"`
+	Scribe        *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1613,13 +1611,6 @@ func (x *Facts) GetScribe() uint32 {
 		return *x.Scribe
 	}
 	return 0
-}
-
-func (x *Facts) GetCarriers() []byte {
-	if x != nil {
-		return x.Carriers
-	}
-	return nil
 }
 
 // A Standing is what a replica tells its leader, which sums them up in Facts.
@@ -2752,7 +2743,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\aCOPYING\x10\x00\x12\r\n" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
-	"\x06FROZEN\x10\x02\"\xdd\x02\n" +
+	"\x06FROZEN\x10\x02\"\xc1\x02\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -2764,9 +2755,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
 	"workMicros\x12\x1b\n" +
-	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01\x12\x1a\n" +
-	"\bcarriers\x18\n" +
-	" \x01(\fR\bcarriersB\r\n" +
+	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
 	"\a_scribe\"\xc6\x02\n" +
 	"\bStanding\x12\x18\n" +
