@@ -14,6 +14,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 ## Moves
 
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
+- [forward-or-return](forward-or-return.md): what an old owner does with a call that isn't for it any more.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.
 - [registry-state](registry-state.md): keeping the registry's other work out of a commit's way.
@@ -23,6 +24,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
 - [router-resends](router-resends.md): when a gateway sends a call again.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
+- [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.

@@ -36,5 +36,5 @@ lengthened the applying.
 hurry them. **A loaded leader sends from another goroutine**: its sends were 16% of the machine lane, which is the one thing in a
 group that can't use a second core.
 
-**Not built:** sending only to the quickest four followers, followers that carry the streams, and running services in parallel. The
-last is what limits a group now.
+**Not built:** sending only to the quickest four followers, and running services in parallel, which is what limits a group now.
+Followers that carry the streams [were tried later](who-carries-streams.md).

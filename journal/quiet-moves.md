@@ -35,5 +35,5 @@ copied six times as fast; and a long copy speeds up for as long as the log's flu
 instead of 15.
 
 **Forwarding or returning.** Calls between services are forwarded, since the old owner has custody of them. Clients' calls are
-returned with the new route, since the gateway has to resend its unanswered ones anyway. Returning the former too would add a round to
-the stall and a second queue at each caller; it was not built.
+returned with the new route, since the gateway has to resend its unanswered ones anyway. Returning the former too
+[was tried](forward-or-return.md), and lengthens the stall.
