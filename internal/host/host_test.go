@@ -90,6 +90,11 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 		for range 200 {
 			_ = h.Call([]byte(m.Self), []byte("large"), nil, nil, nil)
 		}
+	case "arm":
+		_ = h.SetTimer([]byte("first"), m.Now+1, []byte("disarm"), []byte("a longer value"))
+		_ = h.SetTimer([]byte("second"), m.Now+2, []byte("set"), nil)
+	case "disarm":
+		_ = h.CancelTimer([]byte("second"))
 	case "relay":
 		_ = h.Call([]byte("a"), []byte("set"), []byte(m.Self), nil, nil)
 	case "ask":
@@ -260,6 +265,19 @@ func TestADeletedServiceStillKnowsWhatRan(t *testing.T) {
 	g.restart()
 	g.expect(g.client(2, g.now, "set"), "2 replied 1")
 	g.expect(g.client(3, g.now, "set"), "3 rejected the service has been deleted")
+}
+
+func TestATimerThatAFullDiskPutsOffIsNotOvertaken(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "arm")
+	g.host.freeBytes = minFreeBytes - 1
+	g.wait(time.Millisecond)
+	g.restart()
+	g.wait(time.Minute)
+	g.expect(g.ran, "[a:1]")
+	g.host.freeBytes = minFreeBytes
+	g.wait(time.Minute)
+	g.expect(g.ran, "[a:1 a:a longer value]")
 }
 
 func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {

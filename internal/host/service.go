@@ -50,6 +50,7 @@ type head struct {
 	module     moduleHash
 	clock      grid.Time // never goes back, also across a move
 	sweepAt    grid.Time // no record expires before this
+	timersWait grid.Time // no timer fires before this
 	handled    uint64    // messages, which seeds its randomness
 	lastCall   uint64
 	lastTicket uint64
@@ -68,14 +69,14 @@ func readSum(r *wire.Reader) store.Sum {
 }
 
 func (d *head) appendValue(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.lastCall), d.lastTicket)
 	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
 }
 
 func readHead(r *wire.Reader) head {
 	return head{
-		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()),
+		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		handled: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}

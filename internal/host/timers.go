@@ -37,7 +37,7 @@ func (s *service) sortedTimers() []timerSlot {
 
 func (s *service) nextTimer() timerSlot {
 	if sorted := s.sortedTimers(); len(sorted) > 0 {
-		return sorted[0]
+		return timerSlot{max(sorted[0].at, s.timersWait), sorted[0].name}
 	}
 	return timerSlot{at: grid.Never}
 }
@@ -59,14 +59,14 @@ func (s *service) cancelTimer(name timerName) {
 }
 
 // fireTimer runs the earliest timer. It fires once, whether or not its handler succeeds, unless a full
-// disk may be what made that fail.
+// disk may be what made that fail. Then all of the service's timers wait, for it may be about to cancel the next.
 func (w *crew) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
 	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
 	if err != nil && w.host.freeBytes < minFreeBytes {
-		t.at = s.clock.Add(time.Second)
+		s.timersWait = s.clock.Add(time.Second)
 		s.setTimer(name, t)
 	}
 	return used
