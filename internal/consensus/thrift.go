@@ -14,12 +14,11 @@ import (
 // the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
 // behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
 const (
-	spareFollowers = 0 // prompt ones beyond what a commit needs
-	batchInterval  = 20 * time.Millisecond
-	batchBytes     = 256 << 10
-	batchEntries   = 64
-	hedgeEntries   = 3 // uncommitted, at which no follower's entries are held back
-	busyEntries    = 5 // in a tick
+	batchInterval = 20 * time.Millisecond
+	batchBytes    = 256 << 10
+	batchEntries  = 64
+	hedgeEntries  = 3 // uncommitted, at which no follower's entries are held back
+	busyEntries   = 5 // in a tick
 )
 
 // thrift is a leader's record of this.
@@ -52,7 +51,7 @@ func (n *Node) choosePrompt() {
 	slices.SortStableFunc(order, func(a, b *peer) int { return int(a.dawdledAt - b.dawdledAt) })
 	t.busy, t.last, t.commit = n.Log.Last() >= t.last+busyEntries, n.Log.Last(), n.commit
 	for rank, p := range order {
-		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
+		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 const (
 	// A replica has a handful of lanes. More processors only add threads that spin, and their caches.
 	replicaProcessors = 4
+	timeSlice         = 500 * time.Microsecond
 
 	replicaHeapSlack = 64 << 20
 	gatewayHeapSlack = 256 << 20
@@ -29,6 +30,7 @@ const (
 
 // tuneRuntime fits Go's defaults to a node, wherever the environment hasn't chosen.
 func tuneRuntime(ctx context.Context, config *topology.Config) {
+	shortenTimeSlices()
 	slack := gatewayHeapSlack
 	if config.ID().Group != grid.Gateways {
 		slack = replicaHeapSlack
