@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ type thrift struct {
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
 func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
 
-// Excuse names the follower that has other work, and is the last to be made prompt.
+// Excuse names the follower that has other work, and is the last to be made prompt; or, with our own index, none.
 func (n *Node) Excuse(index int) { n.thrift.excused = &n.peers[index] }
 
 // choosePrompt is called at each tick.
@@ -43,12 +44,17 @@ func (n *Node) choosePrompt() {
 	for step := 1; step < n.Replicas; step++ { // as they would campaign
 		i := (int(n.Self.Index) + step) % n.Replicas
 		p := &n.peers[i]
-		if !n.Live(i) || !p.flowing || match[i] < t.commit || p == t.excused {
+		switch {
+		case !n.Live(i) || !p.flowing:
+			p.dawdledAt = now + 2 // the very last
+		case match[i] < t.commit:
+			p.dawdledAt = now + 1
+		case p == t.excused:
 			p.dawdledAt = now
 		}
 		order = append(order, p)
 	}
-	slices.SortStableFunc(order, func(a, b *peer) int { return int(a.dawdledAt - b.dawdledAt) })
+	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
 	t.busy, t.last, t.commit = n.Log.Last() >= t.last+busyEntries, n.Log.Last(), n.commit
 	for rank, p := range order {
 		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1

@@ -44,6 +44,9 @@ func (w *crew) call(s *service, p pendingCall, method, body []byte) {
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
 	w.send(&m)
+	if w.env.Streams.Waited(w.host.rows[p.callee].Owner) >= stalled {
+		s.window++
+	}
 }
 
 // owe counts a call in or out of what its callee owes this service, and this group.

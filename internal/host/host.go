@@ -55,7 +55,7 @@ type Host struct {
 	alarms      *btree.BTreeG[alarm]
 	swamped     []*service // those that get no large replies, as of the start of a round
 	parkedBytes int
-	clearAt     grid.Time // when an entry last had fuel to spare
+	behindSince grid.Time // that every entry has left calls waiting, or Never
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy

@@ -165,6 +165,15 @@ func call(to grid.ServiceID, number, after uint64, method string) []byte {
 	return m.Append(nil)
 }
 
+// flood gives a service a second's work.
+func (g *bench) flood(to grid.ServiceID) {
+	var flood [][]byte
+	for n := range uint64(1000) {
+		flood = append(flood, call(to, n+1, n, "slow"))
+	}
+	g.stream(1, flood...)
+}
+
 // client sends a call to a, and returns what the gateway has been told since it last looked.
 func (g *bench) client(number uint64, firstSent grid.Time, method string) string {
 	c := grid.ClientCall{To: a, Epoch: 1, Number: number, FirstSent: firstSent, Method: []byte(method), Body: fmt.Append(nil, number)}
@@ -282,11 +291,7 @@ func TestATimerThatAFullDiskPutsOffIsNotOvertaken(t *testing.T) {
 
 func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
 	g := newBench(t)
-	var flood [][]byte
-	for n := range uint64(1000) {
-		flood = append(flood, call(a, n+1, n, "slow"))
-	}
-	g.stream(1, flood...)
+	g.flood(a)
 	g.stream(1, call(b, 1001, 0, "set"))
 	g.expect(g.ran, "[b:1001]")
 	if waiting := g.host.rows[a].service.mail.len(); waiting < 990 {
@@ -296,25 +301,31 @@ func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
 
 func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
 	g := newBench(t)
-	g.expect(g.client(1, g.now, "ask"), "1 replied")
-	var flood [][]byte
-	for n := range uint64(1000) {
-		flood = append(flood, call(b, n+1, n, "slow"))
-	}
-	g.stream(1, flood...)
+	g.flood(b)
 	g.wait(behindAfter)
+	g.expect(g.client(1, g.now, "ask"), "1 replied")
 	g.expect(g.client(2, g.now, "set"), "")
 	g.expect(g.client(3, g.now, "set"), "")
 	g.restart()
-	g.wait(time.Second)
-	g.expect(g.told(), "2 replied 1")
+	g.wait(time.Millisecond)
+	g.expect(g.told(), "")
 
 	var outcomes [][]byte
 	for n := range uint64(200) {
 		outcomes = append(outcomes, (&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: n + 1}).Append(nil))
 	}
 	g.stream(1, outcomes...)
-	g.expect(g.told(), "3 replied 2")
+	g.expect(g.told(), "2 replied 1, 3 replied 2")
+}
+
+func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "set")
+	g.flood(b)
+	g.wait(stalled) // and group 1 has acknowledged nothing
+	for n := uint64(2); n < 20; n++ {
+		g.expect(g.client(n, g.now, "ask"), fmt.Sprint(n, " replied ", n-1))
+	}
 }
 
 // Any order of the crews, and so any number of cores, must give the same state and the same output.

@@ -47,12 +47,13 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 	}
 	for s := range h.services {
 		m := &s.meter
+		waiting := s.mail.len() + s.lobby.len()
 		share := busy * float64(m.fuel) / float64(fuel)
 		blend(&m.busy, share)
-		blend(&m.demand, share*(1+float64(max(0, s.mail.len()-m.waiting))/float64(max(1, m.calls))))
+		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
 		blend(&m.callsPerSecond, float64(m.calls)/period.Seconds())
 		h.meters.calls += uint64(m.calls)
-		m.fuel, m.calls, m.waiting = 0, 0, s.mail.len()
+		m.fuel, m.calls, m.waiting = 0, 0, waiting
 	}
 }
 

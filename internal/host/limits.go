@@ -46,9 +46,6 @@ const (
 	reserveBytes = 64 << 20  // and with less than this, none may make a call, and so get more outcomes
 )
 
-// behindAfter is how long every entry must have left calls waiting for a group to count as behind.
-const behindAfter = 100 * time.Millisecond
-
 // DefaultWork is how long, by their fuel, the handlers of one entry may run. A leader may allow more.
 const DefaultWork = 3 * time.Millisecond
 
@@ -82,8 +79,8 @@ type Limits struct {
 	BacklogBytes int
 	// WindowBytes is the backlog toward a destination at which its Changes are held back.
 	WindowBytes int
-	// LobbyCalls is the unanswered calls at which a service of an overloaded group lets its clients wait.
-	LobbyCalls int
+	// WindowCalls is how many unanswered calls any service may have while its group is behind.
+	WindowCalls int
 	// ForgetAfter is how long an ordering record lies idle before its caller is asked about it.
 	ForgetAfter time.Duration
 }
@@ -94,7 +91,7 @@ func (l Limits) withDefaults() Limits {
 		SmallBytes:   cmp.Or(l.SmallBytes, 48<<10),
 		BacklogBytes: cmp.Or(l.BacklogBytes, 32<<20),
 		WindowBytes:  cmp.Or(l.WindowBytes, 2<<20),
-		LobbyCalls:   cmp.Or(l.LobbyCalls, 128),
+		WindowCalls:  cmp.Or(l.WindowCalls, 64),
 		ForgetAfter:  cmp.Or(l.ForgetAfter, 30*time.Second),
 	}
 }

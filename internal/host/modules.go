@@ -87,14 +87,32 @@ func (h *Host) Warm(hash [sha256.Size]byte, p sandbox.Program) {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	if pool.count >= maxPrograms {
-		for other, instances := range pool.idle {
-			if delete(pool.idle, other); len(instances) > 0 {
-				pool.count -= len(instances)
-				break
-			}
-		}
+		pool.evict()
 	}
 	pool.idle[hash], pool.count = append(pool.idle[hash], p), pool.count+1
+}
+
+// evict drops an instance of the module that has most: dropping the last may cost a compilation.
+func (pool *programs) evict() {
+	var most moduleHash
+	for hash, instances := range pool.idle {
+		if len(instances) == 0 {
+			delete(pool.idle, hash)
+		} else if len(instances) > len(pool.idle[most]) {
+			most = hash
+		}
+	}
+	pool.take(most)
+}
+
+func (pool *programs) take(hash moduleHash) sandbox.Program {
+	idle := pool.idle[hash]
+	if len(idle) == 0 {
+		return nil
+	}
+	p := idle[len(idle)-1]
+	pool.idle[hash], pool.count = slices.Delete(idle, len(idle)-1, len(idle)), pool.count-1
+	return p
 }
 
 func (w *crew) program(hash *moduleHash) (sandbox.Program, error) {
@@ -121,14 +139,12 @@ func (w *crew) returnPrograms() {
 	w.loans = w.loans[:0]
 }
 
-// lend returns an instance of a module. It has to compile only after a restart.
+// lend returns an instance of a module. Making one takes milliseconds, and after a restart a compilation.
 func (h *Host) lend(hash moduleHash) (sandbox.Program, error) {
 	pool := &h.programs
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if idle := pool.idle[hash]; len(idle) > 0 {
-		p := idle[len(idle)-1]
-		pool.idle[hash], pool.count = slices.Delete(idle, len(idle)-1, len(idle)), pool.count-1
+	if p := pool.take(hash); p != nil {
 		return p, nil
 	}
 	code := h.Code(hash)

@@ -39,7 +39,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
 	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.clearAt), h.freeBytes)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.behindSince), h.freeBytes)
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -64,7 +64,7 @@ func (h *Host) Save() []byte {
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: limits.withDefaults(), freeBytes: math.MaxInt64, choresChanged: true,
+		env: env, limits: limits.withDefaults(), freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
 		alarms:     btree.NewBTreeGOptions(alarm.before, btree.Options{NoLocks: true}),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
@@ -81,7 +81,7 @@ func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sand
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.clearAt, h.freeBytes = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint())
+	h.version, h.pumpedAt, h.behindSince, h.freeBytes = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint())
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
@@ -143,6 +143,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 
 func (s *service) appendState(b []byte) []byte {
 	b = wire.Uint(appendSum(wire.Uint(b, s.space), s.sum), s.debt)
+	b = wire.Uint(wire.Uint(b, s.window), s.windowAt)
 	for _, q := range [...]*queue[[]byte]{&s.mail, &s.lobby} {
 		b = wire.Uint(b, q.len())
 		for message := range q.all {
@@ -163,6 +164,7 @@ func (s *service) appendState(b []byte) []byte {
 
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), int64(r.Uint())
+	s.window, s.windowAt = int(r.Uint()), grid.Time(r.Uint())
 	for _, q := range [...]*queue[[]byte]{&s.mail, &s.lobby} {
 		for _, message := range readMessages(r) {
 			q.push(message)

@@ -29,11 +29,13 @@ type service struct {
 
 	// These stay with the group.
 	mail         queue[[]byte]
-	lobby        queue[[]byte]          // clients' calls that have let the mail pass: see admitsClients
+	lobby        queue[[]byte]          // clients' calls that have let the mail pass: see lobby.go
 	mailBytes    int                    // the lobby and early calls included
 	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
 	debt         int64                  // fuel used beyond its turns
+	window       int                    // of unanswered calls
+	windowAt     grid.Time
 	inTurns      bool
 	leaving      *departure
 

@@ -93,7 +93,9 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		w.resting = nil
 	}
 	if wake != h.env.Now {
-		h.clearAt = h.env.Now
+		h.behindSince = grid.Never
+	} else {
+		h.behindSince = min(h.behindSince, h.env.Now)
 	}
 	return wake
 }
@@ -131,7 +133,7 @@ func (w *crew) work() {
 func (w *crew) step(s *service) int64 {
 	now := max(s.clock, w.env.Now)
 	sweep, timer, mail := s.sweepAt <= now, s.nextTimer().at <= now, s.mail.len() > 0
-	queue, admits := &s.mail, s.admitsClients(now)
+	queue, admits := &s.mail, s.admitsClients()
 	if admits && s.lobby.len() > 0 {
 		queue, mail = &s.lobby, true
 	}
@@ -140,6 +142,7 @@ func (w *crew) step(s *service) int64 {
 	}
 	s.clock, s.unsaved = now, true
 	s.handled++
+	s.renewWindow()
 	w.steps++
 	switch {
 	case sweep:
@@ -159,15 +162,6 @@ func (w *crew) step(s *service) int64 {
 		return stepWork + w.onClientCall(s, message)
 	}
 	return stepWork + w.onMessage(s, message)
-}
-
-// admitsClients keeps an overloaded grid finishing calls. Were it to begin all that it is asked to, each
-// client's call would become many between services, and hardly any would have all its outcomes. So while the
-// group is behind, a service that is waiting for many leaves its clients in the lobby, but for one a second.
-func (s *service) admitsClients(now grid.Time) bool {
-	const second = grid.Time(time.Second)
-	h := s.crew.host
-	return s.pending.len() < h.limits.LobbyCalls || h.env.Now.Sub(h.clearAt) < behindAfter || now/second != s.clock/second
 }
 
 // An alarm is the next moment at which a service has work though nothing arrives.

@@ -46,6 +46,7 @@ type link struct {
 	heardAt  time.Duration // from that leader
 	pingedAt time.Duration
 	probed   int // the replica last asked who leads
+	doubt    doubt
 
 	slices   []stream.Slice // numbered from acked+1
 	acked    uint64
@@ -247,6 +248,7 @@ func (c *courier) onHint(from grid.NodeID, content []byte) {
 
 // learn takes a hint, and reports whether it names a new leader, to whom all is then to be sent again.
 func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
+	k.doubt = doubt{answeredAt: c.r.world.Elapsed()}
 	news := k.leader.Learn(hint)
 	if news {
 		k.rewind(0)
@@ -276,8 +278,9 @@ func (c *courier) tick() {
 		waiting, patience := k.sent > k.acked, probeAfter+c.ackDelay()
 		silent := now-k.heardAt > patience
 		overdue := now-k.waitedAt > patience || k.resends > 0
-		if !k.leader.Known || waiting && silent && overdue {
+		if !k.leader.Known || waiting && silent && overdue || now < k.doubt.until {
 			c.probe(k)
+			c.doubtSelf(k)
 		}
 		if waiting && now-k.waitedAt > resendAfter<<min(k.resends, 2) {
 			// Only the last slice: if others are missing too, the peer sees the gap and says so.

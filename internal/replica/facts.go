@@ -75,6 +75,8 @@ func (r *Replica) onStanding(from int, content []byte) {
 	case proto.Unmarshal(content, s) != nil:
 	case s.Diverged:
 		r.onDiverged(s.Applied)
+	case s.Reach != nil:
+		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))))
 	case r.leader != nil:
 		r.leader.facts.take(from, s)
 	}
@@ -105,6 +107,7 @@ type facts struct {
 	reportedAt      time.Duration
 	freeBytes       int64
 	majorityApplied uint64
+	quickestFlush   time.Duration // of the live replicas'
 }
 
 // A chore is a module to compile, a move to copy, or an index to reach.
@@ -184,6 +187,12 @@ func (f *facts) review() {
 		f.majorityApplied = applied
 	}
 	f.offset, _ = ofMajority(f, func(i int, _ *control.Standing) time.Duration { return f.offsets[i] })
+	f.quickestFlush = f.r.node.FlushTime()
+	for i, s := range f.standings {
+		if s != nil && f.r.node.Live(i) {
+			f.quickestFlush = min(f.quickestFlush, time.Duration(s.FlushNanos))
+		}
+	}
 	free, _ := ofMajority(f, func(_ int, s *control.Standing) int64 { return s.FreeBytes })
 	if free > 0 && math.Abs(float64(free-f.freeBytes)) > float64(f.freeBytes)/8 {
 		f.freeBytes, f.note().FreeBytes = free, &free

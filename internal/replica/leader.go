@@ -31,6 +31,7 @@ const (
 // A leader is a replica's extra duties for one term. It belongs to the control lane.
 type leader struct {
 	r       *Replica
+	since   time.Duration
 	courier courier
 	facts   facts
 	scribes scribes
@@ -54,7 +55,7 @@ type leader struct {
 }
 
 func newLeader(r *Replica) *leader {
-	l := &leader{r: r, wake: grid.Never}
+	l := &leader{r: r, since: r.world.Elapsed(), wake: grid.Never}
 	l.courier = courier{l: l, r: r}
 	l.facts = newFacts(r)
 	return l
@@ -188,7 +189,10 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	case hurried:
 		return minGap
 	}
-	return min(max(2*l.commitTime, (l.commitWait-usualWait)*3/2, l.courier.pause/2, minGap), maxGap)
+	// Commits are also slow when the leader's one core is busy, and longer entries would only add to that. A slow
+	// flush on every replica is a crowded disk, which fewer entries relieve.
+	slow := max(l.commitTime*5/4, l.facts.quickestFlush*7/4, (l.commitWait-usualWait)*3/2)
+	return min(max(slow, l.courier.pause/2, minGap), maxGap)
 }
 
 // due says when the next entry is wanted, if at all.
@@ -256,11 +260,13 @@ func (l *leader) tick() {
 
 // handOver asks the replica that has applied most to lead instead.
 func (l *leader) handOver() {
-	now := l.r.world.Elapsed()
-	if l.handedOverAt != 0 && now-l.handedOverAt < 300*time.Millisecond {
-		return
-	}
 	if successor, ok := l.facts.bestFollower(); ok {
+		l.handOverTo(successor)
+	}
+}
+
+func (l *leader) handOverTo(successor int) {
+	if now := l.r.world.Elapsed(); l.handedOverAt == 0 || now-l.handedOverAt >= 300*time.Millisecond {
 		l.r.cfg.Event("leadership handed over")
 		l.handedOverAt = now
 		l.r.node.HandOver(successor)

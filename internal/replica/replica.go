@@ -196,8 +196,10 @@ func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte
 		if l != nil && from.Group <= grid.Registry {
 			l.courier.onHint(from, content)
 		}
+		r.heardAsFollower(from.Group)
 	case kind == grid.FrameProbe || l == nil:
 		r.world.Send(from, grid.Urgent, r.node.Leadership().Frame())
+		r.heardAsFollower(from.Group)
 	case kind == grid.FrameSlices && !fromPeer:
 		l.courier.onSlices(from, content)
 	case kind == grid.FrameCalls && fromGateway:
@@ -402,13 +404,24 @@ func (r *Replica) tick() {
 		r.chore.Do(r.measureDisk)
 		r.applier.lane.Do(r.applier.everySecond)
 	}
-	if len(r.state.chores.Copies) == 0 {
-		r.calmFlush += (r.node.FlushTime() - r.calmFlush) / 32
-	}
-	r.strain.Store(uint32(transfer.StrainOf(r.node.FlushTime(), r.calmFlush)))
+	r.measureStrain()
 	r.ticks++
 	r.settle()
 	r.publishHealth()
+}
+
+// measureStrain compares flushes with calm ones. A long copy slowly becomes the calm, since the load may have
+// risen, and a replica that has restarted in the middle of one has known nothing else.
+func (r *Replica) measureStrain() {
+	switch flush := r.node.FlushTime(); {
+	case r.ticks < ticksPerSecond:
+		r.calmFlush = flush
+	case len(r.state.chores.Copies) == 0:
+		r.calmFlush += (flush - r.calmFlush) / 32
+	default:
+		r.calmFlush += (flush - r.calmFlush) / 1024
+	}
+	r.strain.Store(uint32(transfer.StrainOf(r.node.FlushTime(), r.calmFlush)))
 }
 
 // truncateLog cuts the log behind the checkpoint, but keeps what a lagging replica needs, within reason.

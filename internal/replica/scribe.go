@@ -58,6 +58,8 @@ func (l *leader) appointScribe() {
 	}
 	if s.appointed {
 		r.node.Excuse(s.index)
+	} else {
+		r.node.Excuse(int(r.cfg.Self.Index))
 	}
 }
 

@@ -100,6 +100,27 @@ func TestLosingALeaderCostsItsCallersUnderASecond(t *testing.T) {
 	}
 }
 
+func TestALeaderThatCannotReachAnotherGroupGivesWay(t *testing.T) {
+	for name, side := range map[string]int{"the caller's": 0, "the callee's": 1} {
+		t.Run(name, func(t *testing.T) {
+			story(t, calm(2, 3), func(s *simulation) {
+				services := s.deployOn(0, 1)
+				task := witness.Task{Ending: witness.AfterCalls, Path: []string{services[1].address}, Fan: 1}
+				s.outcomeOf(s.ask(services[0], task))
+				s.pass(3 * time.Second)
+
+				stranded, other := s.groups[side].leader().id, s.groups[1-side].leader().id
+				s.Cut(func(from, to grid.NodeID) bool {
+					return from == stranded && to.Group == other.Group || to == stranded && from.Group == other.Group
+				})
+				o := s.outcomeOf(s.ask(services[0], task))
+				s.expect(o.waited < 3*time.Second, "the call waited %v", o.waited)
+				s.expect(s.groups[1-side].leader().id == other, "the leader whose links were sound gave way")
+			})
+		})
+	}
+}
+
 // Plain Raft loses the call here: the wiped replica and those that missed it are a majority.
 func TestAWipedReplicaDoesNotHelpToForgetACall(t *testing.T) {
 	for name, spoil := range map[string]func(*simulation, *member) func(){"wiped": (*simulation).wipe, "rewound": (*simulation).rewind} {

@@ -45,7 +45,7 @@ func drawSetup(u *simworld.Universe) setup {
 		limits: host.Limits{
 			SmallBytes: pick[int64](r, 1, 2<<10, 16<<10, 0), BacklogBytes: pick(r, 4<<10, 64<<10, 0),
 			WindowBytes: pick(r, 1<<10, 16<<10, 0), ForgetAfter: pick(r, 50*time.Millisecond, time.Second, 0),
-			LobbyCalls: pick(r, 1, 4, 0),
+			WindowCalls: pick(r, 1, 4, 0),
 		},
 		weather:  simworld.Weather{Delay: u.Between(200*time.Microsecond, 5*time.Millisecond)},
 		services: 3 + r.IntN(8), keys: pick(r, 8, 64, 1000), writers: pick(r, 0, 0, 1),

@@ -44,6 +44,31 @@ func TestCacheUnderConcurrentCheckpoints(t *testing.T) {
 	}
 }
 
+func TestAnIdlePartGivesItsShareOfTheCacheToABusyOne(t *testing.T) {
+	const budget = 8 << 20
+	s, err := Open(vfs.NewMem(), "store", Options{CacheBytes: budget})
+	must(t, err)
+	defer s.Close()
+	idle, busy := SpaceID(1).In(1), SpaceID(1).In(2)
+	var page []byte
+	for n := range budget / 1000 {
+		page = AppendPair(page, benchKey(nil, n), make([]byte, 1000))
+	}
+	if s.Warm(idle, page); s.parts[1].cache.bytes < budget*3/4 || s.parts[1].cache.bytes > budget {
+		t.Fatalf("warming has taken %d bytes", s.parts[1].cache.bytes)
+	}
+	for n := range budget / 20 {
+		if s.WantsMemory() {
+			s.Provide()
+		}
+		s.Get(busy, benchKey(nil, n))
+		s.Trim()
+	}
+	if s.parts[1].cache.bytes > budget/8 || s.parts[2].cache.bytes < budget*3/4 {
+		t.Fatalf("the idle part has %d bytes, and the busy one %d", s.parts[1].cache.bytes, s.parts[2].cache.bytes)
+	}
+}
+
 func TestShortLivedKeysNeverReachTheDisk(t *testing.T) {
 	s := openSmall(t, vfs.NewMem())
 	for n := range 1000 {

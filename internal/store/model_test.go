@@ -65,7 +65,7 @@ func (m *model) open(t *rapid.T) {
 
 func (m *model) topUp() {
 	for ; len(m.live) < 2; m.spaces++ {
-		m.live[m.spaces] = map[string]string{}
+		m.live[m.spaces.In(int(m.spaces)/2%Parts)] = map[string]string{}
 	}
 }
 
@@ -96,6 +96,8 @@ func (m *model) work(t *rapid.T) {
 	for range rapid.IntRange(1, 400).Draw(t, "operations") {
 		m.operate(t, r, sp, keys)
 	}
+	m.store.Fetch([]Key{{sp, randomKey(r, keys)}, {sp, randomKey(r, keys)}})
+	m.store.Trim()
 }
 
 func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {

@@ -1627,8 +1627,10 @@ type Standing struct {
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
-	Chasing       bool  `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
-	FlushNanos    int64 `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
+	Chasing    bool  `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
+	FlushNanos int64 `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
+	// From the leader instead: see whether this group answers. To the leader: it has.
+	Reach         *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,6 +1738,13 @@ func (x *Standing) GetChasing() bool {
 func (x *Standing) GetFlushNanos() int64 {
 	if x != nil {
 		return x.FlushNanos
+	}
+	return 0
+}
+
+func (x *Standing) GetReach() uint32 {
+	if x != nil && x.Reach != nil {
+		return *x.Reach
 	}
 	return 0
 }
@@ -2757,7 +2766,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"workMicros\x12\x1b\n" +
 	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
-	"\a_scribe\"\xc6\x02\n" +
+	"\a_scribe\"\xeb\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -2772,7 +2781,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\achasing\x18\n" +
 	" \x01(\bR\achasing\x12\x1f\n" +
 	"\vflush_nanos\x18\v \x01(\x03R\n" +
-	"flushNanos\"\x98\x02\n" +
+	"flushNanos\x12\x19\n" +
+	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01B\b\n" +
+	"\x06_reach\"\x98\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -2966,6 +2977,7 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Pace)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[20].OneofWrappers = []any{}
 	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),

@@ -77,6 +77,11 @@ var mutants = []mutant{
 		" && own.digest == voucher.digest",
 		"",
 	}}},
+	{"crews-share-an-outbox", []edit{{
+		"internal/host/routes.go",
+		"	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
+		"	if r.service == nil {\n		w.env.Streams.Send(r.Owner, m.Append(nil))\n		return\n	}\n	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
+	}}},
 	{"take-over-without-a-copy", []edit{{
 		"internal/host/arrival.go",
 		"	if a.hollow {\n		h.env.Fail(ErrMissedCopy)",
