@@ -80,6 +80,15 @@ func (r *revocations) save() error {
 	return err
 }
 
+func decodeRevocations(report *control.Report) (index uint64, ids []string, ok bool) {
+	if report == nil || report.Error != "" {
+		return 0, nil, false
+	}
+	var list request.Revocations
+	response, err := request.Decode(report.Registry, &list)
+	return response.Index, list.Ids, err == nil
+}
+
 // pollRevocations is the only writer of the list, so it saves it without the lock.
 func (g *Gateway) pollRevocations() {
 	query := &request.Query{Kind: &request.Query_Revocations{Revocations: true}}
@@ -90,16 +99,12 @@ func (g *Gateway) pollRevocations() {
 	case report = <-reports:
 	case <-g.ctx.Done():
 	}
-	if report == nil || report.Error != "" {
-		return
-	}
-	var list request.Revocations
-	response, err := request.Decode(report.Registry, &list)
-	if err != nil {
+	index, ids, ok := decodeRevocations(report)
+	if !ok {
 		return
 	}
 	g.bearers.mu.Lock()
-	g.bearers.revoked.update(response.Index, list.Ids)
+	g.bearers.revoked.update(index, ids)
 	g.bearers.mu.Unlock()
 	g.metrics.revocationsAt.SetToCurrentTime()
 	if err := g.bearers.revoked.save(); err != nil {
