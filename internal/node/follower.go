@@ -85,31 +85,33 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	f.network.Send(grid.NodeID{Group: grid.Registry, Index: replica}, grid.Urgent, grid.AppendExchange(nil, grid.FrameAsk, f.id, question))
 	select {
 	case answer := <-f.answers:
-		report, listed := new(control.Report), new(apiv1.DirectoryResponse)
-		if proto.Unmarshal(answer, report) != nil || report.Error != "" {
-			return false
-		}
-		if _, err := request.Decode(report.Registry, listed); err != nil {
-			return false
-		}
-		if err := f.directory.Learn(membersOf(listed)...); err != nil {
+		members, ok := decodeDirectory(answer)
+		if err := f.directory.Learn(members...); err != nil {
 			f.directory.log.Error("can't save the registry's directory", "error", err)
 		}
-		return true
+		return ok
 	case <-time.After(directoryPatience):
 	case <-ctx.Done():
 	}
 	return false
 }
 
-func membersOf(listed *apiv1.DirectoryResponse) (members []topology.Member) {
+// decodeDirectory leaves out any member that could not be saved, or reached.
+func decodeDirectory(answer []byte) (members []topology.Member, ok bool) {
+	report, listed := new(control.Report), new(apiv1.DirectoryResponse)
+	if proto.Unmarshal(answer, report) != nil || report.Error != "" {
+		return nil, false
+	}
+	if _, err := request.Decode(report.Registry, listed); err != nil {
+		return nil, false
+	}
 	for _, r := range listed.Replicas {
 		if group, err := grid.ParseGroup(r.Group); err == nil && r.Index <= math.MaxUint16 && r.Address != "" {
 			name := topology.Name{Group: group, Index: uint16(r.Index)}
 			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1)})
 		}
 	}
-	return members
+	return members, true
 }
 
 // sleep reports whether ctx is still alive afterwards.

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"log/slog"
+	"maps"
+	"testing"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/request"
+	"meridian/internal/topology"
+)
+
+// Whatever the registry answers, what a node learns from it is what the node knows after a restart.
+func FuzzDirectory(f *testing.F) {
+	const question = 7
+	listed := &apiv1.DirectoryResponse{Replicas: []*apiv1.Replica{
+		{Group: "0", Index: 1, Address: "b:1", Generation: 2}, {Group: "registry", Address: "c:1"},
+		{Group: "none", Address: "d:1"}, {Group: "1", Index: 1 << 16, Address: "e:1"},
+	}}
+	report := &control.Report{Registry: control.Append(nil, request.NewResponse(listed, nil))}
+	f.Add(grid.AppendExchange(nil, grid.FrameResponse, question, control.Append(nil, report)))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		follower := newFollower(nil, nil, 1)
+		follower.id = question
+		if len(frame) == 0 || !follower.take(grid.NodeID{Group: grid.Registry}, frame) {
+			return // the transport delivers no empty frame
+		}
+		members, _ := decodeDirectory(<-follower.answers)
+
+		folder := topology.Folder(t.TempDir())
+		open := func() *directory {
+			d, err := openDirectory(folder, nil, member(0, 1<<32-1, "a:1"), slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			d.changed = func() {}
+			return d
+		}
+		d := open()
+		if err := d.Learn(members...); err != nil {
+			t.Fatal(err)
+		}
+		if learned, restarted := *d.members.Load(), *open().members.Load(); !maps.Equal(learned, restarted) {
+			t.Errorf("%v is %v after a restart", learned, restarted)
+		}
+	})
+}
