@@ -86,6 +86,26 @@ func (s *simulation) awaitLongMove(c *service, destination grid.GroupID) uint64 
 	return id
 }
 
+// expectWaitForHolder has a call saved without the laggards, and then lost by all but the holder, which is paused.
+func (s *simulation) expectWaitForHolder(keeper *service, holder *member, laggards, forgetful []*member) {
+	s.takeBackups(forgetful)
+
+	for _, m := range laggards {
+		s.cutOff(m)
+	}
+	s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+	resume := s.pause(holder)
+	s.rewind(forgetful[0])()
+	s.rewind(forgetful[1])()
+	s.wipe(forgetful[2])()
+	s.MendAll()
+
+	late := s.ask(keeper, witness.Task{Writes: 1})
+	s.pass(20 * time.Second)
+	s.expect(late.outcome == nil, "the group went on without the only replica that has the first call")
+	resume()
+}
+
 // Three laggards and two rewound replicas are five disks, which after a power cut would be enough.
 func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
 	story(t, calm(1, 7), func(s *simulation) {
@@ -93,22 +113,7 @@ func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
 		holder := g.leader()
 		others := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == holder })
 		laggards, forgetful := others[:3], others[3:]
-		s.takeBackups(forgetful)
-
-		for _, m := range laggards {
-			s.cutOff(m)
-		}
-		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
-		resume := s.pause(holder)
-		s.rewind(forgetful[0])()
-		s.rewind(forgetful[1])()
-		s.wipe(forgetful[2])()
-		s.MendAll()
-
-		late := s.ask(keeper, witness.Task{Writes: 1})
-		s.pass(20 * time.Second)
-		s.expect(late.outcome == nil, "the group went on without the only replica that has the first call")
-		resume()
+		s.expectWaitForHolder(keeper, holder, laggards, forgetful)
 	})
 }
 
@@ -149,22 +154,7 @@ func TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut(t *testing.T) {
 		s.sever(func(_, to grid.NodeID) bool { return to == laggards[0].id && s.reached["event: catch-up begun"] > 0 })
 		mend()
 		s.expectEvent("catch-up begun")
-		s.takeBackups(forgetful)
-
-		for _, m := range laggards {
-			s.cutOff(m)
-		}
-		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
-		resume := s.pause(holder)
-		s.rewind(forgetful[0])()
-		s.rewind(forgetful[1])()
-		s.wipe(forgetful[2])()
-		s.MendAll()
-
-		late := s.ask(keeper, witness.Task{Writes: 1})
-		s.pass(20 * time.Second)
-		s.expect(late.outcome == nil, "the group went on without the only replica that has the first call")
-		resume()
+		s.expectWaitForHolder(keeper, holder, laggards, forgetful)
 	})
 }
 
