@@ -76,7 +76,7 @@ func (r *Replica) onStanding(from int, content []byte) {
 	case s.Diverged:
 		r.onDiverged(s.Applied)
 	case s.Reach != nil:
-		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))))
+		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s.Answered)
 	case r.leader != nil:
 		r.leader.facts.take(from, s)
 	}

@@ -45,13 +45,13 @@ func (c *courier) doubtSelf(k *link) {
 	}
 }
 
-func (r *Replica) heardAsFollower(group grid.GroupID) {
+func (r *Replica) heardAsFollower(group grid.GroupID, answered bool) {
 	if r.leader == nil && r.known.Known && group != r.cfg.Self.Group && group <= grid.Registry {
-		r.sendStanding(int(r.known.Index), &control.Standing{Reach: new(uint32(group))})
+		r.sendStanding(int(r.known.Index), &control.Standing{Reach: new(uint32(group)), Answered: answered})
 	}
 }
 
-func (r *Replica) onReach(from int, group grid.GroupID) {
+func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 	l, now := r.leader, r.world.Elapsed()
 	if l == nil {
 		if r.known.Known && from == int(r.known.Index) {
@@ -66,9 +66,13 @@ func (r *Replica) onReach(from int, group grid.GroupID) {
 	if k.doubt.askedAt == 0 && now-k.doubt.answeredAt < doubtLife {
 		return
 	}
-	lapsed := now > k.doubt.until
-	k.doubt.until = now + doubtLife
-	if k.doubt.reachedAt == 0 || lapsed {
+	if now > k.doubt.until {
+		k.doubt.reachedAt = 0
+	}
+	if k.doubt.until = now + doubtLife; !answered {
+		return
+	}
+	if k.doubt.reachedAt == 0 {
 		k.doubt.reachedAt, k.doubt.follower = now, from
 	}
 	if now-k.doubt.reachedAt >= doubtPatience && now-l.since >= leastTenure {

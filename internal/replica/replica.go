@@ -196,10 +196,10 @@ func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte
 		if l != nil && from.Group <= grid.Registry {
 			l.courier.onHint(from, content)
 		}
-		r.heardAsFollower(from.Group)
+		r.heardAsFollower(from.Group, true)
 	case kind == grid.FrameProbe || l == nil:
 		r.world.Send(from, grid.Urgent, r.node.Leadership().Frame())
-		r.heardAsFollower(from.Group)
+		r.heardAsFollower(from.Group, false)
 	case kind == grid.FrameSlices && !fromPeer:
 		l.courier.onSlices(from, content)
 	case kind == grid.FrameCalls && fromGateway:

@@ -1629,8 +1629,9 @@ type Standing struct {
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
 	Chasing    bool  `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
 	FlushNanos int64 `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
-	// From the leader instead: see whether this group answers. To the leader: it has.
+	// From the leader instead: see whether this group answers. To the leader: it has been heard from.
 	Reach         *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
+	Answered      bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"` // and that was an answer, so the link works both ways
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,6 +1748,13 @@ func (x *Standing) GetReach() uint32 {
 		return *x.Reach
 	}
 	return 0
+}
+
+func (x *Standing) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
 }
 
 // A Question is answered by one replica from what it has, outside the log.
@@ -2766,7 +2774,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"workMicros\x12\x1b\n" +
 	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
-	"\a_scribe\"\xeb\x02\n" +
+	"\a_scribe\"\x87\x03\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -2782,7 +2790,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	" \x01(\bR\achasing\x12\x1f\n" +
 	"\vflush_nanos\x18\v \x01(\x03R\n" +
 	"flushNanos\x12\x19\n" +
-	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01B\b\n" +
+	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
+	"\banswered\x18\r \x01(\bR\bansweredB\b\n" +
 	"\x06_reach\"\x98\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
