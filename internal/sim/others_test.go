@@ -291,6 +291,7 @@ func TestAStaleCallIsNotForwardedInACircle(t *testing.T) {
 		s.pass(100 * time.Millisecond)
 		s.cutLinks(grid.Registry, 2)
 		var mend func()
+		s.watch.promptly = phasePrepared
 		s.when(phasePrepared, func(*sighting) { mend = s.cutLinks(grid.Registry, 1) })
 		s.move(mover, 0)
 		call := s.ask(caller, witness.Task{Ending: witness.AfterCalls, Path: []string{mover.address}, Fan: 1})
