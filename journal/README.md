@@ -8,6 +8,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [changes-through-the-log](changes-through-the-log.md): how a copy made while the service writes is put right, so that the freeze is short.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
+- [prompt-followers](prompt-followers.md): flushing each entry on four replicas, not seven, and waking up on time.
+- [crews](crews.md): running a group's services side by side, with the same result in any order.
 - [transcripts](transcripts.md): running a handler on two replicas, not seven.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
 
@@ -25,6 +27,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [router-resends](router-resends.md): when a gateway sends a call again.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
+- [overload](overload.md): finishing calls when more are offered than can be.
+- [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.

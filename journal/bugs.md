@@ -27,3 +27,6 @@ because what a seed does changes with the code.
 | a review | A slow caller could be sent gigabytes of replies from other groups. | A large reply to a full mailbox becomes "ran, gave no reply". | `internal/host`: `TestALargeReplyToAFullMailboxBecomesNoReply` |
 | 1 seed in 20,000 | Only the replica that had been asked for its state knew of a dispute. When it fell silent, the diverged one was copied unchecked. | Whoever finds a difference tells the other side. | `TestADisputeThatOnlyTheSoundSideFoundBindsBoth` |
 | separate machines | A slowed service paid for rewriting keys that were already in its journal, so its callers waited for minutes. | It pays for new keys only. | `internal/host`: `TestASlowedServicePaysOnlyForKeysThatLengthenTheJournal` |
+| real processes, on a disk that filled | A timer that a full disk had put off was overtaken by a later one, which it would have cancelled. | All of that service's timers wait. | `internal/host`: `TestATimerThatAFullDiskPutsOffIsNotOvertaken` |
+| reading, while dividing the ring of turns | A service that froze with calls waiting kept its place in the ring, but not through a restart. After an abort, replicas could have run calls in different orders. It was never seen. | It leaves the ring when it freezes. | none of its own: the seeds compare traces |
+| a story | A leader took a follower that had only been *asked* something by another group to be able to reach it. Across a one-way cut the lead went round every 2 s. | Only an answer counts. | none of its own: `TestAStaleCallIsNotForwardedInACircle` showed it |
