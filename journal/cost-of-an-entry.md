@@ -36,5 +36,5 @@ lengthened the applying.
 hurry them. **A loaded leader sends from another goroutine**: its sends were 16% of the machine lane, which is the one thing in a
 group that can't use a second core.
 
-**Not built:** sending only to the quickest four followers, and running services in parallel, which is what limits a group now.
-Followers that carry the streams [were tried later](who-carries-streams.md).
+**Built since:** [sending to only a few followers at once](prompt-followers.md), which also changed the gap;
+[followers that carry the streams](who-carries-streams.md), which lost; and [running services side by side](crews.md).

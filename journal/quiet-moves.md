@@ -34,6 +34,10 @@ second bulk pass of the changed keys, which [I had argued away](changes-through-
 copied six times as fast; and a long copy speeds up for as long as the log's flushes don't feel it. A gigabyte takes 22 to 27 s
 instead of 15.
 
+Later the pace was also let *fall*, to an eighth, while flushes take more than twice what they did. With that and [fewer flushes](prompt-followers.md),
+the 4 GB service moved in 76 s with a stall of 47 ms (one run, shared machine, `f1776cf`), about 26 s of it in following its journal. So the second
+bulk pass was not built: it would shorten the move, and not the stall.
+
 **Forwarding or returning.** Calls between services are forwarded, since the old owner has custody of them. Clients' calls are
 returned with the new route, since the gateway has to resend its unanswered ones anyway. Returning the former too
 [was tried](forward-or-return.md), and lengthens the stall.
