@@ -22,6 +22,7 @@ import (
 	"meridian/api/v1/apiv1connect"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 	"meridian/internal/router"
 	"meridian/internal/sandbox"
@@ -151,16 +152,6 @@ func within(ctx context.Context, timeout time.Duration) time.Duration {
 	return timeout
 }
 
-// sleep reports whether ctx has outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func inParallel[T, R any](items []T, f func(T) R) []R {
 	results := make([]R, len(items))
 	var running sync.WaitGroup
@@ -219,7 +210,7 @@ func (s *Server) ask(ctx context.Context, group grid.GroupID, q *control.Questio
 		if err == nil {
 			why = report.Error
 		}
-		if !sleep(ctx, askAgain) {
+		if !process.Sleep(ctx, askAgain) {
 			return nil, unavailable("%s has not answered: %s", nameOf(group), why)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/balance"
 	"meridian/internal/grid/control"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 	"meridian/internal/token"
 )
@@ -36,7 +37,7 @@ func (s *Server) SetAutopilot(ctx context.Context, r *connect.Request[apiv1.SetA
 func (s *Server) Run(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
 	var watch balance.Watch
-	for sleep(ctx, lookEvery) {
+	for process.Sleep(ctx, lookEvery) {
 		survey, err := s.survey(ctx, false, lookEvery)
 		if err != nil || !survey.AutopilotMayOrder {
 			watch = balance.Watch{}

@@ -12,6 +12,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/outcome"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 	"meridian/internal/router"
 	"meridian/internal/store"
@@ -76,7 +77,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
-		if err == nil || !sleep(ctx, 200*time.Millisecond) {
+		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
 			return source, page, err
 		}
 	}

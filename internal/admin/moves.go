@@ -8,6 +8,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/balance"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 )
 
@@ -108,7 +109,7 @@ func (s *Server) ListMoves(ctx context.Context, r *connect.Request[apiv1.ListMov
 		if response.Moving {
 			pause = pollMoving
 		}
-		if !sleep(ctx, pause) {
+		if !process.Sleep(ctx, pause) {
 			return nil, ctx.Err()
 		}
 	}

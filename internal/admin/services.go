@@ -8,6 +8,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 	"meridian/internal/sandbox"
 )
@@ -42,7 +43,7 @@ func (s *Server) awaitFounding(ctx context.Context) {
 		}
 		if !slices.ContainsFunc(s.cfg.Groups, missing) {
 			s.founded.Store(true)
-		} else if !sleep(ctx, askAgain) {
+		} else if !process.Sleep(ctx, askAgain) {
 			return
 		}
 	}

@@ -27,6 +27,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/history"
 	"meridian/internal/localgrid"
+	"meridian/internal/process"
 	"meridian/internal/witness"
 	"meridian/internal/workload"
 )
@@ -232,7 +233,7 @@ func (t *trial) settle(ctx context.Context) {
 	limit := min(max(2*t.setup.Load.D(), 5*time.Second), time.Minute)
 	idle := time.Duration((0.1 + 0.015*float64(len(t.grid.Nodes()))) * float64(period)) // of CPU time
 	used, quiet := t.grid.Usage().CPU, 0
-	for start := time.Now(); quiet < 2 && pause(ctx, period); {
+	for start := time.Now(); quiet < 2 && process.Sleep(ctx, period); {
 		if time.Since(start) > limit {
 			t.notes = append(t.notes, fmt.Sprintf("the grid was still busy %s after loading, when the traffic began", durationText(limit)))
 			return

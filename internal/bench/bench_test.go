@@ -15,6 +15,7 @@ import (
 	"meridian/internal/history"
 	"meridian/internal/localgrid"
 	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/process"
 	"meridian/internal/witness"
 	"meridian/internal/workload"
 )
@@ -105,7 +106,7 @@ func stretchFreeze(ctx context.Context, g *localgrid.Grid, longer time.Duration)
 	destination, registry := g.Group(1)[0], g.Group(grid.Registry)[0]
 	step := func(do func() error, then time.Duration) {
 		err = errors.Join(err, do())
-		pause(ctx, then)
+		process.Sleep(ctx, then)
 	}
 	step(destination.Pause, 0)
 	arrived := func(m *apiv1.Move) bool { return m.Destination == 1 && committed(m) }

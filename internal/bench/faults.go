@@ -16,6 +16,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
+	"meridian/internal/process"
 	"meridian/internal/workload"
 )
 
@@ -106,7 +107,7 @@ func (s *saboteur) inject(ctx context.Context, f workload.Fault, at time.Duratio
 	err = s.hurt(in)
 	s.say("fault: %s %s", f.Do, strings.Join(entry.Nodes, ", "))
 	if err == nil {
-		pause(ctx, cmp.Or(f.For, s.plan.Duration).D())
+		process.Sleep(ctx, cmp.Or(f.For, s.plan.Duration).D())
 	}
 	if err = errors.Join(err, s.mend(in)); err != nil {
 		return fmt.Errorf("the %s at %v: %w", f.Do, at, err)

@@ -12,6 +12,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/process"
 )
 
 // A follower keeps up with the registry's list of moves.
@@ -30,9 +31,9 @@ func newFollower(api apiv1connect.GridClient) *follower {
 
 // follow polls until ctx ends. A gap between polls spares the registry, and makes the news that much older.
 func (f *follower) follow(ctx context.Context, gap time.Duration) {
-	for pause(ctx, gap) {
+	for process.Sleep(ctx, gap) {
 		if err := f.poll(ctx, time.Second); err != nil {
-			pause(ctx, retryGap)
+			process.Sleep(ctx, retryGap)
 		}
 	}
 }
@@ -108,7 +109,7 @@ func (f *follower) finish(ctx context.Context) {
 		}
 		_, changed = f.list()
 		if err := f.poll(ctx, wait); err != nil {
-			pause(ctx, retryGap)
+			process.Sleep(ctx, retryGap)
 		} else if moves, _ := f.list(); !slices.ContainsFunc(moves, underWay) {
 			return
 		}
@@ -153,7 +154,7 @@ func insist[Q, A any](ctx context.Context, attempt time.Duration, call func(cont
 		if err == nil {
 			return response.Msg, nil
 		}
-		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded || !pause(ctx, retryGap) {
+		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded || !process.Sleep(ctx, retryGap) {
 			return nil, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
+	"meridian/internal/process"
 )
 
 // NodeUsage is what one node has used while the traffic ran.
@@ -109,7 +110,7 @@ func (t *trial) profile(ctx context.Context, m *localMeter) {
 			return err
 		}
 		defer pprof.StopCPUProfile()
-		pause(ctx, time.Duration(seconds)*time.Second)
+		process.Sleep(ctx, time.Duration(seconds)*time.Second)
 		return nil
 	})
 	_ = all.Wait() // each failure has been told

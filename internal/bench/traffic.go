@@ -12,6 +12,7 @@ import (
 
 	"meridian/client"
 	"meridian/internal/history"
+	"meridian/internal/process"
 	"meridian/internal/workload"
 )
 
@@ -44,15 +45,7 @@ func (c clock) pace(ctx context.Context, until time.Duration) bool {
 
 // sleep is pace for what needn't be exact.
 func (c clock) sleep(ctx context.Context, until time.Duration) bool {
-	return pause(ctx, until-c.now())
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
+	return process.Sleep(ctx, until-c.now())
 }
 
 // traffic sends a share's calls when they fall due, whatever has become of earlier ones, and has each
@@ -154,7 +147,7 @@ func (t *traffic) flying() int64 {
 // drain waits for the outcomes as long as they keep coming. Closing the client then ends the rest as unknown.
 func (t *traffic) drain(ctx context.Context) {
 	left, since := t.flying(), t.now()
-	for left > 0 && t.now()-since < patience && pause(ctx, 5*time.Millisecond) {
+	for left > 0 && t.now()-since < patience && process.Sleep(ctx, 5*time.Millisecond) {
 		if n := t.flying(); n < left {
 			left, since = n, t.now()
 		}

@@ -73,7 +73,7 @@ func (f *follower) run(ctx context.Context) {
 		if !f.ask(ctx, uint16(source)) || doubted && gap == maxDirectoryGap && rand.IntN(4) == 0 {
 			source = (source + 1) % f.replicas
 		}
-		sleep(ctx, gap)
+		process.Sleep(ctx, gap)
 		gap = min(2*gap, maxDirectoryGap)
 	}
 }
@@ -112,14 +112,4 @@ func decodeDirectory(answer []byte) (members []topology.Member, ok bool) {
 		}
 	}
 	return members, true
-}
-
-// sleep reports whether ctx is still alive afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

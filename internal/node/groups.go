@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/process"
 	"meridian/internal/provision"
 	"meridian/internal/registry/request"
 	"meridian/internal/router"
@@ -25,7 +26,7 @@ func (n *node) addFirstGroups(ctx context.Context, r *router.Router, groups []gr
 			Kind:    &request.Command_AddGroup{AddGroup: provision.AddGroupRequest(&n.config.Grid, group)},
 		}
 		for !submit(ctx, r, command) {
-			if !sleep(ctx, registryRetry) {
+			if !process.Sleep(ctx, registryRetry) {
 				return
 			}
 		}

@@ -76,7 +76,7 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 			return topology.WriteFile(proof, nil)
 		}
 		k.waiting.Store(new(fmt.Sprintf("%d replicas of its group to accept it as a replacement; %d have", needed, len(accepted))))
-		if !sleep(ctx, admissionPoll) {
+		if !process.Sleep(ctx, admissionPoll) {
 			return nil
 		}
 	}
@@ -95,7 +95,7 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 		k.reopens.Add(1)
 		k.waiting.Store(new(fmt.Sprintf("its disk to open again, after: %v", err)))
 		k.log.Error("the replica has stopped, and will be opened again", "error", err, "in", wait.String())
-		sleep(ctx, wait)
+		process.Sleep(ctx, wait)
 	}
 	return nil
 }
