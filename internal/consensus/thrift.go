@@ -11,15 +11,16 @@ import (
 )
 
 // An entry costs each replica a wake-up, two packets and a flush, whatever its size, and only a majority's
-// are waited for. So a busy leader sends each entry at once to just enough followers, the prompt ones, and to
+// are waited for. So a busy leader sends each entry at once to a few followers, the prompt ones, and to
 // the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
 // behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
 const (
-	batchInterval = 20 * time.Millisecond
-	batchBytes    = 256 << 10
-	batchEntries  = 64
-	hedgeEntries  = 3 // uncommitted, at which no follower's entries are held back
-	busyEntries   = 5 // in a tick
+	spareFollowers = 1 // prompt ones beyond what a commit needs, so that one hiccup costs nothing
+	batchInterval  = 20 * time.Millisecond
+	batchBytes     = 256 << 10
+	batchEntries   = 64
+	hedgeEntries   = 3 // uncommitted, at which no follower's entries are held back
+	busyEntries    = 5 // in a tick
 )
 
 // thrift is a leader's record of this.
@@ -57,7 +58,7 @@ func (n *Node) choosePrompt() {
 	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
 	t.busy, t.last, t.commit = n.Log.Last() >= t.last+busyEntries, n.Log.Last(), n.commit
 	for rank, p := range order {
-		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1
+		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
 	}
 }
 
