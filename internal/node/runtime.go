@@ -18,7 +18,7 @@ const (
 	replicaProcessors = 4
 	timeSlice         = 500 * time.Microsecond
 
-	replicaHeapSlack = 64 << 20
+	replicaHeapSlack = 40 << 20
 	gatewayHeapSlack = 256 << 20
 	// wantedCycle is the time between collections that the slack is set for.
 	wantedCycle = 500 * time.Millisecond

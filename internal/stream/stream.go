@@ -8,6 +8,7 @@
 package stream
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -50,6 +51,7 @@ type Set struct {
 	peers   [grid.Registry + 1]*ends
 	touched []*ends
 	now     grid.Time
+	alone   []byte // this entry's last large message, as a slice
 }
 
 func (s *Set) touch(peer grid.GroupID) *ends {
@@ -71,12 +73,26 @@ func (s *Set) Begin(now grid.Time) { s.now = now }
 // Send copies message onto the stream to a group. It never refuses: room is checked where a call begins.
 func (s *Set) Send(to grid.GroupID, message []byte) {
 	e := s.touch(to)
-	if len(e.open) >= sliceBytes {
+	if len(e.open) >= sliceBytes || len(message) >= sliceBytes {
 		s.closeSlice(e)
+	}
+	if len(message) >= sliceBytes {
+		s.sendAlone(e, message)
+		return
 	}
 	before := len(e.open)
 	e.open = wire.Bytes(e.open, message)
 	e.bytes += len(e.open) - before
+}
+
+// sendAlone gives a large message a slice of its own. A module goes to every group at once, and they share it.
+func (s *Set) sendAlone(e *ends, message []byte) {
+	if last := wire.Read(s.alone); !bytes.Equal(last.Bytes(), message) {
+		s.alone = wire.Bytes(make([]byte, 0, 8+len(message)), message)
+	}
+	e.unacked = append(e.unacked, Slice{Data: s.alone, At: s.now})
+	e.fresh++
+	e.bytes += len(s.alone)
 }
 
 // Hurry marks what this entry sends to a group as urgent.
@@ -122,7 +138,7 @@ func (s *Set) End() []Update {
 		updates[i] = e.update(e.fresh)
 		e.fresh, e.touched, e.urgent = 0, false, false
 	}
-	s.touched = s.touched[:0]
+	s.touched, s.alone = s.touched[:0], nil
 	return updates
 }
 
