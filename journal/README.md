@@ -8,7 +8,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [changes-through-the-log](changes-through-the-log.md): how a copy made while the service writes is put right, so that the freeze is short.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
-- [prompt-followers](prompt-followers.md): flushing each entry on four replicas, not seven, and waking up on time.
+- [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
 - [transcripts](transcripts.md): running a handler on two replicas, not seven.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.

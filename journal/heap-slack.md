@@ -22,3 +22,6 @@ The chosen rule is Go's default until a node allocates more than its live heap e
 It was expected that the default would collect dozens of times a second, and cost CPU that shows. At these rates it
 reached about 8 a second, and **no saving of CPU was measurable**. The rule is kept for higher rates, where that remains to
 be shown on a quiet machine. `GOGC=100` switches it off.
+
+**The most that a replica may keep** was 96 MiB, and is 40. With that, and with the registry's 48 copies of a module shared among its streams, the
+largest replica of `grid-on-one.toml` went from about 370 MiB to 285. That one is a quarter cache, and two fifths heap.

@@ -16,9 +16,16 @@ Only four of a group's seven flushes are waited for. The other three can be put 
 | 4 | at least 3 ms | 20, 35 | 62 | 1.0× | 131 |
 | 3 | at least 3 ms | 21, 36 | 63 | 1.4× | 127 |
 
-**The choice: three**, and the rest every 20 ms. A fourth buys about 2 ms at the median for 3 to 8% more CPU. The slack that it would give is
-kept another way: with three entries uncommitted everyone is sent everything, and a follower that lags loses its place at the next tick.
-The scribe is never prompt, as it has other work. A busy group also stopped hurrying its followers at each step of a move, which had doubled
+I chose three (`f1776cf`), and was wrong. On a host that was stealing a fifth of the processors it fell apart, and although anything might have,
+with three every hiccup of a follower is a hiccup of the commit. So I froze one replica after another for 10 ms, on 12 s of that traffic:
+
+| prompt followers | p50, p99 with hiccups (two runs) | without | `throughput`: p50, p99; µs a call | `hot-group` after the moves: p50, p99 |
+|---|---|---|---|---|
+| 3 | 14.3, 32; 14.7, 35 ms | 12.9, 24 ms | 16.8, 34 ms; 66 | 12, 21 ms |
+| **4** | 12.1, 30; 13.1, 32 | 10.6, 21 | 13.0, 28; 69 | 10, 18 |
+
+**The choice: four**, and the rest every 20 ms. With three entries uncommitted everyone is sent everything, and a follower that lags loses its place at the
+next tick. The scribe is never prompt, as it has other work. A busy group also stopped hurrying its followers at each step of a move, which had doubled
 its packets at the worst moment.
 
 **The gap, again.** The table says that a wider gap does more than fewer followers. I made it twice the time of a commit, and `hot-group.toml`
