@@ -5,18 +5,45 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
 )
 
-// Ports lie below the range from which the kernel gives outgoing connections theirs, so that none is
-// taken while its node is down.
 const (
 	firstPort = 16384
-	lastPort  = 32767
+	lastPort  = 65535
 	portsSpan = 2048 // left above a grid's first port
 )
+
+type portRange struct{ first, last int }
+
+func (r portRange) size() int { return r.last + 1 - r.first }
+
+// quietPorts lie outside the range from which the kernel gives outgoing connections theirs, so that none is
+// taken before its node listens, or while it is down.
+var quietPorts = sync.OnceValue(func() portRange {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
+	return portsOutside(string(setting))
+})
+
+// portsOutside returns the wider side of a range, or the usual ports if that is unknown or leaves no room.
+func portsOutside(outgoing string) portRange {
+	var first, last int
+	_, err := fmt.Sscan(outgoing, &first, &last)
+	wider := portRange{firstPort, first - 1}
+	if above := (portRange{max(firstPort, last+1), lastPort}); above.size() > wider.size() {
+		wider = above
+	}
+	if err != nil || wider.size() <= portsSpan {
+		return portRange{firstPort, 32767}
+	}
+	return wider
+}
+
+// drawPort returns a quiet port that has so many more above it.
+func drawPort(spare int) int { return quietPorts().first + rand.IntN(quietPorts().size()-spare) }
 
 // chooseAddress picks where a new grid's nodes talk to each other. All of 127/8 is loopback on Linux, so
 // each grid draws an address of its own: its ports then stay free however many grids start at once, and
@@ -26,7 +53,7 @@ func chooseAddress() (host string, port int) {
 	if !canListen(host + ":0") {
 		host = "127.0.0.1"
 	}
-	return host, firstPort + rand.IntN(lastPort-firstPort-portsSpan)
+	return host, drawPort(portsSpan)
 }
 
 func canListen(address string) bool {
@@ -54,7 +81,7 @@ func (c *claims) claim(wanted int, last string) (string, error) {
 		choices = append(choices, last)
 	}
 	for range 100 {
-		choices = append(choices, "127.0.0.1:"+strconv.Itoa(firstPort+rand.IntN(lastPort-firstPort)))
+		choices = append(choices, "127.0.0.1:"+strconv.Itoa(drawPort(0)))
 	}
 	for _, address := range choices {
 		claim, err := net.ListenPacket("udp", address)
