@@ -230,6 +230,9 @@ func (n *Node) Usage() Usage {
 	return Usage{CPU: n.spent.CPU + live.CPU, PeakRSS: n.spent.PeakRSS}
 }
 
+// Resident returns the bytes of memory that the node's process has now, or 0 if that can't be told.
+func (n *Node) Resident() int64 { return residentOf(n.PID()) }
+
 // Usage returns the CPU time of all nodes, gateways included, and the peak memory of the largest replica.
 func (g *Grid) Usage() Usage {
 	var all Usage

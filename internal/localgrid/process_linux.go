@@ -84,6 +84,15 @@ func usageOf(pid int) (u Usage) {
 	return u
 }
 
+func residentOf(pid int) int64 {
+	if p, err := procfs.NewProc(pid); err == nil {
+		if stat, err := p.Stat(); err == nil {
+			return int64(stat.ResidentMemory())
+		}
+	}
+	return 0
+}
+
 // anyThread reports whether a process has a thread in none of the given states.
 func anyThread(pid int, except ...string) bool {
 	threads, _ := procfs.AllThreads(pid)

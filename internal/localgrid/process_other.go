@@ -18,6 +18,8 @@ func spawn(cmd *exec.Cmd, _ []int, detach bool) error {
 
 func allowedCPUs() []int { return nil }
 
+func residentOf(int) int64 { return 0 }
+
 func usageOf(int) Usage { return Usage{} }
 
 func dying(int) bool { return false }

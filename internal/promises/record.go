@@ -10,6 +10,7 @@ import (
 
 // A Record is all that the clients and the operator saw. Its times count from the start of the run, on one clock.
 type Record struct {
+	Start    time.Time
 	Services map[string]*Service
 	Calls    []*Call
 	Orders   []Order
@@ -36,6 +37,9 @@ type Service struct {
 
 	Doomed time.Duration // when its deletion was first asked for, or 0
 
+	Taken   witness.Receipt // how much of Ledger was read while a steady run went on
+	Dropped int             // the position up to which the witness has said that it dropped those entries
+
 	Read    bool // the rest is filled in
 	Ledger  []witness.Entry
 	Ballast []int // each block's version
@@ -52,6 +56,7 @@ type Call struct {
 	Session                   string // empty if the call has no identity
 	Number                    uint64
 	Acknowledges              bool // its session lets the service drop the outcomes that it has
+	Alone                     bool // its session makes one call at a time
 	Ancient                   bool // its stamp is older than any record is kept
 	Attempts                  []Attempt
 }
@@ -147,6 +152,8 @@ type Violation struct {
 }
 
 func (v Violation) String() string { return string(v.Promise) + ": " + v.Evidence }
+
+func (v Violation) Error() string { return v.String() }
 
 // A Promise is named as in docs/promises.md.
 type Promise string

@@ -17,6 +17,10 @@ type Report struct {
 	Record     *Record
 	Freeing    time.Duration // from the end of the last move until no group had an old or partial copy
 	DiskBytes  int64         // of all replicas, at that moment
+
+	// Only a steady run has these.
+	Began, Duration time.Duration // of the faults
+	Samples         []Sample
 }
 
 // Print writes what the run did, its figures and its verdict.
@@ -50,6 +54,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "moves:            %d (%s)\n", len(r.Record.Moves), tally(moves))
 	fmt.Fprintf(w, "old copies freed: %.1f s after the last move (promised: 60 s); %d MiB on all disks\n", r.Freeing.Seconds(), r.DiskBytes>>20)
 	r.printFaults(w)
+	if r.Duration > 0 {
+		r.printTrend(w)
+	}
 	for _, v := range r.Violations {
 		fmt.Fprintln(w, "BROKEN", v)
 	}

@@ -42,6 +42,7 @@ type Options struct {
 	Autopilot        bool     // on for the middle third of the run
 	Faults           []string // only those with these names; the default is all
 	Silences         bool     // some calls are never answered, so the run must outlast the deadline for replies
+	Steady           bool     // the ledgers are read and dropped as they grow, and the report shows trends
 	Log              io.Writer
 }
 
@@ -83,6 +84,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	}
 	r := &run{Options: o, start: time.Now(), byKind: map[string][]string{}, steps: make(chan *apiv1.Move),
 		record: &Record{Services: map[string]*Service{}}}
+	r.record.Start = r.start
 	r.alive, r.giveUp = context.WithCancel(ctx)
 	defer r.giveUp()
 	if err := r.open(); err != nil {
@@ -149,6 +151,11 @@ func (r *run) storm(h *havoc) {
 	if r.Autopilot {
 		all.Go(func() { r.fly(faults) })
 	}
+	if r.Steady {
+		r.report.Began, r.report.Duration = r.now(), r.Duration
+		all.Go(func() { r.trim(load) })
+		all.Go(func() { r.sample(faults) })
+	}
 	h.wreak(faults)
 	endLoad()
 	r.logf("the faults are over")
@@ -187,7 +194,10 @@ func (r *run) settle(ctx context.Context) {
 		alive, cancel := context.WithTimeout(ctx, limit)
 		r.alive = alive
 		defer cancel()
-		if err := step.do(); err != nil {
+		err := step.do()
+		if v, ok := errors.AsType[Violation](err); ok {
+			r.broken(v.Promise, "after the last fault: %s", v.Evidence)
+		} else if err != nil {
 			r.broken(step.promise, "after the last fault: %v", err)
 		}
 	}

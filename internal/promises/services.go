@@ -163,21 +163,31 @@ func (r *run) readBack(address string, s *Service) error {
 	return err
 }
 
-func readWitness(s *Service, call func(method, args string) (string, error)) error {
-	for from := 1; ; from += ledgerPage {
-		page, err := call("read", fmt.Sprint(from, " ", from+ledgerPage))
+// readEntries reads the entries that a witness has from one position to just before another.
+func readEntries(call reader, from, to int) (entries []witness.Entry, _ error) {
+	page, err := call("read", fmt.Sprint(from, " ", to))
+	if err != nil {
+		return nil, err
+	}
+	for line := range strings.Lines(page) {
+		e, err := witness.ParseEntry(strings.TrimSuffix(line, "\n"))
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+func readWitness(s *Service, call reader) error {
+	for from := s.Taken.Position + 1; ; from += ledgerPage {
+		page, err := readEntries(call, from, from+ledgerPage)
 		if err != nil {
 			return err
-		} else if page == "" {
+		} else if len(page) == 0 {
 			break
 		}
-		for line := range strings.Lines(page) {
-			e, err := witness.ParseEntry(strings.TrimSuffix(line, "\n"))
-			if err != nil {
-				return err
-			}
-			s.Ledger = append(s.Ledger, e)
-		}
+		s.Ledger = append(s.Ledger, page...)
 	}
 	for from := 0; from < s.Blocks; from += blocksPage {
 		page, err := call("audit", fmt.Sprint(from, " ", min(from+blocksPage, s.Blocks)))
@@ -192,5 +202,5 @@ func readWitness(s *Service, call func(method, args string) (string, error)) err
 			s.Ballast = append(s.Ballast, version)
 		}
 	}
-	return nil
+	return s.checkTrimmed(call)
 }

@@ -60,7 +60,7 @@ func (s *session) drive(stop context.Context, gap time.Duration) {
 		case <-stop.Done():
 			return
 		}
-		c := &Call{ID: fmt.Sprint(s.name, "/", number), Service: s.service, Session: s.name, Number: number, Acknowledges: s.acknowledges}
+		c := &Call{ID: fmt.Sprint(s.name, "/", number), Service: s.service, Session: s.name, Number: number, Acknowledges: s.acknowledges, Alone: s.window == 1}
 		c.Method, c.Args = s.choose(rng)
 		mine := rand.New(rand.NewPCG(rng.Uint64(), number))
 		calls.Go(func() { s.call(stop, c, mine, func() { <-slots }) })

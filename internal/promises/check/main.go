@@ -30,6 +30,7 @@ func main() {
 	flag.IntVar(&o.Replicas, "replicas", 7, "replicas in each group, and in the registry")
 	flag.IntVar(&o.Rate, "rate", 1000, "clients' calls a second; the services make about as many again")
 	flag.BoolVar(&o.Autopilot, "autopilot", false, "turn the autopilot on for the middle third of the run")
+	flag.BoolVar(&o.Steady, "steady", false, "keep the services' data level, and report sizes and times by thirds of the run")
 	flag.StringVar(&o.Binary, "binary", "", "the meridian program to check (default: build it)")
 	largest := flag.Int("largest", 50, "MiB in the largest service")
 	faults := flag.String("faults", "", "only these, separated by commas: "+strings.Join(promises.FaultNames(), ", "))

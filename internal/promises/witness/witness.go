@@ -23,7 +23,7 @@ import (
 var Service = sdk.Service{
 	Calls: sdk.Calls{
 		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
-		"fill": fill, "audit": audit, "read": read, "pending": pending,
+		"fill": fill, "audit": audit, "read": read, "drop": drop, "pending": pending,
 	},
 	Outcomes: sdk.Outcomes{"outcome": outcome},
 	Timers:   sdk.Timers{"fire": fire},
@@ -159,4 +159,13 @@ func read(c *sdk.Context, body []byte) (reply []byte, _ error) {
 		reply = append(append(reply, line...), '\n')
 	}
 	return reply, nil
+}
+
+// drop takes "FROM TO", and deletes the entries at those positions. The chain goes on from the head.
+func drop(c *sdk.Context, body []byte) ([]byte, error) {
+	from, to := span(body)
+	for position := from; position < to; position++ {
+		c.Delete(key("e", position))
+	}
+	return nil, nil
 }
