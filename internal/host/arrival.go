@@ -128,7 +128,9 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	}
 	if m.Check != nil {
 		h.compare(a, m.Check)
-		a.checkedAt, h.choresChanged = h.env.Index, true
+		if a.checkedAt == 0 { // or slow replicas would never be past the last of the repeated checks
+			a.checkedAt, h.choresChanged = h.env.Index, true
+		}
 	}
 	if m.Seal != nil {
 		h.env.Note("destination sealed")
@@ -163,7 +165,7 @@ func (s *service) applyChanges(pairs []byte) {
 	}
 }
 
-// compare checks the copy. One that was fetched late may be ahead of the first check, and match the seal.
+// compare checks the copy. One that was fetched late may be ahead of the first check, and match a later one.
 func (h *Host) compare(a *arrival, want *control.Seal) {
 	hollow := a.missing || a.service.sum != store.Sum{Digest: want.Digest, Bytes: want.Bytes, Keys: want.Keys}
 	if hollow && !a.hollow {

@@ -140,7 +140,8 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		if d.stage == frozen {
 			continue
 		}
-		if d.lookAt <= h.env.Now {
+		looks := d.lookAt <= h.env.Now
+		if looks {
 			h.look(d)
 		}
 		wake = min(wake, d.lookAt)
@@ -154,7 +155,7 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		// The freeze ends only when both have answered, so it starts only if both have lately been heard.
 		reachable := facts.GetReachable()
 		mayFreeze := slices.Contains(reachable, uint32(grid.Registry)) && slices.Contains(reachable, uint32(d.destination))
-		spare -= h.sendChanges(d, max(spare, 1), mayFreeze)
+		spare -= h.sendChanges(d, max(spare, 1), mayFreeze, looks)
 		if d.journal.len() > 0 {
 			wake = min(wake, h.env.Now.Add(2*time.Millisecond))
 		} else if d.stage == level {
@@ -166,7 +167,9 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 
 // sendChanges sends as many keys as have been noted since it last did, and as many more as it can spare. It
 // returns what it spent on those, counting a large value as several keys.
-func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) {
+//
+// A check that has no answer is repeated now and then: a copy that was fetched after it can only match a later one.
+func (h *Host) sendChanges(d *departure, spare int, mayFreeze, checkAgain bool) (spent int) {
 	s, sent := d.service, 0
 	changes := &control.Changes{Move: uint64(d.move)}
 	for ; d.journal.len() > 0 && spent < spare && len(changes.Pairs) < changesBytes; sent++ {
@@ -185,7 +188,7 @@ func (h *Host) sendChanges(d *departure, spare int, mayFreeze bool) (spent int) 
 	if d.journal.len() == 0 {
 		d.credit, d.lastJournal = max(0, d.credit), maxJournalKeys
 		switch {
-		case d.stage == following:
+		case d.stage == following, d.stage == checking && checkAgain:
 			d.stage, changes.Check = checking, h.describe(s, changes)
 		case d.stage == level && mayFreeze:
 			h.env.Note("source frozen")

@@ -288,3 +288,30 @@ func TestACopyThatIsFetchedLateNeedsNoRebuild(t *testing.T) {
 		s.expect(s.reached["event: catch-up begun"] == 0, "a replica was rebuilt")
 	})
 }
+
+// If a majority needs such a copy, only a later check can let the move go on. Without one the replica would stay
+// unready, and give nobody its state, until the registry lost patience.
+func TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		followers := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == g.leader() })
+		late, lost := followers[0], followers[1]
+		s.fill(mover, 200<<10)
+		s.awaitCalls()
+		stop := s.keepCalling(mover, 10*time.Millisecond, witness.Task{Keys: 50, Writes: 2})
+
+		allowCopy := s.sever(func(from, to grid.NodeID) bool { return from.Group == 0 && to == late.id })
+		s.watch.promptly = phaseCopied
+		s.when(phaseCopied, func(*sighting) { s.cutOff(lost) })
+		id := s.startMove(mover, 1)
+		s.awaitPhase(id, phaseFollowing)
+		s.pass(time.Second)
+		allowCopy()
+		s.expectEvent("hollow: wrong digest")
+		began := s.Now()
+		s.expectDone(id)
+		s.expect(s.Now()-began < 3*time.Second, "the move took %v more", s.Now()-began)
+		stop()
+		s.MendAll()
+	})
+}
