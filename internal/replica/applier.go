@@ -274,7 +274,10 @@ func (a *applier) takeChores() *host.Chores {
 }
 
 func (a *applier) stock() {
-	a.r.server.Stock(transfer.Shelf{Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Leading: a.leader != nil, Pressed: a.pressed})
+	a.r.server.Stock(transfer.Shelf{
+		Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Lacking: a.machine == nil || a.chores.Hollow,
+		Leading: a.leader != nil, Pressed: a.pressed,
+	})
 }
 
 func (a *applier) compile(hash [sha256.Size]byte) {

@@ -24,6 +24,7 @@ type Shelf struct {
 	Offers     map[grid.MoveID]host.Offer
 	Checkpoint uint64 // the index of the last one that is on disk
 	Sound      bool   // it lacks no copy, so it is fit to be another replica's state
+	Lacking    bool   // the replica now lacks a state or a copy, so its next checkpoint won't be sound
 	Leading    bool
 	Pressed    bool // the group is overloaded
 }
@@ -166,6 +167,9 @@ func (s *Server) Pin(atLeast uint64) (id uint64, ok bool) {
 func (s *Server) pin(atLeast uint64) (uint64, verdict) {
 	shelf := s.stocked()
 	if shelf.Checkpoint < atLeast || !shelf.Sound {
+		if shelf.Lacking {
+			return 0, busy
+		}
 		s.NeedCheckpoint(max(atLeast, shelf.Checkpoint+1))
 		return 0, soon
 	}

@@ -19,6 +19,17 @@ func TestAPageWithAnyBitFlippedIsRefused(t *testing.T) {
 	}
 }
 
+func TestAReplicaWithNoStateToGiveKeepsNobodyWaiting(t *testing.T) {
+	for lacking, want := range map[bool]verdict{false: soon, true: busy} {
+		asked := false
+		s := &Server{NeedWitnesses: func() {}, NeedCheckpoint: func(uint64) { asked = true }}
+		s.Stock(Shelf{Checkpoint: 7, Lacking: lacking})
+		if got := s.serveStore(&fetch{atLeast: 5}).verdict; got != want || asked == lacking {
+			t.Errorf("lacking: %v; its verdict is %d, want %d; it asked for a checkpoint: %v", lacking, got, want, asked)
+		}
+	}
+}
+
 func FuzzFrames(f *testing.F) {
 	f.Add((&page{nonce: 5, verdict: soon}).frame()[1:])
 	f.Add((&fetch{nonce: 5, move: 3, maxBytes: 1 << 30, from: []byte("k")}).frame()[1:])
