@@ -30,3 +30,5 @@ because what a seed does changes with the code.
 | real processes, on a disk that filled | A timer that a full disk had put off was overtaken by a later one, which it would have cancelled. | All of that service's timers wait. | `internal/host`: `TestATimerThatAFullDiskPutsOffIsNotOvertaken` |
 | reading, while dividing the ring of turns | A service that froze with calls waiting kept its place in the ring, but not through a restart. After an abort, replicas could have run calls in different orders. It was never seen. | It leaves the ring when it freezes. | none of its own: the seeds compare traces |
 | a story | A leader took a follower that had only been *asked* something by another group to be able to reach it. Across a one-way cut the lead went round every 2 s. | Only an answer counts. | none of its own: `TestAStaleCallIsNotForwardedInACircle` showed it |
+| the outside check | After `last-holder`, most of a destination's replicas fetched a copy late, and were ahead of the one check of digests. No majority could confirm it, so they stayed unready, and gave nobody their state, until the move aborted after 30 s. | The source repeats a check that has no answer. | `TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate` |
+| the outside check | A replica with no state told a catch-up that one was on its way, and was waited for for 3 s. With five such peers, reaching the one that had a state took 15 s. | It sends the catch-up on at once. | `internal/transfer`: `TestAReplicaWithNoStateToGiveKeepsNobodyWaiting` |

@@ -30,3 +30,11 @@ didn't recover, which buried that finding under calls with no outcome. Now it on
 
 **It can fail.** `--faults rewind-all` breaks the tolerance on purpose, and is reported as lost calls, forked reads, an
 illegal history and a table that contradicts its receipts.
+
+**Keeping the data level.** In 29 minutes the ledgers grew fivefold, and the disks with them, which showed nothing of the grid. A
+ledger that is a ring loses the evidence. So in a steady run the check moves the entries into its own record, and the chain proves that
+none was lost on the way. Its reads have no identity, or each page would be kept for five minutes as an outcome.
+
+With level data a few recoveries still took 20 to 30 s. The replicas' logs showed two causes, both in [bugs.md](bugs.md): a check of
+digests that was never repeated, and 3 s of patience with each peer that had no state to give. Neither was `imagePatience`, which had
+been suspected.
