@@ -37,4 +37,5 @@ none was lost on the way. Its reads have no identity, or each page would be kept
 
 With level data a few recoveries still took 20 to 30 s. The replicas' logs showed two causes, both in [bugs.md](bugs.md): a check of
 digests that was never repeated, and 3 s of patience with each peer that had no state to give. Neither was `imagePatience`, which had
-been suspected.
+been suspected. One of four runs since has still had recoveries of 19 to 22 s. Those replicas were fetching a state at some 15 MiB/s, or
+replaying their logs, on a machine that was short of cores.
