@@ -32,3 +32,5 @@ because what a seed does changes with the code.
 | a story | A leader took a follower that had only been *asked* something by another group to be able to reach it. Across a one-way cut the lead went round every 2 s. | Only an answer counts. | none of its own: `TestAStaleCallIsNotForwardedInACircle` showed it |
 | the outside check | After `last-holder`, most of a destination's replicas fetched a copy late, and were ahead of the one check of digests. No majority could confirm it, so they stayed unready, and gave nobody their state, until the move aborted after 30 s. | The source repeats a check that has no answer. | `TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate` |
 | the outside check | A replica with no state told a catch-up that one was on its way, and was waited for for 3 s. With five such peers, reaching the one that had a state took 15 s. | It sends the catch-up on at once. | `internal/transfer`: `TestAReplicaWithNoStateToGiveKeepsNobodyWaiting` |
+| reading, after the crews were built | A service with long handlers that was alone in its crew sat out its debt at no cost, and ran in every entry. Neighbours in other crews got 2% of the core. | Turns sat out count against the crew's budget. | `internal/host`: `TestLongHandlersGetNoMoreThanTheirShareFromAnotherCrew` |
+| the steady run of the outside check | A majority that fetched a copy late could not match the one check of digests, and a peer with no state kept a catch-up waiting. Each cost 15 to 30 s. | The check is repeated, and such a peer refuses at once. | see [outside-check](outside-check.md) |

@@ -103,6 +103,8 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 		}
 	case "large":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(make([]byte, grid.MaxBodyBytes))
+	case "endless":
+		return sandbox.MaxFuel, sandbox.ErrOutOfFuel
 	case "slow":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(old)
 	}
@@ -296,6 +298,26 @@ func TestABusyServiceDoesNotStarveItsNeighbour(t *testing.T) {
 	g.expect(g.ran, "[b:1001]")
 	if waiting := g.host.rows[a].service.mail.len(); waiting < 990 {
 		t.Errorf("only %d of the slow calls are left: the entries overran their budget", waiting)
+	}
+}
+
+func TestLongHandlersGetNoMoreThanTheirShareFromAnotherCrew(t *testing.T) {
+	g := newBench(t)
+	hog, neighbour := g.host.rows[a].service, g.host.rows[b].service
+	if hog.crew == neighbour.crew {
+		t.Fatal("the two services share a crew")
+	}
+	var calls [][]byte
+	for n := range uint64(100) {
+		calls = append(calls, call(a, 2000+n, 0, "endless"))
+	}
+	g.flood(b)
+	g.stream(1, calls...)
+	for range 100 {
+		g.wait(time.Millisecond)
+	}
+	if hog.meter.fuel > neighbour.meter.fuel+2*sandbox.MaxFuel {
+		t.Fatalf("one service has had %d of fuel, and its neighbour %d", hog.meter.fuel, neighbour.meter.fuel)
 	}
 }
 

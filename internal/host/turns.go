@@ -101,12 +101,14 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 }
 
 // work is a crew's part of a round: its services take turns in a ring. A handler can't be stopped halfway,
-// so one that overruns its turn leaves a debt, paid by sitting turns out.
+// so one that overruns its turn leaves a debt, paid by sitting turns out. Those count against the crew's
+// budget, or a service that is alone in its crew would sit them all out at once, while other crews wait.
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
-	for w.spent < w.budget && w.turns.len() > 0 && len(w.sent.data) < roundBytes {
+	for satOut := int64(0); w.spent+satOut < w.budget && w.turns.len() > 0 && len(w.sent.data) < roundBytes; {
 		s := w.turns.pop()
 		idle := false
+		satOut += min(s.debt, turnWork)
 		s.debt -= turnWork
 		for s.debt < 0 && !idle && !s.slowed() {
 			used := w.step(s)
