@@ -35,4 +35,8 @@ from 88 to 143 ms and the p50 from 16 to 19. Timing each stage of each entry sho
 began, so a round ends once a crew has sent 256 KiB. Each crew runs at least one handler in an entry, so seven of the longest
 can hold up one core for 0.7 s, where one could for 0.1 s. One service still runs on one core.
 
+**What I got wrong.** A handler that overruns its turn leaves its service a debt, which is paid by sitting turns out. In one ring that cost time,
+since the others took their turns meanwhile. Alone in a crew it cost nothing, so a service with 100 ms handlers had 98% of the core. No benchmark
+has such a service; I saw it in reading the loop again.
+
 The simulation runs the crews of a round in a random order, on some replicas and not on others, and compares traces after every entry.
