@@ -293,13 +293,14 @@ func (n *Node) flush() bool {
 		return len(responses) > 0
 	}
 	n.flushing, n.flushedAt = true, n.World.Elapsed()
+	heals := n.trust.healing
 	n.Disk.Do(func() {
 		if err := batch.Flush(); err != nil {
 			n.Failed(err)
 			return
 		}
 		n.Lane.Do(func() {
-			n.flushing = false
+			n.flushing, n.trust.healing = false, n.trust.healing && !heals
 			n.flushTime += (n.World.Elapsed() - n.flushedAt - n.flushTime) / 8
 			n.deliver(responses)
 			n.admit()

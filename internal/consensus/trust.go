@@ -53,6 +53,7 @@ type standing struct {
 type trust struct {
 	standing
 	admitted     bool
+	healing      bool // its log has been marked whole, and that is yet to be flushed
 	fit          bool // its state is usable
 	lag          uint64
 	vouchedUntil time.Duration // by the operator, for all disks
@@ -118,12 +119,15 @@ func (n *Node) SetState(applied uint64, fit bool) {
 	if n.Leading() && t.proven >= t.fence {
 		t.admitted = true
 	}
-	if t.recovering && t.admitted && applied != 0 && t.lag <= caughtUpEntries {
+	switch {
+	case !t.recovering || !t.admitted || applied == 0 || t.lag > caughtUpEntries:
+	case n.Log.Damaged():
+		// Until the disk says so too, a crash would make it a bad disk again, after others had counted on it.
+		n.Log.Healed()
+		t.healing = true
+	case !t.healing:
 		n.Event("admitted")
 		t.recovering, t.blank, t.steady = false, false, true
-		if n.Log.Damaged() {
-			n.Log.Healed()
-		}
 		n.greet()
 	}
 }

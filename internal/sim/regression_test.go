@@ -315,3 +315,27 @@ func TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate(t *testing.T) 
 		s.MendAll()
 	})
 }
+
+// Once a replica says that it is ready, an operator may go on to replace the next disk.
+func TestAReplicaIsNotReadyUntilItsDiskSaysThatItHasHealed(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		for range 20 {
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+			healed := s.follower(g)
+			next := g.members[3-g.leader().id.Index-healed.id.Index]
+			healed.hardware.Drag[world.Sync] = 200 * time.Millisecond
+			s.damage(healed)()
+			for began := s.Now(); !healed.wasReady; s.pass(time.Millisecond) {
+				s.expect(s.Now()-began < patience, "the damaged replica has not healed")
+			}
+			healed.cutPower()
+			healed.hardware.Drag[world.Sync] = 0
+			next.kill()
+			next.disk.Wipe()
+			healed.start()
+			next.start()
+			s.await(patience, s.unreadyReplicas)
+		}
+	})
+}
