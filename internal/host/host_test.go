@@ -340,6 +340,17 @@ func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
 	g.expect(g.told(), "2 replied 1, 3 replied 2")
 }
 
+func TestAFullWindowStillLetsAClientInEachSecond(t *testing.T) {
+	g := newBench(t)
+	g.flood(b)
+	g.wait(behindAfter)
+	g.expect(g.client(1, g.now, "ask"), "1 replied")
+	g.expect(g.client(2, g.now, "set"), "")
+	g.expect(g.client(3, g.now, "set"), "")
+	g.wait(windowLife)
+	g.expect(g.told(), "2 replied 1")
+}
+
 func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "set")
