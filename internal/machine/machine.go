@@ -133,9 +133,14 @@ func (e *Env) Fail(err error) {
 
 // A Machine is a group's state on one replica.
 type Machine struct {
-	env   Env
-	logic Logic
+	env    Env
+	logic  Logic
+	traces [KeptTraces]uint64 // after each of the last entries
 }
+
+// KeptTraces is how many traces outlast a restart. A checkpoint can be a few entries ahead of what any peer
+// then knows to be committed, and they must have an index at which to compare their states.
+const KeptTraces = 256
 
 // A Loader makes a Logic from the store and from what its Save returned, which is nil in a new group.
 type Loader func(env *Env, saved []byte) (Logic, error)
@@ -143,7 +148,7 @@ type Loader func(env *Env, saved []byte) (Logic, error)
 // FirstIndex is the index of the entry that a new group's empty state stands for.
 const FirstIndex = 1
 
-const stateFormat = 1
+const stateFormat = 2
 
 // Open loads a machine from its store's last checkpoint. An empty store gives a new group's state.
 func Open(group grid.GroupID, s *store.Store, load Loader) (*Machine, error) {
@@ -158,6 +163,9 @@ func Open(group grid.GroupID, s *store.Store, load Loader) (*Machine, error) {
 			return nil, ErrFormat
 		}
 		m.env.Now, m.env.trace = grid.Time(r.Uint()), r.Fixed()
+		for i := range m.traces {
+			m.traces[i] = r.Fixed()
+		}
 		m.env.Streams.Load(&r)
 		if state = r.Rest(); r.Err() != nil {
 			return nil, fmt.Errorf("%w: checkpoint: %w", store.ErrDamaged, r.Err())
@@ -172,6 +180,9 @@ func Open(group grid.GroupID, s *store.Store, load Loader) (*Machine, error) {
 // Cut begins a checkpoint of the state after the last entry.
 func (m *Machine) Cut() *store.Checkpoint {
 	head := wire.Fixed(wire.Uint([]byte{stateFormat}, m.env.Now), m.env.trace)
+	for _, trace := range m.traces {
+		head = wire.Fixed(head, trace)
+	}
 	parts := append([][]byte{head}, m.env.Streams.Save()...)
 	return m.env.Store.Cut(m.env.Index, append(parts, m.logic.Save()))
 }
@@ -181,6 +192,9 @@ func (m *Machine) Index() uint64 { return m.env.Index }
 
 // Trace returns a digest of all that the machine has ever written and sent.
 func (m *Machine) Trace() uint64 { return m.env.trace }
+
+// TraceAt returns the trace after one of the last KeptTraces entries.
+func (m *Machine) TraceAt(index uint64) uint64 { return m.traces[index%KeptTraces] }
 
 // Streams describes all streams, for a new leader.
 func (m *Machine) Streams() []stream.Update { return m.env.Streams.All() }
@@ -242,6 +256,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 			e.Trace(xxh3.Hash(slice.Data))
 		}
 	}
+	m.traces[e.Index%KeptTraces] = e.trace
 	return out, errors.Join(e.Store.Err(), e.err)
 }
 

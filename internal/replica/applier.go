@@ -83,7 +83,7 @@ func (a *applier) open() (index uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	a.r.traces.begin(a.machine.Index(), a.machine.Trace())
+	a.r.traces.begin(a.machine)
 	return a.machine.Index(), nil
 }
 

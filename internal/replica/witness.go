@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/machine"
 	"meridian/internal/wire"
 )
 
@@ -33,11 +34,15 @@ type recentTraces struct {
 	ring        [keptTraces]uint64
 }
 
-// begin forgets all but the trace of a state that has just been opened.
-func (t *recentTraces) begin(index, trace uint64) {
+// begin forgets all but the traces of a state that has just been opened.
+func (t *recentTraces) begin(m *machine.Machine) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.first, t.last, t.ring[index%keptTraces] = index, index, trace
+	t.last = m.Index()
+	t.first = t.last + 1 - min(t.last, machine.KeptTraces)
+	for index := t.first; index <= t.last; index++ {
+		t.ring[index%keptTraces] = m.TraceAt(index)
+	}
 }
 
 func (t *recentTraces) add(index, trace uint64) {
