@@ -35,3 +35,4 @@ because what a seed does changes with the code.
 | reading, after the crews were built | A service with long handlers that was alone in its crew sat out its debt at no cost, and ran in every entry. Neighbours in other crews got 2% of the core. | Turns sat out count against the crew's budget. | `internal/host`: `TestLongHandlersGetNoMoreThanTheirShareFromAnotherCrew` |
 | the steady run of the outside check | A majority that fetched a copy late could not match the one check of digests, and a peer with no state kept a catch-up waiting. Each cost 15 to 30 s. | The check is repeated, and such a peer refuses at once. | see [outside-check](outside-check.md) |
 | 1 seed in 10,000 | A replica whose log had been damaged said that it was ready before its disk said that it had healed. A power cut undid that, a second disk was lost, and the group waited for ever. | It counts only after that flush. | `TestAReplicaIsNotReadyUntilItsDiskSaysThatItHasHealed` |
+| 2 seeds in 20,000 | After a power cut the only two states were one entry apart, and the one ahead had forgotten its earlier traces. Neither could be vouched for, so neither was served, and the group waited for ever. | A checkpoint keeps the last 256 traces. | `TestTwoStatesOneEntryApartCanVouchForEachOther` |

@@ -339,3 +339,42 @@ func TestAReplicaIsNotReadyUntilItsDiskSaysThatItHasHealed(t *testing.T) {
 		}
 	})
 }
+
+// The commit index is saved lazily, so after a power cut one replica's checkpoint may be ahead of all that
+// the others can apply. They must still find an index at which to compare their states.
+func TestTwoStatesOneEntryApartCanVouchForEachOther(t *testing.T) {
+	shape := calm(1, 5)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.SegmentBytes, t.KeepLogBytes = 8<<10, 1<<10
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		for range 100 { // so that the log is cut, and a lost state has to be fetched
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		}
+		s.pass(time.Minute)
+		ahead, others := g.members[0], g.members[1:]
+		for _, m := range others {
+			m.hardware.Drag[world.Background] = time.Hour // so that they write no checkpoint
+		}
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		last := g.leader().applied
+		s.await(patience, func() string {
+			return unless(ahead.replica.Health().Checkpoint >= last, "there is no checkpoint of the last entry")
+		})
+		for _, m := range g.members {
+			m.cutPower()
+			m.hardware.Drag[world.Background] = 0
+		}
+		for _, m := range others[1:] {
+			m.spoiled = true
+			m.disk.Rot()
+		}
+		for _, m := range g.members {
+			m.start()
+		}
+		s.await(patience, s.unreadyReplicas)
+	})
+}
