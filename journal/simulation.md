@@ -51,6 +51,11 @@ Each was reviewed by someone who didn't write the change.
 | `f8ab5da`: the story of cancels cuts the link only for its first move | Yes. The cancel beat the first move's Expect, so the trap cut the link for the second, which was rightly aborted. | Yes in what it checks. The cancel at `begin` now has that link cut too if Expect is sent, as all other phases do, where it had none cut. |
 | `c1bd04d`: the trace of a fetched state is checked too (`applier.announce`) | Yes. In an idle group a rebuilt replica applied no entry, so it was taken to be still diverged. | Yes, and a little stricter. The same comparison decides, a rebuilt replica is held to it sooner, and a wrong state now fails as it is fetched. Judged by reading. |
 | `c1bd04d`: the healing wipes the diverged replica of a group that has reported a dispute for 10 s (`settleDisputes`) | In part. It demanded a repair with no operator even in a tie, which nothing can decide. Divergence is again injected as before `dccd703`. | **No.** It takes the group's word that there is a tie: see below. |
+| `ace2306`: the story of a stale call shuts its trap at once | Yes. At `ac287f3` the trap waited 3.3 ms, and the registry committed after 2.2. The source had heard, so no call was held: the story missed its premise, and no promise was broken. | Yes. No check changed, and the draw is still made. The new story passes at `ac287f3` too. |
+| `b7151ff`: the outside check gains `--steady` | No, and it had not failed. This is a second mode. | Yes, in the ordinary mode: nothing is dropped, each ledger is read from its first entry, and the judge is unchanged. A steady run asks less, as an entry need only last 30 to 60 s. Judged by reading. |
+| `2310c98`: the lobby's test follows the new window | **No.** The old test passes on the new code. | **It was not.** It gained that a window outlasts a restart, but lost that a waiting client is let in each second. With windows that never widen, the old test failed and all tests of `host` and `sim` passed. `4225fd8` put that back, and catches it. |
+| `2310c98`: the store's model uses all parts, `Fetch` and `Trim`; seeds draw `WindowCalls` for `LobbyCalls` | No, but it was narrow: the model used one part. | Stricter. Its two live spaces may now be in different parts, and no check changed. The seeds' draw is the same. |
+| `86f5868`: two stories of old disks share their ending | No, and neither had failed. | Yes. The same steps, in the same order. The other changes to `sim` from `dec8b80` to `602955a` only add: two stories and a mutant. |
 
 ### What `settleDisputes` lets through
 
@@ -77,8 +82,19 @@ What was done to the stories before they were first committed, in `035bd7c`, lef
 |---|---|---|---|---|---|
 | `8e7457e` | 1 to 9,309 | 2 (`journal/bugs.md`) | 89 h | 9,174,937 | 108,188; 21,836 |
 | `7b49598` | 1 to 8,401 | 0 | 79 h | 8,129,605 | 90,849; 18,471 |
+| `602955a` | 700,001 to 710,000 | 1 | 90 h | 9,555,718 | 104,548; 21,862 |
+| `a18cb50` | the same | 1 | 89 h | 9,575,728 | 104,371; 21,939 |
 
-Both were runs of `--seeds 10000` that were stopped early. The second took 7 min 22 s on 11 cores of a busy
+The last two are `meridian sim --first 700001 --seeds 10000`, in four parts. Neither failure was a wrong answer; in each a group waited for ever.
+
+- **Seed 700603, at `602955a`.** A replica said that it was ready before its disk said that it had healed. `a18cb50` fixes that.
+- **Seed 701976, at `a18cb50`.** After a power cut three replicas of five needed a state, so nothing could commit. The leader had
+  restarted from a checkpoint one entry past the commit index in its log, and the other replica with a state was at that index.
+  With no entry at which to compare traces, each took the other to be behind, and neither gave its state.
+
+Rare states stay rare: at `602955a`, 510 of those seeds had a divergence, and only 41 kept a call in the lobby.
+
+The first two were runs of `--seeds 10000` that were stopped early. The second took 7 min 22 s on 11 cores of a busy
 machine. Some of its rare states follow, counted once for each replica that sees them; `--coverage` prints all.
 
 ```
@@ -133,26 +149,27 @@ aborted    348 (24; 10)   407 (24; 10)        377 (24; 9)
 ## It can fail
 
 `go run ./internal/sim/mutants` breaks one rule at a time, and runs seeds from 1 until one fails. The unbroken
-system passes all of those seeds. Measured at `8e7457e`, or where marked * at `7b49598`.
+system passes all of those seeds. Measured at `a18cb50`. At `602955a` all 17 were caught too, within 739 seeds.
 
 | broken rule | seeds | caught as |
 |---|---|---|
-| skip the log's fsync | 3 | a committed index was used again |
-| acknowledge before the write | 11 | a committed index was used again |
-| let a wiped replica vote | 14 | a committed index was used again |
-| trust a restarted disk | 7 | no progress: a replica is never admitted |
-| rely on old disks being few with no power cut * | 24 | a committed index was used again |
-| resume a frozen source on a timeout | 4 | a service forked |
+| skip the log's fsync | 2 | replicas differ at an index |
+| acknowledge before the write | 25 | replicas differ at an index |
+| let a wiped replica vote | 9 | replicas differ at an index |
+| trust a restarted disk | 15 | replicas differ at an index |
+| rely on old disks being few with no power cut | 67 | replicas differ at an index |
+| resume a frozen source on a timeout | 6 | a service forked |
 | leave the clients' records behind | 2 | calls have no outcome |
-| leave the timers behind | 1 | a call has no outcome |
+| leave the timers behind | 2 | a service waits for outcomes or timers |
 | run an early call | 2 | calls ran out of order |
-| forget a caller without asking | 1 | calls have no outcome |
+| forget a caller without asking | 3 | a service waits for outcomes or timers |
 | drop the calls held in a freeze | 2 | calls have no outcome |
-| take a slice twice | 14 | a call ran twice |
-| leave deletes out of the journal | 12 | no progress: a replica stays without its copy |
-| cut the log ahead of the checkpoint | 125 | no progress: a replica waits for a state |
-| take over without a copy | 4 | a service forked |
-| let the scribe speak without the leader's digest * | 295 | replicas differ |
+| take a slice twice | 6 | a call ran twice |
+| leave deletes out of the journal | 10 | no progress: a replica stays without its copy |
+| cut the log ahead of the checkpoint | 481 | no progress: a replica waits for a state |
+| let the scribe speak without the leader's digest | 739 | replicas differ at an index |
+| let crews share an outbox | 1 | replicas differ at an index |
+| take over without a copy | 93 | replicas differ at an index |
 
-At `8e7457e` the last of these survived 494 seeds, up to the one that the unbroken system failed too.
-Divergence is the fault that is covered most thinly: 374 of the 8,401 seeds had one.
+Three take far more seeds than when first measured: the scribe 739 against 295, the cut log 481 against 125, and taking over
+without a copy 93 against 4. So a run of a hundred seeds is weak evidence for those rules.
