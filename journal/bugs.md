@@ -36,3 +36,4 @@ because what a seed does changes with the code.
 | the steady run of the outside check | A majority that fetched a copy late could not match the one check of digests, and a peer with no state kept a catch-up waiting. Each cost 15 to 30 s. | The check is repeated, and such a peer refuses at once. | see [outside-check](outside-check.md) |
 | 1 seed in 10,000 | A replica whose log had been damaged said that it was ready before its disk said that it had healed. A power cut undid that, a second disk was lost, and the group waited for ever. | It counts only after that flush. | `TestAReplicaIsNotReadyUntilItsDiskSaysThatItHasHealed` |
 | 2 seeds in 20,000 | After a power cut the only two states were one entry apart, and the one ahead had forgotten its earlier traces. Neither could be vouched for, so neither was served, and the group waited for ever. | A checkpoint keeps the last 256 traces. | `TestTwoStatesOneEntryApartCanVouchForEachOther` |
+| real processes | Replacing a machine was refused, because the other replicas were asked once, 40 ms after it was killed, and three weren't ready. It had been the leader. | They are asked for up to 5 s. | `internal/localgrid`: `TestAReplacementWaitsOutAnElection` |

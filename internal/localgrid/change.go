@@ -13,6 +13,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/internal/grid"
+	"meridian/internal/process"
 	"meridian/internal/provision"
 	"meridian/internal/topology"
 )
@@ -56,19 +57,30 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 	return g.Node(id), g.retry(ctx, func(api apiv1connect.GridClient) error { return provision.AnnounceReplacement(ctx, api, m) })
 }
 
+// electionPatience is how long a replacement waits for the other replicas to be ready. They aren't during an
+// election, and the machine that has just died may have been the leader.
+const electionPatience = 5 * time.Second
+
 // checkOthers refuses to discard a disk unless the rest of its group can do without it.
 func (g *Grid) checkOthers(ctx context.Context, id grid.NodeID) error {
-	group, ready := g.Group(id.Group), 0
-	for _, n := range group {
-		if n.ID == id {
-			continue
+	group := g.Group(id.Group)
+	needed, began := grid.Majority(len(group)), time.Now()
+	for id.Group != grid.Gateways {
+		ready := 0
+		for _, n := range group {
+			if n.ID == id {
+				continue
+			}
+			if _, err := n.get(ctx, "/readyz"); err == nil {
+				ready++
+			}
 		}
-		if _, err := n.get(ctx, "/readyz"); err == nil {
-			ready++
+		if ready >= needed {
+			break
 		}
-	}
-	if needed := grid.Majority(len(group)); id.Group != grid.Gateways && ready < needed {
-		return fmt.Errorf("only %d other replicas of group %v are ready, and %d must be: bring them back first", ready, id.Group, needed)
+		if time.Since(began) > electionPatience || !process.Sleep(ctx, electionPatience/100) {
+			return fmt.Errorf("only %d other replicas of group %v are ready, and %d must be: bring them back first", ready, id.Group, needed)
+		}
 	}
 	return nil
 }

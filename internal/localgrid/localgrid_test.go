@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -179,6 +180,27 @@ func TestAGridGrowsAndReplacesMachinesUnderLoad(t *testing.T) {
 	if _, err := g.Replace(patient(t), id); err == nil {
 		t.Error("a disk was discarded that its group can't do without")
 	}
+}
+
+// A replica that knows of no leader isn't ready, but an election is no reason to refuse a replacement.
+func TestAReplacementWaitsOutAnElection(t *testing.T) {
+	t.Parallel()
+	g, calls := loadedGrid(t)
+	leader, err := g.Leader(patient(t), 0)
+	check(t, err)
+	others := slices.DeleteFunc(slices.Clone(g.Group(0)), func(n *localgrid.Node) bool { return n == leader })
+	check(t, others[1].Pause(), leader.Kill())
+	for ctx := patient(t); ; {
+		health, err := others[0].Health(ctx)
+		if check(t, err); !health.Ready {
+			break
+		}
+	}
+	resumed := make(chan error)
+	time.AfterFunc(50*time.Millisecond, func() { resumed <- others[1].Resume() })
+	_, err = g.Replace(patient(t), leader.ID)
+	check(t, err, <-resumed)
+	calls.advance()
 }
 
 func TestADetachedGridAsItsUserSeesIt(t *testing.T) {
