@@ -84,13 +84,16 @@ What was done to the stories before they were first committed, in `035bd7c`, lef
 | `7b49598` | 1 to 8,401 | 0 | 79 h | 8,129,605 | 90,849; 18,471 |
 | `602955a` | 700,001 to 710,000 | 1 | 90 h | 9,555,718 | 104,548; 21,862 |
 | `a18cb50` | the same | 1 | 89 h | 9,575,728 | 104,371; 21,939 |
+| `5c960b2` | 800,001 to 810,000 | 1 | 92 h | 9,581,415 | 103,987; 21,839 |
+| `22410a0` | those two ranges, and 900,001 to 910,000 | 0 | 273 h | 28,914,477 | 313,148; 65,298 |
 
-The last two are `meridian sim --first 700001 --seeds 10000`, in four parts. Neither failure was a wrong answer; in each a group waited for ever.
+The last four are `meridian sim --first F --seeds N`, mostly in parts. No failure was a wrong answer; in each a group waited for ever.
 
 - **Seed 700603, at `602955a`.** A replica said that it was ready before its disk said that it had healed. `a18cb50` fixes that.
 - **Seed 701976, at `a18cb50`.** After a power cut three replicas of five needed a state, so nothing could commit. The leader had
   restarted from a checkpoint one entry past the commit index in its log, and the other replica with a state was at that index.
-  With no entry at which to compare traces, each took the other to be behind, and neither gave its state.
+  With no entry at which to compare traces, each took the other to be behind, and neither gave its state. Seed 809761, at `5c960b2`, was
+  the same with the follower ahead. `22410a0` fixes both. A change of code changes what a seed does, so each fix has a story that fails without it.
 
 Rare states stay rare: at `602955a`, 510 of those seeds had a divergence, and only 41 kept a call in the lobby.
 
