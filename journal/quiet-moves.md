@@ -36,7 +36,7 @@ instead of 15.
 
 Later the pace was also let *fall*, to an eighth, while flushes take more than twice what they did. With that and [fewer flushes](prompt-followers.md),
 the 4 GB service moved in 76 s with a stall of 47 ms (one run, shared machine, `f1776cf`), about 26 s of it in following its journal. So the second
-bulk pass was not built: it would shorten the move, and not the stall.
+bulk pass was not built: it would shorten the move, and not the stall. Two later runs had one wait each of 210 and 328 ms, and I did not find why.
 
 **Forwarding or returning.** Calls between services are forwarded, since the old owner has custody of them. Clients' calls are
 returned with the new route, since the gateway has to resend its unanswered ones anyway. Returning the former too
