@@ -321,13 +321,19 @@ func TestLongHandlersGetNoMoreThanTheirShareFromAnotherCrew(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
+// withTwoInTheLobby returns a group that is behind, in which a has filled its window and calls 2 and 3 wait.
+func withTwoInTheLobby(t *testing.T) *bench {
 	g := newBench(t)
 	g.flood(b)
 	g.wait(behindAfter)
 	g.expect(g.client(1, g.now, "ask"), "1 replied")
 	g.expect(g.client(2, g.now, "set"), "")
 	g.expect(g.client(3, g.now, "set"), "")
+	return g
+}
+
+func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
+	g := withTwoInTheLobby(t)
 	g.restart()
 	g.wait(time.Millisecond)
 	g.expect(g.told(), "")
@@ -341,12 +347,7 @@ func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
 }
 
 func TestAFullWindowStillLetsAClientInEachSecond(t *testing.T) {
-	g := newBench(t)
-	g.flood(b)
-	g.wait(behindAfter)
-	g.expect(g.client(1, g.now, "ask"), "1 replied")
-	g.expect(g.client(2, g.now, "set"), "")
-	g.expect(g.client(3, g.now, "set"), "")
+	g := withTwoInTheLobby(t)
 	g.wait(windowLife)
 	g.expect(g.told(), "2 replied 1")
 }
