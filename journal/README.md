@@ -41,6 +41,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [store-failures](store-failures.md): keeping Pebble from ending the process.
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
+- [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
 
 ## Operating
