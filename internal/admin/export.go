@@ -152,7 +152,7 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 	call := router.Call{
 		Address: []byte(address), Method: []byte(method), Body: body,
 		Session: caller.Session([]byte(rand.Text())), Number: 1,
-		FirstSent: grid.Time(time.Now().UnixNano()), Timeout: within(ctx, pageTimeout),
+		FirstSent: grid.Time(s.cfg.Router.Now().UnixNano()), Timeout: within(ctx, pageTimeout),
 	}
 	o, err := await(ctx, func(done func(router.Outcome, error)) {
 		s.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) { done(o, nil) })

@@ -34,7 +34,7 @@ type landscape struct {
 
 func (s *Server) survey(ctx context.Context, services bool, timeout time.Duration) (*request.Survey, error) {
 	survey := new(request.Survey)
-	q := &request.SurveyQuery{Services: services, Now: time.Now().UnixNano()}
+	q := &request.SurveyQuery{Services: services, Now: s.cfg.Router.Now().UnixNano()}
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Survey{Survey: q}}, survey, timeout); err != nil {
 		return nil, err
 	}

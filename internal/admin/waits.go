@@ -20,7 +20,7 @@ func (s *Server) Waits(ctx context.Context, r *connect.Request[apiv1.WaitsReques
 		s.cfg.Router.Waits(r.Msg.Address, last, func(spells []router.Spell) { done(spells, nil) })
 	})
 	response := &apiv1.WaitsResponse{Length: durationpb.New(router.SpellLength)}
-	now := time.Now()
+	now := s.cfg.Router.Now()
 	for _, spell := range spells {
 		response.Spells = append(response.Spells, &apiv1.Spell{
 			At: timestamppb.New(now.Add(-spell.Age)), Calls: uint32(spell.Calls), Longest: durationpb.New(spell.Longest),

@@ -138,15 +138,14 @@ type denial struct {
 
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
-	now := time.Now()
-	b, err := g.bearers.check(r.Header.Get("Authorization"), now)
+	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
 	var d *denial
 	switch {
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}
 	case !b.Role.Allows(needed):
 		d = forbidden(b, needed)
-	case b.rate != nil && !b.rate.AllowN(now, 1):
+	case b.rate != nil && !b.rate.Allow():
 		d = &denial{outcome.RateLimited, fmt.Sprintf("this token may make %d requests a second", b.Rate)}
 	case b.open.Add(int64(w)) > maxOpen:
 		b.leave(w)

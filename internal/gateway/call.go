@@ -68,7 +68,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	if lent {
 		session = g.sessions.take(address, began)
-		c.Number, c.Received, c.FirstSent = session.number, session.number-1, uint64(began.UnixMilli())
+		c.Number, c.Received, c.FirstSent = session.number, session.number-1, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
 	}

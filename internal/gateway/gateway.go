@@ -202,7 +202,7 @@ func (g *Gateway) keepHouse() {
 	defer ticker.Stop()
 	for {
 		g.pollRevocations()
-		g.bearers.sweep(time.Now())
+		g.bearers.sweep(g.cfg.Router.Now())
 		g.sessions.sweep(time.Now())
 		select {
 		case <-g.ctx.Done():

@@ -190,7 +190,7 @@ func (g *testGrid) open(index uint16, cfg Config) *testGateway {
 	if err != nil {
 		g.Fatal(err)
 	}
-	w := process.New(testNetwork{g, index})
+	w := process.New(testNetwork{g, index}, new(process.Clock))
 	cfg.Key, cfg.Router = g.key, router.New(router.Config{Gateway: index, Groups: 2, Replicas: 1}, w)
 	g.change(func() { g.routers[index] = cfg.Router })
 	for _, group := range []grid.GroupID{0, 1, grid.Registry} {

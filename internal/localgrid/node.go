@@ -198,8 +198,17 @@ func (n *Node) Cut(from ...grid.GroupID) error {
 // Heal undoes Cut.
 func (n *Node) Heal() error { return n.setCut(topology.Cut{}) }
 
-func (n *Node) setCut(cut topology.Cut) error {
-	if err := topology.WriteJSON(n.folder.Path(topology.CutFile), cut); err != nil {
+func (n *Node) setCut(cut topology.Cut) error { return n.setFault(topology.CutFile, cut) }
+
+// SetClock steps the node's wall clock to this far ahead of the machine's, or behind it if offset is
+// negative. Zero puts it right. The offset outlasts a restart, and the machine's own clock is not touched.
+func (n *Node) SetClock(offset time.Duration) error {
+	return n.setFault(topology.ClockFile, topology.ClockOffset{Millis: offset.Milliseconds()})
+}
+
+// setFault writes one of the fault switch's files, and has the node read it.
+func (n *Node) setFault(file string, setting any) error {
+	if err := topology.WriteJSON(n.folder.Path(file), setting); err != nil {
 		return err
 	}
 	// A process that has not taken its lock isn't ready for the signal, and has yet to read the file.

@@ -33,7 +33,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	}
 	defer listener.Close()
 
-	w := process.New(n.transport)
+	w := process.New(n.transport, &n.clock)
 	defer w.Stop()
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Groups: len(config.Groups), Replicas: config.Replicas,

@@ -35,6 +35,7 @@ type node struct {
 	directory *directory
 	transport *transport.Transport
 	follower  *follower
+	clock     process.Clock
 	life      atomic.Pointer[life] // nil between lives
 }
 
@@ -115,6 +116,7 @@ func (n *node) connect(replaced func(error)) error {
 	n.directory.changed, n.directory.replaced = n.transport.Refresh, replaced
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
 	n.readCut()
+	n.readClockOffset()
 	n.transport.Serve(listener)
 	return nil
 }
@@ -151,6 +153,7 @@ func (n *node) followCuts(ctx context.Context, signals <-chan os.Signal) {
 		select {
 		case <-signals:
 			n.readCut()
+			n.readClockOffset()
 		case <-ctx.Done():
 			return
 		}
@@ -168,4 +171,17 @@ func (n *node) readCut() {
 		n.log.Warn("can't read the fault switch", "error", err)
 	}
 	n.transport.SetCut(cut)
+}
+
+func (n *node) readClockOffset() {
+	if !n.config.FaultSwitch {
+		return
+	}
+	var offset topology.ClockOffset
+	if err := topology.ReadJSON(n.folder.Path(topology.ClockFile), &offset); err == nil {
+		n.log.Info("offsetting the wall clock", "by", offset.Duration().String())
+	} else if !errors.Is(err, os.ErrNotExist) {
+		n.log.Warn("can't read the clock's offset", "error", err)
+	}
+	n.clock.SetOffset(offset.Duration())
 }

@@ -111,7 +111,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		default:
 		}
 	}
-	w := process.New(k.transport)
+	w := process.New(k.transport, &k.clock)
 	r, err := replica.Open(config, w)
 	if err != nil {
 		w.Stop()

@@ -30,6 +30,7 @@ type Network interface {
 // A World serves one life of a node, until Stop.
 type World struct {
 	network   Network
+	clock     *Clock
 	born      time.Time
 	stopped   atomic.Bool
 	congested atomic.Int32 // lanes
@@ -44,11 +45,13 @@ type World struct {
 
 var _ world.World = (*World)(nil)
 
-// New returns a World that sends on a network.
-func New(network Network) *World { return &World{network: network, born: time.Now()} }
+// New returns a World that sends on a network, and reads the wall time from a clock.
+func New(network Network, clock *Clock) *World {
+	return &World{network: network, clock: clock, born: time.Now()}
+}
 
 // Now implements world.World.
-func (w *World) Now() grid.Time { return grid.Time(time.Now().UnixNano()) }
+func (w *World) Now() grid.Time { return w.clock.Now() }
 
 // Elapsed implements world.World.
 func (w *World) Elapsed() time.Duration { return time.Since(w.born) }

@@ -17,7 +17,7 @@ func TestALaneRunsOneFunctionAtATimeInOrder(t *testing.T) {
 	for name, work := range works {
 		t.Run(name, func(t *testing.T) {
 			const callers, each = 8, 20_000
-			w := New(nil)
+			w := New(nil, new(Clock))
 			defer w.Stop()
 			lane := w.NewLane(name, work)
 			var next [callers]int
@@ -45,7 +45,7 @@ func TestALaneRunsOneFunctionAtATimeInOrder(t *testing.T) {
 
 func TestABriefLaneRunsInlineButNeverInsideItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		lane := New(nil).NewLane("brief", world.Brief)
+		lane := New(nil, new(Clock)).NewLane("brief", world.Brief)
 		var order []int
 		lane.Do(func() {
 			lane.Do(func() { order = append(order, 2) })
@@ -58,7 +58,7 @@ func TestABriefLaneRunsInlineButNeverInsideItself(t *testing.T) {
 }
 
 func TestACallerIsNotCapturedForEver(t *testing.T) {
-	w := New(nil)
+	w := New(nil, new(Clock))
 	defer w.Stop()
 	lane := w.NewLane("brief", world.Brief)
 	var again func()
@@ -73,7 +73,7 @@ func TestACallerIsNotCapturedForEver(t *testing.T) {
 func TestStopWaitsForWhatRunsAndDropsTheRest(t *testing.T) {
 	for name, work := range works {
 		synctest.Test(t, func(t *testing.T) {
-			w := New(nil)
+			w := New(nil, new(Clock))
 			lane, finished := w.NewLane(name, work), false
 			lane.After(time.Second, func() {
 				lane.Do(func() { t.Error("a queued function ran") })
@@ -93,7 +93,7 @@ func TestStopWaitsForWhatRunsAndDropsTheRest(t *testing.T) {
 
 func TestAWorldIsCongestedWhileALaneIsFarBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := New(nil)
+		w := New(nil, new(Clock))
 		defer w.Stop()
 		lane, release := w.NewLane("slow", world.Sync), make(chan struct{})
 		lane.Do(func() { <-release })
@@ -113,7 +113,7 @@ func TestAWorldIsCongestedWhileALaneIsFarBehind(t *testing.T) {
 func BenchmarkDo(b *testing.B) {
 	for name, work := range works {
 		b.Run(name, func(b *testing.B) {
-			w := New(nil)
+			w := New(nil, new(Clock))
 			defer w.Stop()
 			lane, done := w.NewLane(name, work), make(chan struct{}, 1)
 			f := func() { done <- struct{}{} }

@@ -100,6 +100,9 @@ func New(cfg Config, w world.World) *Router {
 	return r
 }
 
+// Now returns the gateway's wall clock. It may be wrong and may jump, so it is no measure of durations.
+func (r *Router) Now() time.Time { return time.Unix(0, int64(r.world.Now())) }
+
 // Receive implements world.Node. A frame that is malformed is dropped, as if lost.
 func (r *Router) Receive(from grid.NodeID, frame []byte) {
 	if len(frame) == 0 || from.Group > grid.Registry {

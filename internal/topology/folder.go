@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"meridian/internal/grid"
 )
@@ -29,8 +30,9 @@ const (
 	// AdmittedFile says that the group has accepted this replacement in place of its predecessor.
 	AdmittedFile = "admitted"
 	LockFile     = "lock"
-	CutFile      = "cut.json" // the links that a local grid has cut
-	LogFile      = "node.log" // where a local grid keeps the node's output
+	CutFile      = "cut.json"   // the links that a local grid has cut
+	ClockFile    = "clock.json" // how wrong a local grid has made the node's clock
+	LogFile      = "node.log"   // where a local grid keeps the node's output
 )
 
 // Path returns the path of a file in the folder. An absolute name stands for itself.
@@ -60,7 +62,7 @@ type Config struct {
 
 	Data  string `json:"data,omitempty"`  // a replica's log and state
 	Cache string `json:"cache,omitempty"` // compiled modules; the nodes of one machine may share it
-	// FaultSwitch makes the node heed CutFile. Only local grids set it.
+	// FaultSwitch makes the node heed CutFile and ClockFile, at its start and on SIGUSR1. Only local grids set it.
 	FaultSwitch bool   `json:"fault_switch,omitempty"`
 	Tuning      Tuning `json:"tuning"`
 
@@ -113,6 +115,14 @@ type Cut struct {
 
 // Covers reports whether the members of a group are cut off.
 func (c *Cut) Covers(g grid.GroupID) bool { return c.All || slices.Contains(c.Groups, g) }
+
+// A ClockOffset is how far ahead of the machine's clock a node's wall clock runs. It may be negative.
+type ClockOffset struct {
+	Millis int64 `json:"offset_ms"`
+}
+
+// Duration returns the offset.
+func (o ClockOffset) Duration() time.Duration { return time.Duration(o.Millis) * time.Millisecond }
 
 // ReadJSON decodes a file, and refuses keys that v doesn't have.
 func ReadJSON(path string, v any) error {
