@@ -155,6 +155,7 @@ func (t *trial) run(ctx context.Context) (r *Report, err error) {
 	t.measureDisk()
 	r.Setup, r.PeakDisk, r.Notes = &t.setup, new(mebibytes(t.peakDisk.Load())), append(r.Notes, t.notes...)
 	saboteur.addTo(r)
+	r.Healed = g.traffic.recorder.ends.healed(r.FaultLog)
 	r.violate(crashes.Lines()...)
 	if t.Linger != nil {
 		err = t.Linger(t.grid, r)

@@ -37,6 +37,7 @@ type recorder struct {
 	trace   [][][]uint32 // chunks, by second
 	lately  Second       // by when the outcome came, for the live view
 	last    time.Duration
+	ends    outcomeTimes
 }
 
 // A Second is what became of the calls that fell due in one second.
@@ -99,6 +100,7 @@ func (r *recorder) record(f *history.Flight, now time.Duration, t history.Tally)
 	for i := range f.Calls {
 		raise(f.Calls[i].Callee)
 	}
+	r.ends.record(f.Due, now, t)
 	if f.Probe {
 		return
 	}

@@ -20,6 +20,7 @@ type Report struct {
 
 	BystanderRatio *float64 `json:"bystander_p99_ratio"`
 	Relief         *Seconds `json:"relief_s"`
+	Healed         *Seconds `json:"healed_s"`
 	CPUPerCall     *float64 `json:"cpu_us_per_call"`
 	PeakRSS        *float64 `json:"peak_rss_mib"`
 	PeakDisk       *float64 `json:"peak_disk_mib"`

@@ -40,6 +40,11 @@ func (r *Report) Summary() string {
 			optional(m.StallMax, durationText), optional(m.ControlP99, durationText), optional(m.AboveControl, durationText), m.Unmeasured)
 		line("others", "bystanders' p99 %s; relief %s", optional(r.BystanderRatio, format("%.2f×")), optional(r.Relief, durationText))
 	}
+	if r.Healed != nil {
+		line("healed", "%s after the last fault ended", durationText(*r.Healed))
+	} else if r.Faults > 0 {
+		line("healed", "never: some call has no outcome")
+	}
 	line("cost", "%s of CPU a call; largest replica %s; disk %s", optional(r.CPUPerCall, format("%.1f µs")),
 		optional(r.PeakRSS, format("%.0f MiB")), optional(r.PeakDisk, format("%.0f MiB")))
 	line("verdict", "%s, with %d faults", strings.ToUpper(r.Verdict), r.Faults)
