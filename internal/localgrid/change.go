@@ -44,7 +44,7 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 	if err := errors.Join(g.plan.CheckReplace(id), g.checkOthers(ctx, id)); err != nil {
 		return nil, err
 	}
-	if err := old.Wipe(); err != nil {
+	if err := errors.Join(old.Wipe(), old.unmount()); err != nil {
 		return nil, err
 	}
 	m, err := g.plan.Replace(id, "")

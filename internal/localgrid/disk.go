@@ -17,7 +17,15 @@ func (n *Node) Wipe() error {
 	if err := n.end(syscall.SIGKILL); err != nil {
 		return err
 	}
-	return os.RemoveAll(n.data)
+	return n.emptyDisk()
+}
+
+// emptyDisk removes the data folder. A bounded disk's is a mount point, and only its contents go.
+func (n *Node) emptyDisk() error {
+	if err := os.RemoveAll(n.data); n.volume == nil || !errors.Is(err, syscall.EBUSY) {
+		return err
+	}
+	return nil
 }
 
 func (n *Node) copyDir() string { return n.folder.Path("disk-copy") }
@@ -54,7 +62,7 @@ func (n *Node) Rewind() error {
 	if _, err := os.Stat(n.copyDir()); err != nil {
 		return fmt.Errorf("node %v has no older disk to go back to: %w", n.ID, err)
 	}
-	if err := errors.Join(n.end(syscall.SIGKILL), os.RemoveAll(n.data)); err != nil {
+	if err := errors.Join(n.end(syscall.SIGKILL), n.emptyDisk()); err != nil {
 		return err
 	}
 	return copyTree(n.copyDir(), n.data)

@@ -7,6 +7,7 @@ package localgrid
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,6 +38,9 @@ type Options struct {
 	Cores  int
 	Tuning topology.Tuning
 	Env    []string // added to each process's environment
+	// DiskBytes, if set, gives each replica a disk of its own of this size, which really fills. The disks are
+	// in memory, and last until Unmount or the end of this program, which must have called EnterMountNamespace.
+	DiskBytes int64
 
 	// Port is the one that the first gateway takes if it is free. Zero means any.
 	Port int
@@ -62,7 +66,7 @@ func Start(ctx context.Context, o Options) (*Grid, error) {
 		return nil, err
 	}
 	if err := g.start(ctx); err != nil {
-		return nil, err
+		return nil, errors.Join(err, g.Unmount())
 	}
 	return g, nil
 }

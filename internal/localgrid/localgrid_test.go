@@ -27,7 +27,10 @@ import (
 
 const patience = 2 * time.Minute
 
-func TestMain(m *testing.M) { gridtest.Main(m) }
+func TestMain(m *testing.M) {
+	localgrid.EnterMountNamespace()
+	gridtest.Main(m)
+}
 
 func check(t *testing.T, errs ...error) {
 	t.Helper()

@@ -29,6 +29,7 @@ type Node struct {
 	folder  topology.Folder
 	data    string
 	cpus    []int
+	volume  *volume    // nil unless the disk is bounded; guarded by changes
 	changes sync.Mutex // held while the node is started or ended, or its disk is touched
 
 	mu     sync.Mutex

@@ -173,6 +173,9 @@ func (n *Node) prepare(ports *claims) error {
 	if err := os.RemoveAll(n.folder.Path(topology.CutFile)); err != nil {
 		return err
 	}
+	if err := n.mount(); err != nil {
+		return err
+	}
 	if err := n.found(); err != nil {
 		return err
 	}
@@ -201,7 +204,7 @@ func (n *Node) found() error {
 		return nil
 	}
 	// The replica has never run, so whatever is on its disk is from a founding that was interrupted.
-	if err := os.RemoveAll(n.data); err != nil {
+	if err := n.emptyDisk(); err != nil {
 		return err
 	}
 	args := append(n.command(), "--init")

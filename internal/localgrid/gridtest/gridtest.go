@@ -5,6 +5,7 @@ package gridtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -56,6 +57,9 @@ func Binary(t testing.TB) string {
 // Start starts a grid that lasts as long as the test. If that fails, the nodes' complaints are shown.
 func Start(t testing.TB, o localgrid.Options) *localgrid.Grid {
 	t.Helper()
+	if o.DiskBytes != 0 && !localgrid.CanBoundDisks() {
+		t.Skip("bounded disks need Linux, permission to mount a tmpfs in a user namespace, and localgrid.EnterMountNamespace in TestMain")
+	}
 	o.Binary = Binary(t)
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
@@ -67,7 +71,7 @@ func Start(t testing.TB, o localgrid.Options) *localgrid.Grid {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		if err := g.Stop(); err != nil {
+		if err := errors.Join(g.Stop(), g.Unmount()); err != nil {
 			t.Error(err)
 		}
 		if t.Failed() {

@@ -1,0 +1,73 @@
+package localgrid
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// namespaceVariable is set for a program that EnterMountNamespace has started.
+const namespaceVariable = "MERIDIAN_MOUNT_NAMESPACE"
+
+// EnterMountNamespace runs this program again, in user and mount namespaces of its own, and exits as that
+// does. There the call returns at once, and Options.DiskBytes may be used: the mounts need no privileges, no
+// other program sees them, and no crash leaves one behind. Where namespaces are not permitted it returns too,
+// and CanBoundDisks reports false. Call it first thing in main or TestMain.
+func EnterMountNamespace() {
+	self, err := os.Executable()
+	if err != nil || os.Getenv(namespaceVariable) != "" {
+		return
+	}
+	cmd := exec.Command(self, os.Args[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), namespaceVariable+"=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+		Pdeathsig:   syscall.SIGKILL,
+	}
+	runtime.LockOSThread() // the death signal follows this thread
+	defer runtime.UnlockOSThread()
+	if cmd.Start() != nil {
+		return
+	}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT)
+	go func() {
+		for s := range signals {
+			_ = cmd.Process.Signal(s) // it may have ended
+		}
+	}()
+	_ = cmd.Wait() // the exit code says it all
+	os.Exit(cmd.ProcessState.ExitCode())
+}
+
+// CanBoundDisks reports whether Options.DiskBytes works in this process.
+func CanBoundDisks() bool {
+	dir, err := os.MkdirTemp("", "meridian-mount-")
+	if err != nil {
+		return false
+	}
+	defer os.Remove(dir)
+	return mountVolume(dir, 1<<20) == nil && unmountVolume(dir) == nil
+}
+
+func mountVolume(dir string, bytes int64) error {
+	if os.Getenv(namespaceVariable) == "" {
+		return errors.New("bounded disks need a mount namespace, which this program has not entered or may not make")
+	}
+	return unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", bytes))
+}
+
+func resizeVolume(dir string, bytes int64) error {
+	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("size=%d", bytes))
+}
+
+func unmountVolume(dir string) error { return unix.Unmount(dir, unix.MNT_DETACH) }

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package localgrid
+
+import "errors"
+
+// EnterMountNamespace does nothing outside Linux.
+func EnterMountNamespace() {}
+
+// CanBoundDisks reports whether Options.DiskBytes works in this process.
+func CanBoundDisks() bool { return false }
+
+func mountVolume(string, int64) error  { return errors.ErrUnsupported }
+func resizeVolume(string, int64) error { return errors.ErrUnsupported }
+func unmountVolume(string) error       { return nil }
