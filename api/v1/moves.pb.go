@@ -109,6 +109,7 @@ type Move struct {
 	Slowdown       uint32                 `protobuf:"varint,16,opt,name=slowdown,proto3" json:"slowdown,omitempty"`                    // steps by which the service has been slowed, so that the copy can catch up
 	Receipt        *Receipt               `protobuf:"bytes,17,opt,name=receipt,proto3" json:"receipt,omitempty"`                       // from the commit on
 	Sequence       uint64                 `protobuf:"varint,18,opt,name=sequence,proto3" json:"sequence,omitempty"`                    // of its latest change: see ListMovesRequest.changed_since
+	Slowed         bool                   `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"`                        // slowdown has been above zero at some time
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *Move) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Move) GetSlowed() bool {
+	if x != nil {
+		return x.Slowed
+	}
+	return false
 }
 
 type Step struct {
@@ -2113,7 +2121,7 @@ var File_api_v1_moves_proto protoreflect.FileDescriptor
 
 const file_api_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xcc\x04\n" +
+	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\x04\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x18\n" +
@@ -2135,7 +2143,8 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"rate_limit\x18\x0f \x01(\x03R\trateLimit\x12\x1a\n" +
 	"\bslowdown\x18\x10 \x01(\rR\bslowdown\x12.\n" +
 	"\areceipt\x18\x11 \x01(\v2\x14.meridian.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\bsequence\x18\x12 \x01(\x04R\bsequence\"\\\n" +
+	"\bsequence\x18\x12 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06slowed\x182 \x01(\bR\x06slowed\"\\\n" +
 	"\x04Step\x12(\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x12.meridian.v1.PhaseR\x05phase\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xfe\x01\n" +

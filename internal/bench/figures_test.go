@@ -130,6 +130,35 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestEachBlockOfTrafficHasItsFigures(t *testing.T) {
+	waits := map[string]time.Duration{"mover": 10 * ms, "stayer": 20 * ms, "quiet": 40 * ms}
+	r := reportOf(t, func(callee string, _ time.Duration) time.Duration { return waits[callee] })
+	for i, want := range []struct {
+		callee string
+		calls  int64
+	}{{"mover", 30 * 400}, {"stayer", 30 * 400}, {"quiet", 30 * 20}} {
+		if b := r.Traffic[i]; b.Offered != want.calls || b.Answered != want.calls {
+			t.Errorf("block %d: %+v", i, b)
+		}
+		near(t, "the p99 of calls to "+want.callee, r.Traffic[i].P99, waits[want.callee])
+	}
+}
+
+func TestAMoveThatOutlastsTheTrafficCounts(t *testing.T) {
+	plan := planOf(t, scripted)
+	total, err := sum(plan, play(t, plan, func(string, time.Duration) time.Duration { return 70 * ms }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	total.Moves[0].Ended, total.Moves[0].Slowed = Seconds(time.Minute), true
+	r := report(plan, total)
+	near(t, "its stall", r.Moves.Each[0].Stall, 70*ms)
+	near(t, "the longest stall", r.Moves.StallMax, 70*ms)
+	if r.Moves.Slowed != 1 {
+		t.Errorf("%d moves count as slowed", r.Moves.Slowed)
+	}
+}
+
 func TestReliefThatDoesNotLastIsNone(t *testing.T) {
 	r := reportOf(t, func(_ string, due time.Duration) time.Duration {
 		if during(due, 29.5, 30) {
@@ -180,7 +209,7 @@ func TestReportHasTheAgreedFields(t *testing.T) {
 	for _, field := range []string{
 		"verdict", "violations", "faults", "offered", "answered", "rejected", "per_s", "p50_ms", "p99_ms", "max_ms",
 		"ordered", "done", "aborted", "refused", "bytes", "slowest_order_s", "stall_p99_ms", "stall_max_ms", "control_p99_ms",
-		"unmeasured", "freeze_max_ms", "bystander_p99_ratio", "relief_s", "cpu_us_per_call", "peak_rss_mib", "peak_disk_mib",
+		"unmeasured", "slowed", "traffic", "freeze_max_ms", "bystander_p99_ratio", "relief_s", "cpu_us_per_call", "peak_rss_mib", "peak_disk_mib",
 	} {
 		if !bytes.Contains(text, []byte(`"`+field+`":`)) {
 			t.Errorf("%s is missing", field)

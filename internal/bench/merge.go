@@ -115,6 +115,7 @@ func (p *Part) add(other *Part) {
 	p.Used = GeneratorUsage{p.Used.CPU + other.Used.CPU, p.Used.GCPauses + other.Used.GCPauses}
 	p.Lateness.merge(other.Lateness)
 	p.Seconds = mergeEach(p.Seconds, other.Seconds, (*Second).merge)
+	p.Blocks = mergeEach(p.Blocks, other.Blocks, (*Second).merge)
 	for id, stall := range other.Stalls {
 		p.Stalls[id] = max(p.Stalls[id], stall)
 	}
@@ -140,6 +141,7 @@ func mergeEach[T any](sums, others []T, merge func(*T, T)) []T {
 func report(plan *workload.Plan, total *Part) *Report {
 	r := &Report{Violations: []string{}, Notes: []string{}, Workload: plan.Fingerprint(), Seed: plan.Seed, Probes: total.Probes}
 	r.addCalls(plan, total)
+	r.addTraffic(total.Blocks)
 	r.addMoves(plan, total)
 	r.addOrders(total)
 	r.addRelief(total.Stayers)
@@ -183,6 +185,17 @@ func (r *Report) addCalls(plan *workload.Plan, total *Part) {
 	}
 }
 
+func (r *Report) addTraffic(blocks []Second) {
+	r.Traffic = make([]Block, len(blocks))
+	for i, b := range blocks {
+		answered := b.Waits.count()
+		r.Traffic[i] = Block{Offered: answered + b.Rejected + b.Unknown, Answered: answered, Rejected: b.Rejected}
+		if t := &r.Traffic[i]; answered > 0 {
+			t.P50, t.P99, t.Max = new(Millis(b.Waits.quantile(0.5))), new(Millis(b.Waits.p99())), new(Millis(b.Waits.Max))
+		}
+	}
+}
+
 func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 	moves := &r.Moves
 	*moves = Moves{Each: total.Moves, NotOrdered: total.NotOrdered, Refusals: total.Refused}
@@ -191,7 +204,7 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 	}
 	moves.Ordered = len(moves.Each) + moves.Refused
 	var stalls, freezes []Millis
-	cut := 0
+	cut, outlasted := 0, 0
 	for i := range moves.Each {
 		m := &moves.Each[i]
 		switch m.Phase {
@@ -200,13 +213,18 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 		case "aborted":
 			moves.Aborted++
 		}
+		if m.Slowed {
+			moves.Slowed++
+		}
 		if m.Freeze != nil {
 			freezes = append(freezes, *m.Freeze)
 		}
 		m.Probed, m.Stall = probed(*m, total.Probes), nil
 		if stall := Millis(total.Stalls[m.ID]); stall > 0 && measured(plan, *m) {
 			m.Stall, stalls = &stall, append(stalls, stall)
-			if m.Ended.D()+afterMove > plan.Duration.D() {
+			if m.Ended.D() >= plan.Duration.D() {
+				outlasted++
+			} else if m.Ended.D()+afterMove > plan.Duration.D() {
 				cut++
 			}
 		}
@@ -214,6 +232,9 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 	moves.Unmeasured = len(moves.Each) - len(stalls)
 	moves.StallP50, moves.StallP99, moves.StallMax = ranked(stalls, 0.5), ranked(stalls, 0.99), ranked(stalls, 1)
 	moves.FreezeMax = ranked(freezes, 1)
+	if outlasted > 0 {
+		r.note("%d moves outlasted the traffic: their stalls are the longest waits until it stopped", outlasted)
+	}
 	if cut > 0 {
 		r.note("the traffic stopped less than %v after the end of %d measured moves", afterMove, cut)
 	}
@@ -226,11 +247,11 @@ func probed(m Move, probes []Probe) bool {
 	return slices.ContainsFunc(probes, func(p Probe) bool { return p.Address == m.Address && slices.Contains(p.Orders, m.Ordered) })
 }
 
-// measured reports whether enough calls went to or from a service, all through its move, to show a stall.
-// Those that a move would have held up after the traffic stopped were never made.
+// measured reports whether enough calls went to or from a service, from the order until the end of its
+// move or of the traffic, to show a stall.
 func measured(plan *workload.Plan, m Move) bool {
 	service, _ := plan.Find(m.Address)
-	return m.Ended.D() < plan.Duration.D() && (m.Probed || plan.LeastRate(service, m.Ordered.D(), m.Ended.D()) >= measurableRate)
+	return m.Probed || plan.LeastRate(service, m.Ordered.D(), m.Ended.D()) >= measurableRate
 }
 
 // ranked returns a quantile by nearest rank, or nil if there are no values.
@@ -313,7 +334,7 @@ func (r *Report) AddControl(control *Report) error {
 	if r.Moves.StallP99 != nil && r.Moves.ControlP99 != nil {
 		r.Moves.AboveControl = new(*r.Moves.StallP99 - *r.Moves.ControlP99)
 	}
-	r.Control = &Control{control.Calls, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series}
+	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series}
 	for _, note := range control.Notes {
 		if !slices.Contains(r.Notes, note) {
 			r.note("in the control, %s", note)

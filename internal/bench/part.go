@@ -36,7 +36,8 @@ type Part struct {
 	Offered   int64           `json:"offered"`
 	Probed    int64           `json:"probed"`
 	Seconds   []Second        `json:"seconds"`
-	Last      time.Duration   `json:"last"` // when the last outcome came
+	Blocks    []Second        `json:"blocks"` // by block of traffic
+	Last      time.Duration   `json:"last"`   // when the last outcome came
 	Lateness  Histogram       `json:"lateness"`
 	Used      GeneratorUsage  `json:"used"`
 	Rounds    float64         `json:"rounds_per_second,omitempty"`
@@ -71,7 +72,7 @@ func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 	p := &Part{
 		Format: partFormat, Workload: g.Plan.Fingerprint(), Start: t.start, Share: &g.Share,
 		Control: g.ControlOf != nil, Autopilot: g.Autopilot, History: t.checker.Digest(),
-		Offered: t.offered.Load(), Probed: t.probed.Load(), Seconds: t.recorder.seconds, Last: t.recorder.last,
+		Offered: t.offered.Load(), Probed: t.probed.Load(), Seconds: t.recorder.seconds, Blocks: t.recorder.blocks, Last: t.recorder.last,
 		Lateness: t.lateness, Used: used, Rounds: g.RoundsPerSecond, Sample: t.recorder.sample,
 		Stalls: map[uint64]time.Duration{}, Refused: o.refused, NotOrdered: o.notOrdered,
 	}
@@ -111,7 +112,7 @@ func (g *Generator) moves(due map[uint64]time.Duration) (moves []Move) {
 		move := Move{
 			ID: m.Id, Order: m.Order, Address: m.Address, Class: g.Plan.Services[service].Class,
 			Source: int(m.Source), Destination: int(m.Destination), Phase: phaseName(m.Phase), Reason: m.AbortReason + m.WaitingFor,
-			Bytes: m.Bytes, Ordered: Seconds(ordered), Ended: Seconds(g.traffic.now()),
+			Bytes: m.Bytes, Slowed: m.Slowed, Ordered: Seconds(ordered), Ended: Seconds(g.traffic.now()),
 		}
 		if at, ok := ended(m); ok {
 			move.Ended = Seconds(max(at.Sub(start), ordered))

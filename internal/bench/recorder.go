@@ -33,6 +33,7 @@ type recorder struct {
 
 	mu      sync.Mutex
 	seconds []Second
+	blocks  []Second     // by block of traffic
 	peaks   []uint32     // microseconds, by slot and then column
 	trace   [][][]uint32 // chunks, by second
 	lately  Second       // by when the outcome came, for the live view
@@ -40,7 +41,7 @@ type recorder struct {
 	ends    outcomeTimes
 }
 
-// A Second is what became of the calls that fell due in one second.
+// A Second is what became of the calls that fell due in one second, or of those of one block of traffic.
 type Second struct {
 	Waits    Histogram `json:"waits"` // of those that were answered
 	Rejected int64     `json:"rejected,omitempty"`
@@ -61,7 +62,7 @@ func (s *Second) merge(other Second) {
 
 func newRecorder(plan *workload.Plan, share workload.Share, anyMayMove bool) *recorder {
 	seconds := int(plan.Duration.D()/time.Second) + 1
-	r := &recorder{seconds: make([]Second, seconds), trace: make([][][]uint32, seconds)}
+	r := &recorder{seconds: make([]Second, seconds), blocks: make([]Second, len(plan.Traffic)), trace: make([][][]uint32, seconds)}
 	for _, s := range plan.Services {
 		if anyMayMove || slices.ContainsFunc(plan.Moves, func(m workload.Moves) bool { return m.Class == s.Class }) {
 			r.column = append(r.column, int32(r.columns))
@@ -105,6 +106,7 @@ func (r *recorder) record(f *history.Flight, now time.Duration, t history.Tally)
 		return
 	}
 	r.seconds[f.Due/time.Second].add(wait, t)
+	r.blocks[f.Block].add(wait, t)
 	r.lately.add(wait, t)
 	r.last = max(r.last, now)
 	if float64(f.ID>>11)/(1<<53) < r.sample {

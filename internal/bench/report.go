@@ -17,6 +17,7 @@ type Report struct {
 	Faults     int      `json:"faults"`
 	Calls      Calls    `json:"calls"`
 	Moves      Moves    `json:"moves"`
+	Traffic    []Block  `json:"traffic"` // in the order of the workload's file
 
 	BystanderRatio *float64 `json:"bystander_p99_ratio"`
 	Relief         *Seconds `json:"relief_s"`
@@ -54,12 +55,23 @@ type Calls struct {
 	Rejects  map[string]int64 `json:"rejects_by_reason,omitempty"` // probes' too
 }
 
+// A Block is the figures of one block of traffic. Its waits are null if none of its calls was answered.
+type Block struct {
+	Offered  int64   `json:"offered"`
+	Answered int64   `json:"answered"`
+	Rejected int64   `json:"rejected"`
+	P50      *Millis `json:"p50_ms"`
+	P99      *Millis `json:"p99_ms"`
+	Max      *Millis `json:"max_ms"`
+}
+
 // Moves are the figures of all moves.
 type Moves struct {
 	Ordered      int     `json:"ordered"`
 	Done         int     `json:"done"`
 	Aborted      int     `json:"aborted"`
 	Refused      int     `json:"refused"`
+	Slowed       int     `json:"slowed"`
 	Bytes        int64   `json:"bytes"`
 	SlowestOrder Seconds `json:"slowest_order_s"`
 	StallP99     *Millis `json:"stall_p99_ms"`
@@ -91,6 +103,7 @@ type Move struct {
 	Committed   *Seconds `json:"committed_s"`
 	Ended       Seconds  `json:"ended_s"`
 	Freeze      *Millis  `json:"freeze_ms"` // by the source's own account
+	Slowed      bool     `json:"slowed"`    // it slowed its service at some time
 	Probed      bool     `json:"probed"`
 	Stall       *Millis  `json:"stall_ms"`
 	Control     *Millis  `json:"control_ms"`
@@ -157,6 +170,7 @@ type FaultReport struct {
 // same services in the same windows, and so show how much of the run's is noise.
 type Control struct {
 	Calls          Calls    `json:"calls"`
+	Traffic        []Block  `json:"traffic"`
 	BystanderRatio *float64 `json:"bystander_p99_ratio"`
 	Relief         *Seconds `json:"relief_s"`
 	CPUPerCall     *float64 `json:"cpu_us_per_call"`

@@ -109,6 +109,7 @@ func moveNotes(m *apiv1.Move) (notes phrases) {
 	notes.addIf(m.AbortReason != "", "%s", m.AbortReason)
 	notes.addIf(freeze != nil, "frozen for %s", durationText(freeze.AsDuration()))
 	if ended(m) {
+		notes.addIf(m.Slowed, "it slowed its service")
 		return notes
 	}
 	notes.addIf(m.Paused, "paused")

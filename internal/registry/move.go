@@ -255,8 +255,9 @@ func (r *Registry) now() *timestamppb.Timestamp {
 	return timestamppb.New(time.Unix(0, int64(r.env.Now)))
 }
 
-// gotOn starts a move's timeout afresh.
+// gotOn starts a move's timeout afresh, and remembers a slowdown beyond its end.
 func (r *Registry) gotOn(m *record.Move) {
 	m.Heard = r.state.Clock
+	m.View.Slowed = m.View.Slowed || m.View.Slowdown > 0
 	r.keep(m)
 }

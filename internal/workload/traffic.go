@@ -12,6 +12,7 @@ import (
 type Burst struct {
 	ID     uint64 // differs from that of every other burst
 	Due    time.Duration
+	Block  int // its place among the workload's blocks of traffic; 0 for a probe
 	Caller int // a service, or Client
 	Depth  int
 	Work   time.Duration // in each call
@@ -225,6 +226,7 @@ func (s *Source) Next(b *Burst) bool {
 		return false
 	}
 	s.flows[next].fill(b, s.heads[next], s.share)
+	b.Block = next
 	s.seek(next, s.heads[next].number+1)
 	return true
 }
