@@ -20,7 +20,7 @@ var floors = []string{
 	"host registry topology outcome",
 	"machine",
 	"stream sandbox store wal world",
-	"grid",
+	"grid limits",
 	"wire api sdk",
 }
 

@@ -16,18 +16,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/wal"
 	"meridian/internal/world"
-)
-
-// TickInterval is how often Tick is to be called, and so how often a leader sends heartbeats.
-const TickInterval = 50 * time.Millisecond
-
-const (
-	maxMessageBytes  = 1 << 20
-	maxInflight      = 256
-	maxInflightBytes = 8 << 20
-	transferTicks    = 10 // after which a hand-over that hasn't happened is given up
 )
 
 // Config is what a Node needs.
@@ -35,6 +26,7 @@ type Config struct {
 	Self     grid.NodeID
 	Replicas int
 	OldDisks int // tolerated when no majority of the replicas has stayed up
+	Limits   *limits.Consensus
 
 	Log   *wal.Log
 	World world.World
@@ -109,12 +101,13 @@ func New(c Config) (*Node, error) {
 	n := &Node{Config: c, peers: make([]peer, c.Replicas)}
 	state, _, _ := storage{n}.InitialState()
 	n.term, n.commit = state.GetTerm(), state.GetCommit()
+	messageBytes := c.Limits.MaxMessageBytes.Get()
 	var err error
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID: n.id(), Storage: storage{n}, Applied: n.commit, Logger: quiet{},
-		HeartbeatTick: 1, ElectionTick: transferTicks, PreVote: true, AsyncStorageWrites: true,
-		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
-		DisableProposalForwarding: true,
+		HeartbeatTick: 1, ElectionTick: c.Limits.TransferTicks.Get(), PreVote: true, AsyncStorageWrites: true,
+		MaxSizePerMsg: uint64(messageBytes), MaxInflightMsgs: c.Limits.MaxInflight.Get(),
+		MaxInflightBytes: uint64(max(c.Limits.MaxInflightBytes.Get(), messageBytes)), DisableProposalForwarding: true,
 	})
 	if err != nil {
 		return nil, err
@@ -122,7 +115,7 @@ func New(c Config) (*Node, error) {
 	base, _ := c.Log.Base()
 	n.trust.blank = base == 0 || c.Log.Damaged()
 	n.vote.ledAt = c.World.Elapsed()
-	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*rankGap
+	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*c.Limits.RankGap.Get()
 	n.Distrust()
 	return n, nil
 }
@@ -164,7 +157,7 @@ func (n *Node) Live(index int) bool {
 		return n.Trusted()
 	}
 	p := &n.peers[index]
-	return p.life != 0 && !p.recovering && n.World.Elapsed()-p.heardAt < electionTimeout
+	return p.life != 0 && !p.recovering && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
 // SetEager says whether followers should hear of each commit, and apply it, at once. Otherwise they hear
@@ -190,7 +183,7 @@ func (n *Node) FlushTime() time.Duration {
 // Propose appends an entry, and reports false if this node can't just now.
 func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 
-// Tick lets time pass.
+// Tick lets time pass. It is to be called every Limits.TickInterval.
 func (n *Node) Tick() {
 	if n.Leading() {
 		n.choosePrompt()

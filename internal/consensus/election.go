@@ -11,13 +11,6 @@ import (
 
 // Raft draws its election timeouts from a source that can't be seeded, so only leaders are ticked, and
 // the timers are here. Time only decides when to try: no timeout makes a wrong answer possible.
-const (
-	electionTimeout = 300 * time.Millisecond // of silence from the leader; also how long its lease on our vote lasts
-	electionSpread  = 150 * time.Millisecond
-	rankGap         = 15 * time.Millisecond  // between replicas that learn at the same moment that the leader is gone
-	vetoTime        = 150 * time.Millisecond // for a replica with a newer log to object, if we rely on OldDisks
-	quorumTimeout   = 2 * electionTimeout    // of silence from its followers, after which a leader steps down
-)
 
 type election struct {
 	at           time.Duration // when to campaign next
@@ -45,11 +38,11 @@ type grant struct {
 
 func (n *Node) heardLeader() {
 	n.vote.ledAt, n.vote.leased = n.World.Elapsed(), true
-	n.postpone(electionTimeout)
+	n.postpone()
 }
 
-func (n *Node) postpone(least time.Duration) {
-	n.vote.at = n.World.Elapsed() + least + time.Duration(n.World.Random()%uint64(electionSpread))
+func (n *Node) postpone() {
+	n.vote.at = n.World.Elapsed() + n.Limits.ElectionTimeout.Get() + time.Duration(n.World.Random()%uint64(n.Limits.ElectionSpread.Use()))
 }
 
 // Lost takes the hint that a peer's connection broke. If it led, there is no need to wait out the timeout.
@@ -57,11 +50,11 @@ func (n *Node) Lost(index int) {
 	if index >= n.Replicas {
 		return
 	}
-	n.peers[index].heardAt -= electionTimeout
+	n.peers[index].heardAt -= n.Limits.ElectionTimeout.Get()
 	if n.lead != voterID(index) || n.Leading() {
 		return
 	}
-	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * rankGap
+	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * n.Limits.RankGap.Use()
 	n.vote.leased, n.vote.at = false, n.World.Elapsed()+wait
 	n.Lane.After(wait, func() {
 		n.maybeCampaign()
@@ -75,10 +68,11 @@ func (n *Node) maybeCampaign() {
 		return
 	}
 	// One that would be slow to serve lets the others go first. It still tries: its log may be the newest.
-	if slow := !n.trust.fit || n.trust.lag > caughtUpEntries; slow && now < n.vote.ledAt+2*electionTimeout+electionSpread {
+	slow := !n.trust.fit || n.Limits.CaughtUpEntries.Exceeded(n.trust.lag)
+	if slow && now < n.vote.ledAt+2*n.Limits.ElectionTimeout.Get()+n.Limits.ElectionSpread.Get() {
 		return
 	}
-	n.postpone(electionTimeout)
+	n.postpone()
 	n.vote.round = round{}
 	if n.Log.Last() == 0 { // an empty disk never founds a group
 		_ = n.raft.ForgetLeader()
@@ -90,7 +84,7 @@ func (n *Node) maybeCampaign() {
 
 func (n *Node) onVoteRequest(from int, m *pb.Message) {
 	handOver := len(m.Context) > 0
-	if !handOver && (n.Leading() || n.vote.leased && n.World.Elapsed()-n.vote.ledAt < electionTimeout) {
+	if !handOver && (n.Leading() || n.vote.leased && !n.Limits.ElectionTimeout.Reached(n.World.Elapsed()-n.vote.ledAt)) {
 		n.transmit(from, nil)
 		return
 	}
@@ -106,7 +100,7 @@ func (n *Node) onVoteRequest(from int, m *pb.Message) {
 	lastTerm, _ := n.Log.Term(last)
 	upToDate := m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last
 	if m.GetTerm() > status.GetTerm() && upToDate {
-		n.vote.at = max(n.vote.at, n.World.Elapsed()+electionSpread) // don't split the vote that we are about to give
+		n.vote.at = max(n.vote.at, n.World.Elapsed()+n.Limits.ElectionSpread.Get()) // don't split the vote that we are about to give
 	}
 	n.step(m)
 }
@@ -152,7 +146,7 @@ func (n *Node) countVotes() {
 		}
 	}
 	now := n.World.Elapsed()
-	waited := now-since >= patience && !v.vetoed && (v.round.kind == pb.MsgVoteResp || now-v.begunAt >= vetoTime)
+	waited := n.Limits.Patience.Reached(now-since) && !v.vetoed && (v.round.kind == pb.MsgVoteResp || n.Limits.VetoTime.Reached(now-v.begunAt))
 	if !n.enough(voters, waited) {
 		return
 	}
@@ -161,7 +155,7 @@ func (n *Node) countVotes() {
 		n.Event("relied on old disks being few")
 	}
 	v.round = round{}
-	n.postpone(electionTimeout)
+	n.postpone()
 	for _, g := range v.grants {
 		if g.message != nil {
 			n.step(g.message)
@@ -173,12 +167,12 @@ func (n *Node) countVotes() {
 func (n *Node) checkQuorum() {
 	now, heard := n.World.Elapsed(), 1
 	for _, p := range n.others {
-		if now-max(p.heardAt, n.vote.tookOfficeAt) < quorumTimeout {
+		if now-max(p.heardAt, n.vote.tookOfficeAt) < 2*n.Limits.ElectionTimeout.Get() {
 			heard++
 		}
 	}
 	n.vote.ledAt, n.vote.leased = now, false
-	n.postpone(electionTimeout)
+	n.postpone()
 	if heard >= grid.Majority(n.Replicas) {
 		return
 	}

@@ -30,7 +30,7 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if base, _ := s.Log.Base(); lo <= base {
 		return nil, raft.ErrCompacted
 	}
-	stored, err := s.Log.Entries(lo, hi, int(min(maxSize, maxInflightBytes)))
+	stored, err := s.Log.Entries(lo, hi, int(min(maxSize, uint64(s.Limits.MaxInflightBytes.Get()))))
 	if err != nil {
 		s.Failed(err)
 		return nil, raft.ErrCompacted // the one error that raft survives

@@ -3,7 +3,6 @@ package consensus
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -14,14 +13,9 @@ import (
 // are waited for. So a busy leader sends each entry at once to a few followers, the prompt ones, and to
 // the rest in batches. To Raft that is a slow link, so it can cost time and nothing else. When commits fall
 // behind, everyone is sent everything, and a prompt follower that has dawdled changes places with another.
-const (
-	spareFollowers = 1 // prompt ones beyond what a commit needs, so that one hiccup costs nothing
-	batchInterval  = 20 * time.Millisecond
-	batchBytes     = 256 << 10
-	batchEntries   = 64
-	hedgeEntries   = 3 // uncommitted, at which no follower's entries are held back
-	busyEntries    = 5 // in a tick
-)
+
+// spareFollowers is the number of prompt followers beyond what a commit needs, so that one hiccup costs nothing.
+const spareFollowers = 1
 
 // thrift is a leader's record of this.
 type thrift struct {
@@ -56,7 +50,7 @@ func (n *Node) choosePrompt() {
 		order = append(order, p)
 	}
 	slices.SortStableFunc(order, func(a, b *peer) int { return cmp.Compare(a.dawdledAt, b.dawdledAt) })
-	t.busy, t.last, t.commit = n.Log.Last() >= t.last+busyEntries, n.Log.Last(), n.commit
+	t.busy, t.last, t.commit = n.Limits.BusyEntries.Reached(max(n.Log.Last(), t.last)-t.last), n.Log.Last(), n.commit
 	for rank, p := range order {
 		p.batched = t.busy && rank >= grid.Majority(n.Replicas)-1+spareFollowers
 	}
@@ -91,8 +85,8 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 }
 
 func (n *Node) mayBatch(p *peer) bool {
-	return p.batched && p.flowing && !n.eager && p.heldBytes < batchBytes && len(p.held.GetEntries()) < batchEntries &&
-		n.Log.Last() < n.commit+hedgeEntries
+	return p.batched && p.flowing && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
+		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.Limits.HedgeEntries.Reached(n.Log.Last()-n.commit)
 }
 
 func entryBytes(m *pb.Message) (bytes int) {
@@ -107,7 +101,7 @@ func (n *Node) releaseLater() {
 		return
 	}
 	n.thrift.waiting = true
-	n.Lane.After(batchInterval, func() {
+	n.Lane.After(n.Limits.BatchInterval.Use(), func() {
 		n.thrift.waiting = false
 		for i, p := range n.others {
 			if len(p.held.GetEntries()) > 0 {

@@ -34,14 +34,6 @@ import (
 // The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
 // argument for a cold start, and adds membership changes that can themselves be forgotten.
 
-const (
-	// patience is how long a group waits for more replicas before it relies on OldDisks.
-	patience  = 2 * time.Second
-	vouchTime = 30 * time.Second
-	// caughtUpEntries is how far a replica's state may trail its log for it to count as caught up.
-	caughtUpEntries = 256
-)
-
 // A standing is what a replica says of itself in every message.
 type standing struct {
 	life       uint64
@@ -96,7 +88,7 @@ func (n *Node) enough(q quorum, waited bool) bool {
 func (n *Node) Trusted() bool { return !n.trust.recovering }
 
 // Vouch takes the operator's word that no disk is old, for long enough to get the group going.
-func (n *Node) Vouch() { n.trust.vouchedUntil = n.World.Elapsed() + vouchTime }
+func (n *Node) Vouch() { n.trust.vouchedUntil = n.World.Elapsed() + n.Limits.VouchTime.Use() }
 
 // Distrust begins a new life. It is for a replica that has lost its state.
 func (n *Node) Distrust() {
@@ -120,7 +112,7 @@ func (n *Node) SetState(applied uint64, fit bool) {
 		t.admitted = true
 	}
 	switch {
-	case !t.recovering || !t.admitted || applied == 0 || t.lag > caughtUpEntries:
+	case !t.recovering || !t.admitted || applied == 0 || n.Limits.CaughtUpEntries.Exceeded(t.lag):
 	case n.Log.Damaged():
 		// Until the disk says so too, a crash would make it a bad disk again, after others had counted on it.
 		n.Log.Healed()
@@ -269,7 +261,7 @@ func (n *Node) prove(fence uint64, since time.Duration) {
 			holders.add(p.standing)
 		}
 	}
-	if n.enough(holders, n.vote.waited || n.World.Elapsed()-since >= patience) {
+	if n.enough(holders, n.vote.waited || n.Limits.Patience.Reached(n.World.Elapsed()-since)) {
 		t.proven = fence
 	}
 }
@@ -285,7 +277,7 @@ func (n *Node) WaitingFor() string {
 	var present quorum
 	present.add(n.trust.standing)
 	for _, p := range n.others {
-		if p.life != 0 && n.World.Elapsed()-p.heardAt < 4*electionTimeout {
+		if p.life != 0 && n.World.Elapsed()-p.heardAt < 4*n.Limits.ElectionTimeout.Get() {
 			present.add(p.standing)
 		}
 	}

@@ -42,7 +42,7 @@ func (h *Host) onExpect(m *control.Expect) {
 		reserved += a.bytes
 	}
 	// A quarter more, for compactions and for what the service writes meanwhile.
-	if reserved+reserved/4+minFreeBytes > h.freeBytes {
+	if reserved+reserved/4+h.limits.MinFreeBytes.Get() > h.freeBytes {
 		h.env.Note("destination full")
 		h.giveUp(move, fmt.Sprintf("group %v has only %d MiB of disk free", h.env.Group, h.freeBytes>>20))
 		return

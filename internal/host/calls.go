@@ -29,10 +29,21 @@ func (w *crew) hasRoom(s *service, to grid.ServiceID, sent tally) bool {
 	c, _ := s.callees.get(calleeID(to))
 	r := &w.host.rows[to]
 	total := s.pending.len() + sent.calls
-	return c.calls+sent.calls < maxCallsToOne && c.bytes+sent.bytes < maxBytesToOne &&
-		r.owed.calls < maxGroupCallsToOne && r.owed.bytes < maxGroupBytesToOne &&
-		w.env.Streams.Backlog(r.Owner) < w.host.limits.BacklogBytes && w.host.freeBytes >= reserveBytes &&
-		(total < manyCalls || total < maxCalls && c.calls < fewCalls && w.env.Streams.Waited(r.Owner) < stalled)
+	l := w.limits
+	switch {
+	case l.MaxCallsToOne.Reached(c.calls + sent.calls), l.MaxBytesToOne.Reached(c.bytes + sent.bytes),
+		l.MaxGroupCallsToOne.Reached(r.owed.calls), l.MaxGroupBytesToOne.Reached(r.owed.bytes),
+		l.BacklogBytes.Reached(w.env.Streams.Backlog(r.Owner)), l.ReserveBytes.Undercut(w.host.freeBytes):
+		return false
+	case l.ManyCalls.Reached(total):
+		return !l.MaxCalls.Reached(total) && !l.FewCalls.Reached(c.calls) && !w.stalled(r.Owner)
+	}
+	return true
+}
+
+// stalled reports whether a group has long acknowledged nothing.
+func (w *crew) stalled(group grid.GroupID) bool {
+	return w.limits.Stalled.Reached(w.env.Streams.Waited(group))
 }
 
 // call sends a call whose handler has succeeded.
@@ -44,7 +55,7 @@ func (w *crew) call(s *service, p pendingCall, method, body []byte) {
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
 	w.send(&m)
-	if w.env.Streams.Waited(w.host.rows[p.callee].Owner) >= stalled {
+	if w.stalled(w.host.rows[p.callee].Owner) {
 		s.window++
 	}
 }
@@ -93,7 +104,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 			return 0
 		}
 	}
-	askAt := s.clock.Add(w.host.limits.ForgetAfter)
+	askAt := s.clock.Add(w.limits.ForgetAfter.Get())
 	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: askAt})
 	s.sweepBy(askAt)
 	if len(s.early) > 0 {

@@ -24,17 +24,11 @@ type outcome struct {
 // deferred is the status of a call that has run, and whose reply has been put off.
 const deferred grid.Status = 15
 
-// heldOutcomeBytes is the size up to which an outcome waits in memory for a checkpoint, which it will
-// usually not live to see.
-const heldOutcomeBytes = 1024
-
 // A hold is the attempts at one call that came before a lower number.
 type hold struct {
 	until    grid.Time
 	attempts [][]byte
 }
-
-const maxHeldAttempts = 8
 
 func (a clientCallID) compare(b clientCallID) int {
 	return cmp.Or(a.session.compare(b.session), cmp.Compare(a.number, b.number))
@@ -58,27 +52,27 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	if c.Decode(message) != nil {
 		return 0
 	}
-	id := clientCallID{sessionID(c.Session), c.Number}
+	id, lifetimes := clientCallID{sessionID(c.Session), c.Number}, &w.env.Limits.Client
 	known, exists := s.sessions.get(id.session)
 	switch {
 	case c.Number <= known.dropped:
 		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
 		w.answerAgain(s, id, c.Gateway)
-	case c.FirstSent < s.clock.Add(-grid.OutcomeLife):
+	case lifetimes.OutcomeLife.Exceeded(s.clock.Sub(c.FirstSent)):
 		w.env.Note("expired resend")
 		w.refuse(message, grid.Expired)
-	case c.FirstSent > s.clock.Add(grid.MaxStampLead):
+	case lifetimes.MaxStampLead.Exceeded(c.FirstSent.Sub(s.clock)):
 		w.refuse(message, grid.BadStamp)
 	case c.Number > known.ran+1:
 		w.env.Note("early client call")
-		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(grid.MaxGapWait))
+		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(lifetimes.MaxGapWait.Get()))
 		s.sweepBy(s.earlyClients[id].until)
 	default:
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		}
-		if s.savedBytes < maxSavedBytes && (exists || s.sessions.len() < maxSessions) {
+		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || !w.limits.MaxSessions.Reached(s.sessions.len())) {
 			return w.runClientCall(s, &c, known)
 		}
 		if exists {
@@ -93,7 +87,7 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	id := sessionID(c.Session)
 	known.latest = max(known.latest, c.FirstSent, s.clock)
 	if known.ran == known.dropped {
-		known.checkAt = known.latest.Add(grid.OutcomeLife)
+		known.checkAt = known.latest.Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.sweepBy(known.checkAt)
 	}
 	known.ran++
@@ -118,7 +112,7 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 		held = &hold{until: until}
 		s.earlyClients[id] = held
 	}
-	if len(held.attempts) == maxHeldAttempts {
+	if w.limits.MaxHeldAttempts.Reached(len(held.attempts)) {
 		w.refuse(message, grid.Busy)
 		return
 	}
@@ -153,7 +147,7 @@ func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []
 	id := clientCallID{to.session, to.number}
 	o := outcome{status: status, route: w.host.rows[s.id].Route, body: body}
 	if known, ok := s.sessions.get(id.session); ok && id.number > known.dropped {
-		o.expires = max(known.latest, s.clock).Add(grid.OutcomeLife)
+		o.expires = max(known.latest, s.clock).Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.saveOutcome(id, o)
 	}
 	if status != deferred {
@@ -195,7 +189,7 @@ func (s *service) saveOutcome(id clientCallID, o outcome) {
 	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
 	value = append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
 	s.savedBytes += int64(len(value))
-	if s.leaving != nil || len(value) > heldOutcomeBytes {
+	if s.leaving != nil || s.crew.limits.HeldOutcomeBytes.Exceeded(len(value)) {
 		s.crew.key = id.appendKey(s.crew.key[:0])
 		s.write(s.crew.key, value, store.Sum{})
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -19,9 +20,10 @@ import (
 // is over, and the crews are then merged in a fixed order. So it makes no difference whether they ran side
 // by side or in any order, and each replica chooses for itself: a leader for speed, a follower for economy.
 type crew struct {
-	host  *Host
-	env   *machine.Env
-	store *store.Store
+	host   *Host
+	env    *machine.Env
+	limits *limits.Host
+	store  *store.Store
 
 	turns         queue[*service]
 	resting       []*service // until the next entry: slowed by their moves, or with only their lobbies left

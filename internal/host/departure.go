@@ -85,7 +85,7 @@ func (h *Host) begin(d *departure) (records int) {
 	s := d.service
 	s.save()
 	d.stage, d.began, d.lookAt = copying, h.env.Index, h.env.Now
-	small := s.sum.Bytes <= h.limits.SmallBytes
+	small := !h.limits.SmallBytes.Exceeded(s.sum.Bytes)
 	if small {
 		d.began = 0 // nobody will read its space
 		h.env.Store.Scan(s.space, nil, nil, func(key, _ []byte) bool {
@@ -149,7 +149,7 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 			d.credit = 0 // if slowed, it gets one message in each entry
 			continue
 		}
-		if h.env.Streams.Backlog(d.destination) >= h.limits.WindowBytes {
+		if h.limits.WindowBytes.Reached(h.env.Streams.Backlog(d.destination)) {
 			continue
 		}
 		// The freeze ends only when both have answered, so it starts only if both have lately been heard.

@@ -39,7 +39,7 @@ type handler struct {
 	key     []byte
 	undo    []undo
 	grown   store.Sum
-	spent   int // toward maxEffectBytes
+	spent   int // toward MaxEffectBytes
 	calls   []stagedCall
 	sent    tally
 	replies []stagedReply
@@ -156,7 +156,7 @@ func (t *handler) commit() {
 func (t *handler) commitTicket() {
 	s := t.service
 	s.lastTicket++
-	deadline := s.clock.Add(grid.MaxReplyWait)
+	deadline := s.clock.Add(s.crew.env.Limits.Client.MaxReplyWait.Get())
 	s.tickets.put(s, t.ticket, ticket{*t.asker, deadline})
 	s.sweepBy(deadline)
 	if t.asker.service == 0 {
@@ -211,11 +211,11 @@ func (t *handler) change(key, value []byte, present bool) error {
 	}
 	grown := t.grown.Plus(delta)
 	switch t.spent += len(value); {
-	case t.spent > maxEffectBytes:
+	case w.limits.MaxEffectBytes.Exceeded(t.spent):
 		return errTooMuch
-	case grown.Bytes > 0 && s.data.Bytes+grown.Bytes > w.host.limits.StoredBytes:
+	case grown.Bytes > 0 && w.limits.StoredBytes.Exceeded(s.data.Bytes+grown.Bytes):
 		return errStoreFull
-	case grown.Bytes > 0 && w.host.freeBytes < minFreeBytes && t.message.Kind != sandbox.KindOutcome:
+	case grown.Bytes > 0 && w.limits.MinFreeBytes.Undercut(w.host.freeBytes) && t.message.Kind != sandbox.KindOutcome:
 		// A call is rejected and a timer put off. An outcome comes only once, so it may use the reserve.
 		w.env.Note("disk full")
 		return errDiskFull
@@ -256,9 +256,9 @@ func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
 	switch {
 	case !known:
 		return sandbox.ErrUnknownAddress
-	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || len(onOutcome)+len(context) > maxNoteBytes:
+	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(len(onOutcome)+len(context)):
 		return sandbox.ErrTooLarge
-	case len(t.calls) == maxEffects || t.spent+len(body) > maxEffectBytes || !w.hasRoom(t.service, to, t.sent):
+	case t.full(len(t.calls), body) || !w.hasRoom(t.service, to, t.sent):
 		w.env.Note("no room for a call")
 		return sandbox.ErrNoRoom
 	}
@@ -271,17 +271,23 @@ func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
 	return nil
 }
 
+// full reports whether the handler, having made this many calls or replies, may not make one more with this body.
+func (t *handler) full(made int, body []byte) bool {
+	l := t.service.crew.limits
+	return l.MaxEffects.Reached(made) || l.MaxEffectBytes.Exceeded(t.spent+len(body))
+}
+
 // roomForReply keeps large replies from piling up toward a group that is down, or in a mailbox here.
 func (t *handler) roomForReply(to *asker, body []byte) bool {
-	if len(body) <= smallReplyBytes || to.service == 0 {
+	w := t.service.crew
+	if to.service == 0 || !w.limits.SmallReplyBytes.Exceeded(len(body)) {
 		return true
 	}
-	w := t.service.crew
 	r := &w.host.rows[to.service]
 	if r.service != nil {
 		return !slices.Contains(w.host.swamped, r.service)
 	}
-	return w.env.Streams.Backlog(r.Owner) < 2*w.host.limits.BacklogBytes
+	return w.env.Streams.Backlog(r.Owner) < 2*w.limits.BacklogBytes.Get()
 }
 
 func (t *handler) Reply(body []byte) error {
@@ -293,7 +299,7 @@ func (t *handler) Reply(body []byte) error {
 }
 
 func (t *handler) Defer() (uint64, error) {
-	if t.asker == nil || t.service.tickets.len() >= maxTickets {
+	if t.asker == nil || t.service.crew.limits.MaxTickets.Reached(t.service.tickets.len()) {
 		return 0, errTickets
 	}
 	t.ticket = ticketID(t.service.lastTicket + 1)
@@ -309,7 +315,7 @@ func (t *handler) ReplyTo(number uint64, body []byte) error {
 	switch {
 	case !ok || slices.ContainsFunc(t.replies, func(r stagedReply) bool { return r.ticket == id }):
 		return sandbox.ErrNoTicket
-	case len(t.replies) == maxEffects || t.spent+len(body) > maxEffectBytes || !t.roomForReply(&waiting.asker, body):
+	case t.full(len(t.replies), body) || !t.roomForReply(&waiting.asker, body):
 		return sandbox.ErrNoRoom
 	}
 	t.replies = append(t.replies, stagedReply{id, t.keep(body)})
@@ -318,7 +324,8 @@ func (t *handler) ReplyTo(number uint64, body []byte) error {
 
 func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
 	_, replaces := t.service.timers.get(timerName(name))
-	if len(name)+len(method)+len(body) > maxTimerBytes || !replaces && t.service.timers.len()+len(t.timers) >= maxTimers {
+	l := t.service.crew.limits
+	if l.MaxTimerBytes.Exceeded(len(name)+len(method)+len(body)) || !replaces && l.MaxTimers.Reached(t.service.timers.len()+len(t.timers)) {
 		return errTimers
 	}
 	// A timer fires in a later entry at the earliest, so one that sets itself again can't use up this one.
@@ -331,7 +338,7 @@ func (t *handler) CancelTimer(name []byte) error {
 }
 
 func (t *handler) stageTimer(staged stagedTimer) error {
-	if len(t.timers) == maxEffects {
+	if t.service.crew.limits.MaxEffects.Reached(len(t.timers)) {
 		return errTooMuch
 	}
 	t.timers = append(t.timers, staged)

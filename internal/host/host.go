@@ -18,6 +18,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -44,7 +45,7 @@ func scatter(sp store.SpaceID) store.SpaceID {
 // A Host is a machine.Logic.
 type Host struct {
 	env    *machine.Env
-	limits Limits
+	limits *limits.Host
 
 	version uint64
 	rows    []row // by ServiceID
@@ -126,7 +127,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 		}
 	}
 	h.ringAlarms()
-	wake := h.takeTurns(max(DefaultWork.Microseconds(), int64(facts.GetWorkMicros())) * sandbox.FuelPerMicrosecond)
+	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
 	h.merge(h.desk())
 	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm())
 }

@@ -14,11 +14,14 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
+
+var defaults = limits.Default()
 
 // Moves and faults are told as stories in package sim. These tests put one group under a glass, and play
 // everyone else.
@@ -56,8 +59,8 @@ func newBench(t testing.TB) *bench {
 
 func (g *bench) open() {
 	var err error
-	g.machine, err = machine.Open(0, g.store, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
-		g.host, err = Load(env, saved, Limits{}, func([]byte) (sandbox.Program, error) { return g, nil })
+	g.machine, err = machine.Open(0, g.store, &defaults.Shared, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
+		g.host, err = Load(env, saved, func([]byte) (sandbox.Program, error) { return g, nil })
 		return g.host, err
 	})
 	if err != nil {
@@ -281,12 +284,12 @@ func TestADeletedServiceStillKnowsWhatRan(t *testing.T) {
 func TestATimerThatAFullDiskPutsOffIsNotOvertaken(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "arm")
-	g.host.freeBytes = minFreeBytes - 1
+	g.host.freeBytes = defaults.Host.MinFreeBytes.Get() - 1
 	g.wait(time.Millisecond)
 	g.restart()
 	g.wait(time.Minute)
 	g.expect(g.ran, "[a:1]")
-	g.host.freeBytes = minFreeBytes
+	g.host.freeBytes = defaults.Host.MinFreeBytes.Get()
 	g.wait(time.Minute)
 	g.expect(g.ran, "[a:1 a:a longer value]")
 }
@@ -325,7 +328,7 @@ func TestLongHandlersGetNoMoreThanTheirShareFromAnotherCrew(t *testing.T) {
 func withTwoInTheLobby(t *testing.T) *bench {
 	g := newBench(t)
 	g.flood(b)
-	g.wait(behindAfter)
+	g.wait(defaults.Host.BehindAfter.Get())
 	g.expect(g.client(1, g.now, "ask"), "1 replied")
 	g.expect(g.client(2, g.now, "set"), "")
 	g.expect(g.client(3, g.now, "set"), "")
@@ -348,7 +351,7 @@ func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
 
 func TestAFullWindowStillLetsAClientInEachSecond(t *testing.T) {
 	g := withTwoInTheLobby(t)
-	g.wait(windowLife)
+	g.wait(defaults.Host.WindowLife.Get())
 	g.expect(g.told(), "2 replied 1")
 }
 
@@ -356,7 +359,7 @@ func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testi
 	g := newBench(t)
 	g.client(1, g.now, "set")
 	g.flood(b)
-	g.wait(stalled) // and group 1 has acknowledged nothing
+	g.wait(defaults.Host.Stalled.Get()) // and group 1 has acknowledged nothing
 	for n := uint64(2); n < 20; n++ {
 		g.expect(g.client(n, g.now, "ask"), fmt.Sprint(n, " replied ", n-1))
 	}
@@ -398,7 +401,7 @@ func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "flood")
 	for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
-		if g.host.waitingBytes() > maxWaitingBytes {
+		if g.host.waitingBytes() > defaults.Host.MaxWaitingBytes.Get() {
 			t.Fatalf("one call has left %d MiB waiting", g.host.waitingBytes()>>20)
 		}
 	}
@@ -419,12 +422,12 @@ func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
 		}
 		return fmt.Sprint(got.Number, got.Status, len(got.Body))
 	}
-	for s.mailBytes < maxRepliesBytes {
+	for s.mailBytes < defaults.Host.MaxRepliesBytes.Get() {
 		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
 	}
 	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
-	g.expect(deliver(grid.Replied, smallReplyBytes/2), fmt.Sprint(7, grid.Replied, smallReplyBytes/2))
-	g.expect(deliver(grid.Rejected, 2*smallReplyBytes), fmt.Sprint(7, grid.Rejected, 2*smallReplyBytes))
+	g.expect(deliver(grid.Replied, defaults.Host.SmallReplyBytes.Get()/2), fmt.Sprint(7, grid.Replied, defaults.Host.SmallReplyBytes.Get()/2))
+	g.expect(deliver(grid.Rejected, 2*defaults.Host.SmallReplyBytes.Get()), fmt.Sprint(7, grid.Rejected, 2*defaults.Host.SmallReplyBytes.Get()))
 }
 
 func TestOnlyTheRegistryChangesTheTable(t *testing.T) {
@@ -492,7 +495,7 @@ func FuzzLoad(f *testing.F) {
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 2, Destination: 1}}}).Encode())
 	f.Add(g.host.Save())
 	f.Fuzz(func(t *testing.T, saved []byte) {
-		_, _ = Load(&machine.Env{Store: g.store}, saved, Limits{}, nil)
+		_, _ = Load(&machine.Env{Store: g.store, Limits: &defaults.Shared}, saved, nil)
 	})
 }
 

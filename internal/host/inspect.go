@@ -138,7 +138,7 @@ func (h *Host) stuck() (reasons []string) {
 			reasons = append(reasons, name+" won't freeze until the registry answers")
 		}
 	}
-	if h.freeBytes < minFreeBytes {
+	if h.limits.MinFreeBytes.Undercut(h.freeBytes) {
 		reasons = append(reasons, errDiskFull.Error())
 	}
 	return reasons

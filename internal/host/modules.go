@@ -17,11 +17,8 @@ import (
 
 type moduleHash = [sha256.Size]byte
 
-const (
-	modulePartBytes = 256 << 10 // a module is stored in parts, so that none is a giant in the cache
-	maxPrograms     = 96        // instances kept; others are loaded again when needed
-	maxLoans        = 8         // that a crew holds at once
-)
+// modulePartBytes is the size of the parts that a module is stored in, so that none is a giant in the cache.
+const modulePartBytes = 256 << 10
 
 func readModuleHash(r *wire.Reader) (hash moduleHash) {
 	copy(hash[:], r.Bytes())
@@ -86,7 +83,7 @@ func (h *Host) Warm(hash [sha256.Size]byte, p sandbox.Program) {
 	pool := &h.programs
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if pool.count >= maxPrograms {
+	if h.limits.MaxPrograms.Reached(pool.count) {
 		pool.evict()
 	}
 	pool.idle[hash], pool.count = append(pool.idle[hash], p), pool.count+1
@@ -121,7 +118,7 @@ func (w *crew) program(hash *moduleHash) (sandbox.Program, error) {
 			return w.loans[i].program, nil
 		}
 	}
-	if len(w.loans) == maxLoans {
+	if w.limits.MaxLoans.Reached(len(w.loans)) {
 		w.returnPrograms()
 	}
 	p, err := w.host.lend(*hash)

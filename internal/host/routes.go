@@ -44,7 +44,7 @@ func (h *Host) Deliver(message []byte) {
 	} else if sender := wire.Read(rest); !h.knowsSender(grid.ServiceID(sender.Uint()), message) {
 		return
 	}
-	if kind == grid.KindOutcome && len(message) > smallReplyBytes && r.service.mailBytes >= maxRepliesBytes {
+	if kind == grid.KindOutcome && h.limits.SmallReplyBytes.Exceeded(len(message)) && h.limits.MaxRepliesBytes.Reached(r.service.mailBytes) {
 		message = withoutReply(message)
 	}
 	h.post(r.service, message)
@@ -70,7 +70,8 @@ func (h *Host) knowsSender(from grid.ServiceID, message []byte) bool {
 }
 
 func (h *Host) crowded(messages, bytes int) bool {
-	return messages >= maxMailboxMessages || bytes >= maxMailboxBytes || h.waitingBytes() >= maxWaitingBytes
+	l := h.limits
+	return l.MaxMailboxMessages.Reached(messages) || l.MaxMailboxBytes.Reached(bytes) || l.MaxWaitingBytes.Reached(h.waitingBytes())
 }
 
 func (h *Host) waitingBytes() int {

@@ -17,13 +17,10 @@ import (
 
 const savedFormat = 2
 
-// tidyRecords is about how many records one call of Tidy reads: a few hundred microseconds' worth.
-const tidyRecords = 1024
-
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
 func (h *Host) Tidy() (done bool) {
-	for records := 0; records < tidyRecords; h.tidied++ {
+	for records := 0; !h.limits.TidyRecords.Reached(records); h.tidied++ {
 		if h.tidied >= len(h.rows) {
 			h.tidied = 0
 			return true
@@ -62,9 +59,9 @@ func (h *Host) Save() []byte {
 }
 
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
-func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sandbox.Program, error)) (*Host, error) {
+func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: limits.withDefaults(), freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
+		env: env, limits: &env.Limits.Host, freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
 		alarms:     btree.NewBTreeGOptions(alarm.before, btree.Options{NoLocks: true}),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
@@ -72,7 +69,7 @@ func Load(env *machine.Env, saved []byte, limits Limits, load func([]byte) (sand
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, idle: map[moduleHash][]sandbox.Program{}},
 	}
 	for i := range h.crews {
-		h.crews[i] = &crew{host: h, env: env, store: env.Store}
+		h.crews[i] = &crew{host: h, env: env, limits: h.limits, store: env.Store}
 	}
 	if saved == nil {
 		return h, nil

@@ -4,22 +4,17 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/sandbox"
-)
-
-const (
-	sweepGrain = 100 * time.Millisecond // sweeps share entries, so an idle group makes few
-	sweepRest  = 2 * time.Second        // between the sweeps of one service, each of which reads all its records
-	sweepItems = 1024                   // of one kind that a sweep deals with, before it lets calls run
 )
 
 // sweepBy has the service swept at about this time, if not sooner.
 func (s *service) sweepBy(at grid.Time) {
 	if at < s.sweepAt {
-		s.sweepAt = min(s.sweepAt, at-at%grid.Time(sweepGrain)+grid.Time(sweepGrain))
+		grain := grid.Time(s.crew.limits.SweepGrain.Use())
+		s.sweepAt = min(s.sweepAt, at-at%grain+grain)
 	}
 }
 
@@ -29,16 +24,16 @@ func (w *crew) sweep(s *service) int64 {
 	next := min(w.expireTickets(s, s.clock), w.expireHolds(s), w.askToForget(s), w.expireSessions(s))
 	s.sweepAt = grid.Never
 	if next > s.clock {
-		next = max(next, s.clock.Add(sweepRest))
+		next = max(next, s.clock.Add(w.limits.SweepRest.Use()))
 	}
 	s.sweepBy(max(next, s.clock))
 	return int64(read) * sandbox.FuelPerMicrosecond / 16
 }
 
 // some bounds a sweep's work. If any is left over, the next sweep is due at once.
-func some[K any](keys []K, next grid.Time) ([]K, grid.Time) {
-	if len(keys) > sweepItems {
-		return keys[:sweepItems], 0
+func some[K any](l *limits.Host, keys []K, next grid.Time) ([]K, grid.Time) {
+	if l.SweepItems.Exceeded(len(keys)) {
+		return keys[:l.SweepItems.Get()], 0
 	}
 	return keys, next
 }
@@ -49,6 +44,7 @@ func (w *crew) expireTickets(s *service, by grid.Time) grid.Time {
 	ids, next := s.tickets.due(by, func(t ticket) grid.Time { return t.deadline }, cmp.Compare)
 	for _, id := range ids {
 		w.env.Note("no reply")
+		w.env.Limits.Client.MaxReplyWait.Use()
 		w.redeem(s, id, grid.NoReply, nil)
 	}
 	return next
@@ -72,6 +68,7 @@ func (w *crew) expireHolds(s *service) grid.Time {
 			next = min(next, held.until)
 			continue
 		}
+		w.env.Limits.Client.MaxGapWait.Use()
 		status := grid.UnknownSession
 		if _, ok := s.sessions.get(id.session); ok {
 			status = grid.Gap
@@ -88,14 +85,15 @@ func (w *crew) expireHolds(s *service) grid.Time {
 // askToForget asks idle callers for their consent. Without it a record can't go: a call on its way may
 // name the last one that ran.
 func (w *crew) askToForget(s *service) grid.Time {
-	ids, next := some(s.callers.due(s.clock, func(c caller) grid.Time { return c.askAt }, cmp.Compare))
+	ids, next := s.callers.due(s.clock, func(c caller) grid.Time { return c.askAt }, cmp.Compare)
+	ids, next = some(w.limits, ids, next)
 	for _, id := range ids {
 		c, _ := s.callers.get(id)
-		c.askAt = s.clock.Add(w.host.limits.ForgetAfter)
+		c.askAt = s.clock.Add(w.limits.ForgetAfter.Use())
 		s.callers.put(s, id, c)
 		next = min(next, c.askAt)
 		// Questions must not pile up toward a group that is down.
-		if to := grid.ServiceID(id); w.env.Streams.Waited(w.host.rows[to].Owner) < stalled {
+		if to := grid.ServiceID(id); !w.stalled(w.host.rows[to].Owner) {
 			w.send(&grid.Message{Kind: grid.KindMayForget, To: to, From: s.id, Number: c.lastRun})
 		}
 	}
@@ -103,16 +101,17 @@ func (w *crew) askToForget(s *service) grid.Time {
 }
 
 func (w *crew) expireSessions(s *service) grid.Time {
-	ids, next := some(s.sessions.due(s.clock, func(k session) grid.Time { return k.checkAt }, sessionID.compare))
-	room := uint64(sweepItems)
+	ids, next := s.sessions.due(s.clock, func(k session) grid.Time { return k.checkAt }, sessionID.compare)
+	ids, next = some(w.limits, ids, next)
+	room := uint64(w.limits.SweepItems.Get())
 	for _, id := range ids {
 		known, _ := s.sessions.get(id)
 		before := known.dropped
 		w.dropOutcomes(s, id, &known, min(known.ran, before+room), s.clock)
 		room -= known.dropped - before
 		if known.dropped == known.ran {
-			known.checkAt = known.latest.Add(grid.SessionLife)
-			if known.checkAt <= s.clock {
+			known.checkAt = known.latest.Add(w.env.Limits.Client.SessionLife.Get())
+			if w.env.Limits.Client.SessionLife.Reached(s.clock.Sub(known.latest)) {
 				w.env.Note("session expired")
 				s.sessions.remove(s, id)
 				continue

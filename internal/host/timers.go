@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
@@ -65,8 +64,8 @@ func (w *crew) fireTimer(s *service) int64 {
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
 	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
-	if err != nil && w.host.freeBytes < minFreeBytes {
-		s.timersWait = s.clock.Add(time.Second)
+	if err != nil && w.limits.MinFreeBytes.Undercut(w.host.freeBytes) {
+		s.timersWait = s.clock.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)
 	}
 	return used

@@ -2,7 +2,6 @@ package host
 
 import (
 	"slices"
-	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/store"
@@ -13,7 +12,7 @@ func (h *Host) post(s *service, message []byte) {
 	if s.frozen() {
 		h.env.Note("held")
 	}
-	if s.frozen() || s.mail.len() > longMailbox {
+	if s.frozen() || h.limits.LongMailbox.Exceeded(s.mail.len()) {
 		message = slices.Clone(message) // it may wait long, and would keep its whole entry in memory
 	}
 	s.mail.push(message)
@@ -27,7 +26,9 @@ func (s *service) countMail(bytes int) {
 	s.crew.mailBytes += bytes
 }
 
-func (s *service) swamped() bool { return s.mailBytes >= maxMailboxBytes+maxGroupBytesToOne }
+func (s *service) swamped() bool {
+	return s.mailBytes >= s.crew.limits.MaxMailboxBytes.Get()+s.crew.limits.MaxGroupBytesToOne.Get()
+}
 
 func (h *Host) watchMailbox(s *service) {
 	if s.swamped() && !slices.Contains(h.swamped, s) {
@@ -83,9 +84,10 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	wake := grid.Never
 	for _, w := range h.crews {
 		if w.turns.len() > 0 {
+			h.limits.DefaultWork.Use()
 			wake = h.env.Now
 		} else if len(w.resting) > 0 {
-			wake = min(wake, h.env.Now.Add(time.Millisecond))
+			wake = min(wake, h.env.Now.Add(h.limits.RestTime.Use()))
 		}
 		for _, s := range w.resting {
 			w.turns.push(s)
@@ -105,7 +107,8 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 // budget, or a service that is alone in its crew would sit them all out at once, while other crews wait.
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
-	for satOut := int64(0); w.spent+satOut < w.budget && w.turns.len() > 0 && len(w.sent.data) < roundBytes; {
+	turnWork := fuel(w.limits.TurnWork.Use())
+	for satOut := int64(0); w.spent+satOut < w.budget && w.turns.len() > 0 && !w.limits.RoundBytes.Reached(len(w.sent.data)); {
 		s := w.turns.pop()
 		idle := false
 		satOut += min(s.debt, turnWork)

@@ -15,6 +15,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/store"
 	"meridian/internal/stream"
 	"meridian/internal/wire"
@@ -67,6 +68,7 @@ type Env struct {
 	Group   grid.GroupID
 	Index   uint64    // of the entry being applied
 	Now     grid.Time // its stamp
+	Limits  *limits.Shared
 	Store   *store.Store
 	Streams stream.Set
 	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
@@ -92,16 +94,13 @@ func (e *Env) Respond(to Request, body []byte) {
 	}
 }
 
-// answerFrameBytes is where a frame of answers is closed.
-const answerFrameBytes = 1 << 20
-
 // Leading reports whether anyone will send answers. No replicated state may depend on it.
 func (e *Env) Leading() bool { return e.leading }
 
 // Answer gives a gateway an encoded grid.Answer, which may be lost.
 func (e *Env) Answer(gateway uint16, answer []byte) {
 	for i := range e.answers {
-		if f := &e.answers[i]; f.Gateway == gateway && len(f.Data) < answerFrameBytes {
+		if f := &e.answers[i]; f.Gateway == gateway && !e.Limits.Machine.AnswerFrameBytes.Reached(len(f.Data)) {
 			f.Data = append(f.Data, answer...)
 			return
 		}
@@ -151,12 +150,12 @@ const FirstIndex = 1
 const stateFormat = 2
 
 // Open loads a machine from its store's last checkpoint. An empty store gives a new group's state.
-func Open(group grid.GroupID, s *store.Store, load Loader) (*Machine, error) {
+func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*Machine, error) {
 	index, state, err := s.Saved()
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{env: Env{Group: group, Store: s, Index: max(index, FirstIndex)}}
+	m := &Machine{env: Env{Group: group, Limits: l, Store: s, Streams: stream.NewSet(&l.Machine), Index: max(index, FirstIndex)}}
 	if index > 0 {
 		r := wire.Read(state)
 		if r.Uint() != stateFormat {

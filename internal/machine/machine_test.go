@@ -7,9 +7,12 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
+
+var defaults = limits.Default()
 
 // An echo sends whatever it is given to group 1, so that the trace depends on all of it.
 type echo struct{ env *Env }
@@ -33,7 +36,7 @@ func newStore(t testing.TB) *store.Store {
 func loadEcho(env *Env, _ []byte) (Logic, error) { return echo{env}, nil }
 
 func open(t testing.TB, s *store.Store) *Machine {
-	m, err := Open(0, s, loadEcho)
+	m, err := Open(0, s, &defaults.Shared, loadEcho)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,7 +104,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, saved []byte) {
 		s := newStore(t)
 		write(t, s, s.Cut(2, [][]byte{saved}))
-		if m, err := Open(0, s, loadEcho); err == nil {
+		if m, err := Open(0, s, &defaults.Shared, loadEcho); err == nil {
 			_, _ = m.Apply(entry)
 		}
 	})

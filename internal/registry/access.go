@@ -21,8 +21,8 @@ func (r *Registry) audit(c *request.Command, order uint64, action, format string
 		Number: number, At: r.now(), Subject: c.Subject, Token: c.Token, Order: order,
 		Action: action, Detail: fmt.Sprintf("%.1000s", fmt.Sprintf(format, args...)),
 	})
-	if number > maxAuditRecords {
-		r.shelf.delete(key(auditKeys, number-maxAuditRecords))
+	if r.limits.MaxAuditRecords.Exceeded(number) {
+		r.shelf.delete(key(auditKeys, number-r.limits.MaxAuditRecords.Get()))
 	}
 }
 
@@ -55,7 +55,7 @@ func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 		return request.Refuse(request.Response_EXISTS, "there is a token %q already", t.Id)
 	}
 	// The other half of the room is for revocations, which must not be crowded out.
-	if err := r.roomForToken(maxTokens / 2); err != nil {
+	if err := r.roomForToken(uint32(r.limits.MaxTokens.Get() / 2)); err != nil {
 		return err
 	}
 	t.IssuedBy, t.Revoked = c.Subject, false
@@ -71,7 +71,7 @@ func (r *Registry) revokeToken(c *request.Command, id string) error {
 	}
 	t := &apiv1.Token{Id: id}
 	if !r.shelf.get(named(tokenKeys, id), t) {
-		if err := r.roomForToken(maxTokens); err != nil {
+		if err := r.roomForToken(uint32(r.limits.MaxTokens.Get())); err != nil {
 			return err
 		}
 	}
@@ -86,6 +86,7 @@ func (r *Registry) revokeToken(c *request.Command, id string) error {
 // jump of the clock is unlikely to bring a revoked token back.
 func (r *Registry) roomForToken(limit uint32) error {
 	if r.state.Tokens >= limit {
+		r.limits.MaxTokens.Use()
 		var expired []string
 		for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
 			if r.expired(t) {

@@ -98,7 +98,7 @@ func (r *Registry) remember(name []byte, memo *record.Memo) {
 	s.MemoBytes += int64(proto.Size(memo))
 	r.shelf.put(name, memo)
 	r.shelf.putBytes(key(memoQueueKeys, s.LastMemo), name)
-	for s.Memos > maxMemos || s.MemoBytes > maxMemoBytes {
+	for r.limits.MaxMemos.Exceeded(uint64(s.Memos)) || r.limits.MaxMemoBytes.Exceeded(s.MemoBytes) {
 		place := key(memoQueueKeys, s.LastMemo-s.Memos+1)
 		oldest, ok := r.shelf.getBytes(place)
 		if !ok {
@@ -138,8 +138,8 @@ func (r *Registry) beginPending(asker *record.Asker, c *request.Command) {
 			return
 		}
 	}
-	if err == nil && len(r.pending) >= maxPending {
-		err = request.Refuse(request.Response_FULL, "%d commands are waiting for their groups: try again later", maxPending)
+	if err == nil && r.limits.MaxPending.Reached(len(r.pending)) {
+		err = request.Refuse(request.Response_FULL, "%d commands are waiting for their groups: try again later", len(r.pending))
 	}
 	if err != nil {
 		r.conclude(asker, request.NewResponse(nil, err))
@@ -158,7 +158,7 @@ func (r *Registry) repeatsKey(asker *record.Asker, p *record.Pending) bool {
 	switch {
 	case i >= 0 && r.pending[i].Fingerprint == p.Fingerprint:
 		earlier := r.pending[i]
-		if earlier.Askers = append(earlier.Askers, asker); len(earlier.Askers) > maxAskers {
+		if earlier.Askers = append(earlier.Askers, asker); r.limits.MaxAskers.Exceeded(len(earlier.Askers)) {
 			earlier.Askers = earlier.Askers[1:]
 		}
 		r.shelf.put(key(pendingKeys, earlier.Number), earlier)
@@ -223,7 +223,7 @@ func (r *Registry) responseIfDue(p *record.Pending) *request.Response {
 	waited := r.since(p.Since)
 	if p.Command != nil {
 		for _, group := range r.lacking(p.Module, p.Compiling) {
-			if waited >= maxCompile || min(waited, r.silence(group)) >= ownerWait {
+			if r.limits.MaxCompile.Reached(waited) || r.limits.OwnerWait.Reached(min(waited, r.silence(group))) {
 				return request.NewResponse(nil, conflict("group %d has not taken the module, so nothing was changed: see meridian status", group))
 			}
 		}
@@ -236,10 +236,10 @@ func (r *Registry) responseIfDue(p *record.Pending) *request.Response {
 		switch {
 		case r.env.Streams.Acked(grid.GroupID(mark.Group)) >= mark.Slice:
 		case !slices.Contains(p.Owners, mark.Group):
-			if waited < othersWait && !r.silent(mark.Group) {
+			if !r.limits.OthersWait.Reached(waited) && !r.silent(mark.Group) {
 				return nil
 			}
-		case waited < ownerWait:
+		case !r.limits.OwnerWait.Reached(waited):
 			return nil
 		default:
 			return request.NewResponse(nil, request.Refuse(request.Response_UNAVAILABLE,

@@ -49,10 +49,10 @@ func (r *Registry) vetNewServices(d *apiv1.DeployRequest) error {
 	switch {
 	case len(d.Key) > maxNameBytes:
 		return invalid("a key has at most %d bytes", maxNameBytes)
-	case len(d.Services) > maxBatch:
-		return invalid("deploy at most %d services at a time", maxBatch)
-	case len(r.services)+len(d.Services) > maxServices:
-		return request.Refuse(request.Response_FULL, "a grid has room for %d addresses", maxServices)
+	case r.limits.MaxBatch.Exceeded(len(d.Services)):
+		return invalid("deploy at most %d services at a time", r.limits.MaxBatch.Get())
+	case r.limits.MaxServices.Exceeded(len(r.services) + len(d.Services)):
+		return request.Refuse(request.Response_FULL, "a grid has room for %d addresses", r.limits.MaxServices.Get())
 	}
 	seen := make(map[string]bool, len(d.Services))
 	for _, s := range d.Services {
@@ -159,7 +159,7 @@ func (r *Registry) storeModule(c *request.Command) error {
 	if r.hasModule(m.Hash) {
 		return nil
 	}
-	if r.state.ModuleBytes+int64(len(code)) > maxModuleBytes {
+	if r.limits.MaxModuleBytes.Exceeded(r.state.ModuleBytes + int64(len(code))) {
 		return request.Refuse(request.Response_FULL, "the registry holds %d MiB of modules, and has no room for more", r.state.ModuleBytes>>20)
 	}
 	r.state.ModuleBytes += int64(len(code))

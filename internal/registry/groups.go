@@ -101,11 +101,11 @@ func (r *Registry) silence(id uint32) time.Duration {
 	return 0
 }
 
-func (r *Registry) silent(id uint32) bool { return r.silence(id) >= silentAfter }
+func (r *Registry) silent(id uint32) bool { return r.limits.SilentAfter.Reached(r.silence(id)) }
 
 // backedUp reports whether the stream to a group is full, or has been and the group still lacks rows.
 func (r *Registry) backedUp(id uint32) bool {
-	return r.group(id).GetMissedFrom() != 0 || r.env.Streams.Backlog(grid.GroupID(id)) > maxBacklogBytes
+	return r.group(id).GetMissedFrom() != 0 || r.limits.MaxBacklogBytes.Exceeded(r.env.Streams.Backlog(grid.GroupID(id)))
 }
 
 func errBackedUp(id uint32) error {
@@ -208,7 +208,7 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 func (r *Registry) moveDeleted(c *request.Command, from, to uint32) {
 	var moves []*record.Move
 	for _, s := range r.deletedOn(from) {
-		if r.moving[s.Id] == nil && r.moves.Len()+len(moves) < maxActiveMoves {
+		if r.moving[s.Id] == nil && !r.limits.MaxActiveMoves.Reached(r.moves.Len()+len(moves)) {
 			moves = append(moves, &record.Move{Service: s.Id, View: &apiv1.Move{Address: s.Address, Source: from, Destination: to}})
 		}
 	}

@@ -11,11 +11,14 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/registry/request"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
+
+var defaults = limits.Default()
 
 type fataler interface {
 	Helper()
@@ -42,7 +45,7 @@ type replica struct {
 func newReplica(t fataler) *replica {
 	s := must(store.Open(vfs.NewMem(), "state", store.Options{CacheBytes: 32 << 20, BlockCacheBytes: 1 << 20}))(t)
 	t.Cleanup(func() { s.Close() })
-	return &replica{s, must(machine.Open(grid.Registry, s, Load))(t)}
+	return &replica{s, must(machine.Open(grid.Registry, s, &defaults.Shared, Load))(t)}
 }
 
 // restart leaves the replica only what it has saved.
@@ -50,7 +53,7 @@ func (r *replica) restart(t fataler) {
 	checkpoint := r.Cut()
 	must(0, checkpoint.Write())(t)
 	r.store.Finish(checkpoint)
-	r.Machine = must(machine.Open(grid.Registry, r.store, Load))(t)
+	r.Machine = must(machine.Open(grid.Registry, r.store, &defaults.Shared, Load))(t)
 }
 
 // A told is a message that the registry has sent to a group.

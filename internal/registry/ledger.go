@@ -78,13 +78,13 @@ func (r *Registry) endedSince(sequence uint64) iter.Seq[*record.Move] {
 
 // forgetOldMoves keeps the ledger bounded. It waits for a batch, since finding the oldest takes a scan.
 func (r *Registry) forgetOldMoves() {
-	const batch = 1000
-	if r.state.EndedMoves < maxEndedMoves+batch {
+	kept := &r.limits.MaxEndedMoves
+	if !kept.Exceeded(r.state.EndedMoves) || !r.limits.ForgetMoves.Reached(r.state.EndedMoves-kept.Get()) {
 		return
 	}
 	var oldest []*record.Move
 	for m := range r.endedSince(0) {
-		if oldest = append(oldest, m); uint64(len(oldest)) == r.state.EndedMoves-maxEndedMoves {
+		if oldest = append(oldest, m); uint64(len(oldest)) == r.state.EndedMoves-kept.Get() {
 			break
 		}
 	}
@@ -114,10 +114,10 @@ func (r *Registry) keepOrForget(order *record.Order) {
 }
 
 func (r *Registry) listMoves(q *apiv1.ListMovesRequest) (*apiv1.ListMovesResponse, error) {
-	limit := maxBatch
+	limit := r.limits.MaxBatch.Get()
 	switch {
 	case q.Limit > 0:
-		limit = min(int(q.Limit), maxBatch)
+		limit = r.limits.MaxBatch.Clamp(int(q.Limit))
 	case len(q.Ids) == 0 && q.Order == 0 && !q.Active && q.ChangedSince == nil:
 		limit = defaultMoveLimit
 	}

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/registry/record"
 )
 
@@ -201,11 +202,11 @@ func (r *Registry) abort(m *record.Move, format string, args ...any) {
 func (r *Registry) superviseMoves() {
 	for _, m := range r.moves.Values() {
 		switch waited, patience := r.patience(m); {
-		case patience == 0 || waited < patience:
+		case patience == nil || !patience.Reached(waited):
 		case m.Settled:
 			r.end(m, apiv1.Phase_PHASE_DONE)
 		default:
-			r.abort(m, "waited %v for %s", patience, r.waitingFor(m))
+			r.abort(m, "waited %v for %s", patience.Get(), r.waitingFor(m))
 		}
 	}
 }
@@ -213,33 +214,33 @@ func (r *Registry) superviseMoves() {
 // timed reports whether time has yet to tell what becomes of a move, or if it is stuck.
 func (r *Registry) timed(m *record.Move) bool {
 	waited, patience := r.patience(m)
-	return patience != 0 || waited < stuckAfter
+	return patience != nil || !r.limits.StuckAfter.Reached(waited)
 }
 
-// patience returns how long a move has waited, and how long it may; or zero if it may wait for ever.
-func (r *Registry) patience(m *record.Move) (waited, patience time.Duration) {
+// patience returns how long a move has waited, and how long it may; or nil if it may wait for ever.
+func (r *Registry) patience(m *record.Move) (waited time.Duration, patience *limits.Duration) {
 	v, waited := m.View, r.since(m.Heard)
 	switch {
 	case m.Settled:
-		return waited, leftWait
+		return waited, &r.limits.LeftWait
 	case v.Phase == apiv1.Phase_PHASE_COMMITTED:
-		return waited, 0
+		return waited, nil
 	case v.Phase == apiv1.Phase_PHASE_FROZEN:
-		return waited, maxFrozen
+		return waited, &r.limits.MaxFrozen
 	case v.Paused:
-		return waited, 0
+		return waited, nil
 	case m.Admitted:
-		return waited, maxIdle
+		return waited, &r.limits.MaxIdle
 	}
 	switch r.obstacle(m) {
 	case silentSource:
-		return min(waited, r.silence(v.Source)), maxIdle
+		return min(waited, r.silence(v.Source)), &r.limits.MaxIdle
 	case silentDestination:
-		return min(waited, r.silence(v.Destination)), maxIdle
+		return min(waited, r.silence(v.Destination)), &r.limits.MaxIdle
 	case moduleNotCompiled:
-		return waited, maxCompile
+		return waited, &r.limits.MaxCompile
 	}
-	return waited, 0
+	return waited, nil
 }
 
 func undecided(m *record.Move) bool { return m.View.Phase < apiv1.Phase_PHASE_COMMITTED }

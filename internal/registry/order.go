@@ -93,8 +93,8 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
 	case n == 0 && o.BackOf == 0:
 		return nil, invalid("the order has no moves")
-	case n > maxBatch:
-		return nil, invalid("an order has at most %d moves", maxBatch)
+	case r.limits.MaxBatch.Exceeded(n):
+		return nil, invalid("an order has at most %d moves", r.limits.MaxBatch.Get())
 	case len(wanted.GetKey()) > maxNameBytes:
 		return nil, invalid("a key has at most %d bytes", maxNameBytes)
 	case wanted.GetBytesPerSecond() < 0:
@@ -115,8 +115,8 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 			return nil, err
 		}
 	}
-	if r.moves.Len()+len(d.moves) > maxActiveMoves {
-		return nil, request.Refuse(request.Response_FULL, "%d moves are under way, and there is room for %d: wait for some to end", r.moves.Len(), maxActiveMoves)
+	if r.limits.MaxActiveMoves.Exceeded(r.moves.Len() + len(d.moves)) {
+		return nil, request.Refuse(request.Response_FULL, "%d moves are under way, and there is room for %d: wait for some to end", r.moves.Len(), r.limits.MaxActiveMoves.Get())
 	}
 	return d, nil
 }
@@ -214,8 +214,8 @@ func (r *Registry) movesOf(id uint64) (*record.Order, []*record.Move, error) {
 // choose returns the moves that a request names, and a refusal for each that is unknown.
 func (r *Registry) choose(ids []uint64, order uint64) (moves []*record.Move, refusals []*apiv1.Refusal, err error) {
 	switch {
-	case len(ids) > maxBatch:
-		return nil, nil, invalid("name at most %d moves", maxBatch)
+	case r.limits.MaxBatch.Exceeded(len(ids)):
+		return nil, nil, invalid("name at most %d moves", r.limits.MaxBatch.Get())
 	case (len(ids) > 0) == (order != 0):
 		return nil, nil, invalid("name either moves or an order")
 	case order != 0:

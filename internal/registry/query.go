@@ -78,7 +78,7 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest) *apiv1.ListService
 	if q.Limit > 0 {
 		limit = int(q.Limit)
 	}
-	limit = min(limit, maxBatch)
+	limit = r.limits.MaxBatch.Clamp(limit)
 	response := &apiv1.ListServicesResponse{Version: r.state.Version}
 	consider := func(address string, s *record.Service) bool {
 		if s.Deleted || q.Pinned && !s.Pinned || q.Group != nil && q.GetGroup() != s.Owner || !strings.Contains(address, q.Search) {
@@ -158,7 +158,7 @@ func (r *Registry) surveyMoves(s *request.Survey, list bool) {
 // stuck reports whether an operator should hear of a move. Waiting for its turn is not being stuck.
 func (r *Registry) stuck(m *record.Move) bool {
 	if m.View.Phase == apiv1.Phase_PHASE_FROZEN {
-		return r.since(m.Heard) >= maxFrozen/3
+		return r.since(m.Heard) >= r.limits.MaxFrozen.Get()/3
 	}
-	return r.since(m.Heard) >= stuckAfter && (m.Admitted || r.obstacle(m) != noObstacle)
+	return r.limits.StuckAfter.Reached(r.since(m.Heard)) && (m.Admitted || r.obstacle(m) != noObstacle)
 }

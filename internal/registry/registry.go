@@ -29,6 +29,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/registry/record"
 	"meridian/internal/store"
@@ -38,9 +39,10 @@ const stateFormat = 1
 
 // A Registry is a machine.Logic.
 type Registry struct {
-	env   *machine.Env
-	shelf shelf
-	state *record.State
+	env    *machine.Env
+	limits *limits.Registry
+	shelf  shelf
+	state  *record.State
 
 	services  []*record.Service // by id, less one
 	addresses btree.Map[string, *record.Service]
@@ -53,7 +55,7 @@ type Registry struct {
 
 // Load is a machine.Loader.
 func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
-	r := &Registry{env: env, shelf: shelf{env}, moving: make(map[uint32]*record.Move)}
+	r := &Registry{env: env, limits: &env.Limits.Registry, shelf: shelf{env}, moving: make(map[uint32]*record.Move)}
 	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot()}
 	if len(saved) > 0 {
 		if err := proto.Unmarshal(saved, r.state); err != nil {
@@ -116,7 +118,7 @@ func (r *Registry) Advance(*control.Facts) grid.Time {
 	r.admit()
 	r.forgetOldMoves()
 	if r.noteOwing() || len(r.pending) > 0 || slices.ContainsFunc(r.moves.Values(), r.timed) {
-		return r.env.Now.Add(tickEvery)
+		return r.env.Now.Add(r.limits.TickEvery.Use())
 	}
 	return grid.Never
 }
@@ -124,7 +126,7 @@ func (r *Registry) Advance(*control.Facts) grid.Time {
 // tick moves the registry's own clock on. It believes little of any one step between stamps, so neither a
 // jump of a leader's clock nor an outage of the registry itself makes all moves look stuck at once.
 func (r *Registry) tick() {
-	r.state.Clock += int64(min(r.env.Now.Sub(grid.Time(r.state.Stamp)), maxTick))
+	r.state.Clock += int64(r.limits.MaxTick.Clamp(r.env.Now.Sub(grid.Time(r.state.Stamp))))
 	r.state.Stamp = int64(r.env.Now)
 }
 

@@ -103,7 +103,7 @@ func TestFollowingChangesByPagesMissesNone(t *testing.T) {
 }
 
 func TestOldMovesAreForgottenWithTheirOrders(t *testing.T) {
-	const each = maxEndedMoves / 4
+	each := uint32(defaults.Registry.MaxEndedMoves.Get()) / 4
 	h := newHarness(t, false)
 	h.found(2, each)
 	o := shape(each, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 2 })
@@ -117,7 +117,7 @@ func TestOldMovesAreForgottenWithTheirOrders(t *testing.T) {
 	for _, key := range []string{"a", "b", "c", "d", "e"} {
 		order(key)
 	}
-	if again := order("b"); !again.Repeated || len(again.Moves) != each {
+	if again := order("b"); !again.Repeated || len(again.Moves) != int(each) {
 		t.Errorf("the second order has %d moves left", len(again.Moves))
 	}
 	if order("a").Repeated {
@@ -131,8 +131,8 @@ func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
 	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 3, 0 })), nil))(t)
 	h.apply(h.slice(nil, 2, begun(1, 0)))
 	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), maxBacklogBytes+1)))))
-	h.pass(silentAfter)
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
+	h.pass(defaults.Registry.SilentAfter.Get())
 	if refusal, ok := errors.AsType[*request.Refusal](h.do(deployOne("more", 2, []byte("code")), nil)); !ok || refusal.Code != request.Response_FULL {
 		t.Errorf("a deploy to the group gave %v", refusal)
 	}
@@ -156,8 +156,8 @@ func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
 	must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 1, 2 })), nil))(t)
 	h.apply(h.slice(nil, 0, begun(1, 0)))
 	h.down[2] = true
-	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), maxBacklogBytes+1)))))
-	h.pass(silentAfter)
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
+	h.pass(defaults.Registry.SilentAfter.Get())
 	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
 	h.heard(2)
 	h.apply(h.slice(nil, 2, prepared(1)))
@@ -188,13 +188,13 @@ func (h *harness) heard(group uint32) (addresses string) {
 func TestOldResponsesAreForgotten(t *testing.T) {
 	h := newHarness(t, false)
 	var in machine.Inputs
-	for range maxMemos + 10 {
+	for range defaults.Registry.MaxMemos.Get() + 10 {
 		in = in.Request(h.request(addGroup(0)))
 	}
 	h.apply(in)
 	kept := 0
 	h.leader.store.Scan(memoKeys, nil, nil, func(_, _ []byte) bool { kept++; return true })
-	if _, oldest := h.leader.store.Get(memoKeys, key(memoKeys, 10)); kept != maxMemos || oldest {
+	if _, oldest := h.leader.store.Get(memoKeys, key(memoKeys, 10)); uint64(kept) != defaults.Registry.MaxMemos.Get() || oldest {
 		t.Errorf("%d responses are kept; one of the oldest: %t", kept, oldest)
 	}
 }
@@ -217,14 +217,14 @@ func FuzzInput(f *testing.F) {
 		h.found(3, 3)
 		must(0, h.do(orderOf(shape(1, func(uint32) (uint32, uint32) { return 1, 1 })), nil))(t)
 		h.apply(h.slice(nil, 0, begun(1, 100)))
-		h.pass(tickEvery)
+		h.pass(defaults.Registry.TickEvery.Get())
 		h.apply(machine.Inputs(nil).Request(machine.Request{ID: 1 << 40, Body: command}))
 		if m := new(control.Message); proto.Unmarshal(message, m) == nil {
 			h.apply(h.slice(nil, uint32(from%4), m))
 		}
 		h.twin.restart(t)
 		h.leader.Answer(&control.Question{Kind: &control.Question_Registry{Registry: query}})
-		h.pass(2 * maxFrozen)
+		h.pass(2 * defaults.Registry.MaxFrozen.Get())
 	})
 }
 

@@ -80,7 +80,7 @@ func (r *Registry) sendTable(group uint32, from uint64) {
 }
 
 func (r *Registry) tellRows(group uint32, rows []*control.Row) {
-	for chunk := range slices.Chunk(rows, rowsPerMessage) {
+	for chunk := range slices.Chunk(rows, max(1, r.limits.RowsPerMessage.Clamp(len(rows)))) {
 		for i, row := range chunk {
 			if row.Owner != group { // the hash would be most of the row
 				chunk[i] = &control.Row{Service: row.Service, Address: row.Address, Owner: row.Owner, Epoch: row.Epoch, Deleted: row.Deleted, Move: row.Move}

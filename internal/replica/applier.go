@@ -72,11 +72,11 @@ func (a *applier) open() (index uint64, err error) {
 		return 0, nil
 	}
 	cfg := &a.r.cfg
-	a.machine, err = machine.Open(cfg.Self.Group, a.r.store, func(env *machine.Env, saved []byte) (machine.Logic, error) {
+	a.machine, err = machine.Open(cfg.Self.Group, a.r.store, &cfg.Limits.Shared, func(env *machine.Env, saved []byte) (machine.Logic, error) {
 		if env.Event = cfg.Event; cfg.Self.Group == grid.Registry {
 			return registry.Load(env, saved)
 		}
-		h, err := host.Load(env, saved, cfg.Limits, cfg.Load)
+		h, err := host.Load(env, saved, cfg.Load)
 		a.host = h
 		return h, err
 	})
@@ -126,18 +126,11 @@ func (a *applier) take(generation int, entries []wal.Entry) {
 	}
 }
 
-const (
-	// runTime is how long the applier keeps its lane to itself, if it has more entries.
-	runTime = 2 * time.Millisecond
-	// pressedAfter is how long calls must have been waiting for a group to count as overloaded.
-	pressedAfter = time.Second
-)
-
 // run applies the entries in the queue, until one has to wait.
 func (a *applier) run() {
 	began, unreported := a.r.world.Elapsed(), false
 	for len(a.queue) > 0 && a.machine != nil && !a.overfull() {
-		if a.r.world.Elapsed()-began > runTime {
+		if a.r.limits.RunTime.Exceeded(a.r.world.Elapsed() - began) {
 			a.lane.Do(a.run)
 			break
 		}
@@ -175,7 +168,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	if output.Wake > output.Now {
 		a.clearAt = output.Now
 	}
-	if pressed := output.Now.Sub(a.clearAt) > pressedAfter; pressed != a.pressed {
+	if pressed := a.r.limits.PressedAfter.Exceeded(output.Now.Sub(a.clearAt)); pressed != a.pressed {
 		a.pressed = pressed
 		a.stock()
 	}
@@ -183,7 +176,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	if chores != nil {
 		a.sendVouchers() // the group will be waiting for its followers
 	}
-	if reported = chores != nil || a.leader != nil || index%auditEntries == 0; reported {
+	if reported = chores != nil || a.leader != nil || a.r.audited(index); reported {
 		a.report(chores, &output)
 	}
 	a.applied(size)
@@ -193,7 +186,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 // chooseHands lets an entry have several cores if calls are waiting for it, or if this replica is behind.
 func (a *applier) chooseHands() {
 	var hands host.Hands
-	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || len(a.queue) > feedEntries) {
+	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || a.r.limits.FeedEntries.Exceeded(uint64(len(a.queue)))) {
 		hands = host.Hands{Spread: a.r.world.Spread, Above: above}
 	}
 	if a.host != nil {

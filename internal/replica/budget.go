@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"meridian/internal/host"
+	"meridian/internal/limits"
 )
 
 // A budget is how much work, in fuel's worth, each entry may do. Too little leaves the machine lane idle
@@ -18,17 +18,15 @@ type budget struct {
 	lookedBusy time.Duration
 }
 
-const maxWork = 48 * time.Millisecond
-
-func (b *budget) adjust(now, commitTime time.Duration) {
-	busy := b.busy - b.lookedBusy
+func (b *budget) adjust(now, commitTime time.Duration, l *limits.Set) {
+	busy, usual := b.busy-b.lookedBusy, l.Host.DefaultWork.Get()
 	// An entry that outlasts a commit leaves the lane no need to wait: if it is idle, the core is.
-	long := busy/time.Duration(max(1, b.entries)) > 2*max(commitTime, host.DefaultWork)
+	long := busy/time.Duration(max(1, b.entries)) > 2*max(commitTime, usual)
 	switch share := float64(busy) / float64(now-b.lookedAt+1); {
 	case !b.spent || long || share > 0.9:
 		b.work = b.work * 7 / 8
 	case share < 0.8:
-		b.work = min(max(b.work, host.DefaultWork)*5/4, maxWork)
+		b.work = l.Replica.MaxWork.Clamp(max(b.work, usual) * 5 / 4)
 	}
 	b.spent, b.entries, b.lookedAt, b.lookedBusy = false, 0, now, b.busy
 }

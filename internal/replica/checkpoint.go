@@ -6,12 +6,8 @@ import (
 	"meridian/internal/world"
 )
 
-const (
-	// entryOverheadBytes is what an entry takes on disk beyond its data, on average, by its padding.
-	entryOverheadBytes = 2048
-	maxDirtyBytes      = 32 << 20
-	tidyInterval       = 500 * time.Microsecond
-)
+// entryOverheadBytes is what an entry takes on disk beyond its data, on average, by its padding.
+const entryOverheadBytes = 2048
 
 // checkpoints is the applier's record of what is on disk. A checkpoint is cut between two entries, and
 // written by another lane while the machine goes on.
@@ -53,7 +49,7 @@ func (a *applier) applied(bytes int) {
 func (a *applier) overfull() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
 
 // dirtyLimit is the unwritten bytes at which a checkpoint is due.
-func (a *applier) dirtyLimit() int { return min(a.r.cfg.CacheBytes/3, maxDirtyBytes) }
+func (a *applier) dirtyLimit() int { return a.r.limits.MaxDirtyBytes.Clamp(a.r.cfg.CacheBytes / 3) }
 
 func (a *applier) maybeCheckpoint() {
 	if a.machine == nil || a.writing {
@@ -81,7 +77,7 @@ func (a *applier) tidy() {
 	case a.host == nil || a.host.Tidy():
 		a.cut()
 	default:
-		a.lane.After(tidyInterval, a.tidy)
+		a.lane.After(a.r.limits.TidyInterval.Use(), a.tidy)
 	}
 }
 

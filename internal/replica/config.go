@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/grid"
-	"meridian/internal/host"
+	"meridian/internal/limits"
 	"meridian/internal/sandbox"
 )
 
@@ -28,7 +28,7 @@ type Config struct {
 	// unless errors.Is(err, ErrFormat) opens it again, which heals it from its peers.
 	Stopped func(err error)
 
-	Limits host.Limits
+	Limits *limits.Set // nil for the defaults
 	Tuning
 
 	// Applied, if set, is told each entry's index and the trace after it, on which replicas must agree.

@@ -9,18 +9,6 @@ import (
 	"meridian/internal/wire"
 )
 
-const (
-	frameBytes  = 512 << 10
-	flightBytes = 4 << 20 // sent to one group and not acknowledged
-	// frameCost spaces the rounds of sending by the number of frames in the last, so that a leader with
-	// 47 peers batches more instead of spending its core on packets.
-	frameCost   = 300 * time.Microsecond
-	minPause    = time.Millisecond // a shorter one isn't worth a timer
-	resendAfter = 250 * time.Millisecond
-	probeAfter  = 120 * time.Millisecond // of silence from a group that owes us an answer
-	heardLately = 300 * time.Millisecond
-)
-
 // A courier carries the group's streams while this replica leads. All that it knows is a hint or a copy:
 // the machines at both ends decide, in their logs, what has been delivered.
 type courier struct {
@@ -106,7 +94,7 @@ func (c *courier) sendDirty() {
 	if len(c.dirty) == 0 || c.sendTimer {
 		return
 	}
-	if pause := c.sendAt - now; pause >= minPause {
+	if pause := c.sendAt - now; c.r.limits.MinPause.Reached(pause) {
 		c.sendTimer = true
 		c.r.control.After(pause, func() {
 			c.sendTimer, c.sendAt = false, 0
@@ -116,7 +104,7 @@ func (c *courier) sendDirty() {
 		})
 		return
 	}
-	c.pause = time.Duration(len(c.dirty)) * frameCost
+	c.pause = time.Duration(len(c.dirty)) * c.r.limits.FrameCost.Use()
 	c.sendAt = now + c.pause
 	for _, k := range c.dirty {
 		k.dirty = false
@@ -127,7 +115,9 @@ func (c *courier) sendDirty() {
 
 // ackDelay is how long an acknowledgement waits for something to travel with. The more peers there are, the
 // less each link carries.
-func (c *courier) ackDelay() time.Duration { return time.Duration(8+len(c.all)) * time.Millisecond }
+func (c *courier) ackDelay() time.Duration {
+	return c.r.limits.AckDelay.Use() + time.Duration(len(c.all))*time.Millisecond
+}
 
 // sendAcks sends the acknowledgements that no slice has carried or is about to.
 func (c *courier) sendAcks() {
@@ -165,7 +155,7 @@ func (k *link) rewind(from uint64) {
 // own copy doesn't match the seal, or that has dropped its state and can't tell, keeps that back: either a
 // successor's does match, or the move is aborted.
 func (c *courier) unsent(k *link) []stream.Slice {
-	if s := &c.r.state; k.flying >= flightBytes || k.group == grid.Registry && (s.chores.Unprepared || s.restoring) {
+	if s := &c.r.state; c.r.limits.FlightBytes.Reached(k.flying) || k.group == grid.Registry && (s.chores.Unprepared || s.restoring) {
 		return nil
 	}
 	return k.slices[k.sent-k.acked:]
@@ -178,7 +168,7 @@ func (c *courier) send(k *link, want uint64) {
 		slices, size := c.unsent(k), 0
 		for i, slice := range slices {
 			size += len(slice.Data) + 4
-			if size >= frameBytes {
+			if c.r.limits.FrameBytes.Reached(size) {
 				slices = slices[:i+1]
 				break
 			}
@@ -230,7 +220,7 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 				k.queued++
 				c.l.urgent = c.l.urgent || urgent
 			}
-		case number > k.queued && k.askedFor != k.queued+1 && c.l.queuedBytes < maxQueuedBytes:
+		case number > k.queued && k.askedFor != k.queued+1 && !c.r.limits.MaxQueuedBytes.Reached(c.l.queuedBytes):
 			k.askedFor, ask = k.queued+1, k.queued+1
 		}
 	}
@@ -262,7 +252,7 @@ func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
 
 func (c *courier) onLost(peer grid.NodeID) {
 	if k := c.links[peer.Group]; k != nil && k.leader.Index == peer.Index {
-		k.heardAt, k.waitedAt, k.resends = -time.Hour, c.r.world.Elapsed()-resendAfter, 0
+		k.heardAt, k.waitedAt, k.resends = -time.Hour, c.r.world.Elapsed()-c.r.limits.ResendAfter.Get(), 0
 	}
 }
 
@@ -275,14 +265,14 @@ func (c *courier) probe(k *link) {
 func (c *courier) tick() {
 	now := c.r.world.Elapsed()
 	for _, k := range c.all {
-		waiting, patience := k.sent > k.acked, probeAfter+c.ackDelay()
-		silent := now-k.heardAt > patience
-		overdue := now-k.waitedAt > patience || k.resends > 0
+		waiting, patience := k.sent > k.acked, &c.r.limits.ProbeAfter
+		silent := patience.Exceeded(now - k.heardAt - c.ackDelay())
+		overdue := patience.Exceeded(now-k.waitedAt-c.ackDelay()) || k.resends > 0
 		if !k.leader.Known || waiting && silent && overdue || now < k.doubt.until {
 			c.probe(k)
 			c.doubtSelf(k)
 		}
-		if waiting && now-k.waitedAt > resendAfter<<min(k.resends, 2) {
+		if waiting && c.r.limits.ResendAfter.Exceeded((now-k.waitedAt)>>min(k.resends, 2)) {
 			// Only the last slice: if others are missing too, the peer sees the gap and says so.
 			c.r.cfg.Event("slice resent")
 			k.rewind(k.sent)
@@ -298,16 +288,16 @@ func (c *courier) reachable(groups []grid.GroupID) (heard []uint32) {
 	if !c.begun {
 		return nil
 	}
-	now := c.r.world.Elapsed()
+	now, lately := c.r.world.Elapsed(), &c.r.limits.HeardLately
 	for _, group := range groups {
 		k := c.link(group)
-		if now-k.heardAt < heardLately {
+		if !lately.Reached(now - k.heardAt) {
 			heard = append(heard, uint32(group))
 		}
-		if now-max(k.heardAt, k.pingedAt) > heardLately/4 {
+		if now-max(k.heardAt, k.pingedAt) > lately.Get()/4 {
 			k.pingedAt = now
 			c.r.world.Send(grid.NodeID{Group: group, Index: k.leader.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
-			if now-k.heardAt > heardLately {
+			if lately.Exceeded(now - k.heardAt) {
 				c.probe(k)
 			}
 		}

@@ -24,9 +24,6 @@ const (
 	damageMark = "damage-found"
 )
 
-// tailBytes of the log stay in memory: enough for the entries that are on their way to followers.
-const tailBytes = 2 << 20
-
 func formatError(err error) error {
 	if errors.Is(err, wal.ErrFormat) || errors.Is(err, store.ErrFormat) || errors.Is(err, machine.ErrFormat) {
 		return fmt.Errorf("%w: %w", ErrFormat, err)
@@ -37,7 +34,8 @@ func formatError(err error) error {
 func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
 
 func (c *Config) openLog() (*wal.Log, error) {
-	return wal.Open(c.FS, c.path(logDir), wal.Options{SegmentBytes: c.SegmentBytes, TailBytes: min(tailBytes, c.SegmentBytes), Direct: c.Direct})
+	tailBytes := c.Limits.OrDefault().Replica.TailBytes.Clamp(c.SegmentBytes)
+	return wal.Open(c.FS, c.path(logDir), wal.Options{SegmentBytes: c.SegmentBytes, TailBytes: tailBytes, Direct: c.Direct})
 }
 
 // Format makes the disk of a founding member of a new group. Nothing else does: a replica that finds its

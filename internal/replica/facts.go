@@ -12,32 +12,22 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 )
 
 // What a replica does outside the log may differ from its peers', so the state machine must not see it.
 // Each replica tells the leader its standing, and the leader puts what enough of them agree on in the log.
 
-const (
-	// auditEntries is the distance between the indices at which replicas compare their traces.
-	auditEntries = 128
-	keptAudits   = 64
+// audited reports whether replicas compare their traces at an index.
+func (r *Replica) audited(index uint64) bool {
+	return index%r.cfg.Limits.Machine.AuditEntries.Use() == 0
+}
 
-	// How long a majority waits for the other live replicas. One that is left behind with a copy has more
-	// to make up for than one that is slow to apply.
-	copyGrace  = 10 * time.Second
-	applyGrace = 500 * time.Millisecond
-	chaseGrace = 3 * time.Minute
-
-	slowFlush = 100 * time.Millisecond
-
-	progressInterval = 400 * time.Millisecond
-)
-
-func (r *Replica) standingInterval() time.Duration {
+func (r *Replica) standingInterval() *limits.Duration {
 	if c := &r.state.chores; len(c.Compile)+len(c.Copies)+len(c.Reached) > 0 {
-		return 100 * time.Millisecond
+		return &r.limits.BusyStandingInterval
 	}
-	return time.Second
+	return &r.limits.StandingInterval
 }
 
 // stand tells the leader this replica's standing.
@@ -203,7 +193,7 @@ func (f *facts) review() {
 		has := func(s *control.Standing) bool {
 			return slices.ContainsFunc(s.Compiled, func(h []byte) bool { return bytes.Equal(h, hash[:]) })
 		}
-		if ok, _ := f.agree(before, chore{module: string(hash[:])}, copyGrace, has); ok {
+		if ok, _ := f.agree(before, chore{module: string(hash[:])}, &f.r.limits.CopyGrace, has); ok {
 			f.note().Compiled = append(f.note().Compiled, hash[:])
 		}
 	}
@@ -212,13 +202,13 @@ func (f *facts) review() {
 		if f.chased(has) {
 			continue
 		}
-		if ok, _ := f.agree(before, chore{move: c.Move}, copyGrace, has); ok {
+		if ok, _ := f.agree(before, chore{move: c.Move}, &f.r.limits.CopyGrace, has); ok {
 			f.note().Copied = append(f.note().Copied, uint64(c.Move))
 		}
 	}
 	for _, index := range chores.Reached {
 		has := func(s *control.Standing) bool { return s.Applied >= index }
-		if ok, everyone := f.agree(before, chore{index: index}, applyGrace, has); ok && index > f.note().Applied {
+		if ok, everyone := f.agree(before, chore{index: index}, &f.r.limits.ApplyGrace, has); ok && index > f.note().Applied {
 			f.news.Everyone = everyone && (f.news.Applied == 0 || f.news.Everyone)
 			f.news.Applied = index
 		}
@@ -230,7 +220,7 @@ func (f *facts) review() {
 // shouldn't lead.
 func (f *facts) slow(index int) bool {
 	flush := time.Duration(f.standings[index].GetFlushNanos())
-	if flush < slowFlush {
+	if !f.r.limits.SlowFlush.Reached(flush) {
 		return false
 	}
 	usual, ok := ofMajority(f, func(_ int, s *control.Standing) int64 { return -s.FlushNanos })
@@ -242,7 +232,7 @@ func (f *facts) slow(index int) bool {
 func (f *facts) chased(has func(*control.Standing) bool) bool {
 	now := f.r.world.Elapsed()
 	for i, s := range f.standings {
-		if s.GetChasing() && !has(s) && now-f.heardAt[i] < 3*time.Second && now-f.chasingSince[i] < chaseGrace {
+		if s.GetChasing() && !has(s) && !f.r.limits.ChaseSilence.Reached(now-f.heardAt[i]) && !f.r.limits.ChaseGrace.Reached(now-f.chasingSince[i]) {
 			return true
 		}
 	}
@@ -251,7 +241,7 @@ func (f *facts) chased(has func(*control.Standing) bool) bool {
 
 // agree reports, once, that a majority has done a chore and that the other live replicas have too, or have
 // had their time.
-func (f *facts) agree(before map[chore]agreement, c chore, grace time.Duration, has func(*control.Standing) bool) (news, everyone bool) {
+func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duration, has func(*control.Standing) bool) (news, everyone bool) {
 	done, late := 0, 0
 	for i, s := range f.standings {
 		switch {
@@ -269,7 +259,7 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace time.Duration, 
 	if !known {
 		a.since = now
 	}
-	news = !a.logged && (late == 0 || now-a.since >= grace)
+	news = !a.logged && (late == 0 || grace.Reached(now-a.since))
 	if a.logged = a.logged || news; f.agreed == nil {
 		f.agreed = map[chore]agreement{}
 	}
@@ -281,7 +271,7 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace time.Duration, 
 // on, those that wait their turn behind it are reported too: they aren't stuck.
 func (f *facts) reportCopies() {
 	now, copies := f.r.world.Elapsed(), f.r.state.chores.Copies
-	if now-f.reportedAt < progressInterval || len(copies)+len(f.reported) == 0 {
+	if len(copies)+len(f.reported) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
 		return
 	}
 	f.reportedAt = now
@@ -313,7 +303,7 @@ func (f *facts) audit(from int, s *control.Standing) {
 	}
 	traces := f.traces[s.Applied]
 	if traces == nil {
-		if len(f.traces) >= keptAudits {
+		if f.r.limits.KeptAudits.Reached(len(f.traces)) {
 			delete(f.traces, slices.Min(slices.Collect(maps.Keys(f.traces))))
 		}
 		traces = make([]uint64, len(f.standings))

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/grid"
@@ -10,9 +8,6 @@ import (
 	"meridian/internal/host"
 	"meridian/internal/store"
 )
-
-// exportPageBytes leaves a page room in the body of the call that imports it.
-const exportPageBytes = 256 << 10
 
 // Health says how the replica is. It may be called from any goroutine; the caller must not change it.
 func (r *Replica) Health() *control.Health { return r.health.Load() }
@@ -128,13 +123,13 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 		return
 	}
 	server, index := a.r.server, a.machine.Index()
-	deadline := a.r.world.Elapsed() + 10*time.Second
+	began := a.r.world.Elapsed()
 	var read func()
 	read = func() {
 		id, pinned := q.Image, q.Image != 0
 		if !pinned {
-			if id, pinned = server.Pin(index); !pinned && a.r.world.Elapsed() < deadline {
-				server.Lane.After(20*time.Millisecond, read)
+			if id, pinned = server.Pin(index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
+				server.Lane.After(a.r.limits.ExportPoll.Use(), read)
 				return
 			}
 		}
@@ -143,7 +138,7 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 			done(&control.Report{Error: "the image for this export is not to be had: begin again"})
 			return
 		}
-		page, err := host.Export(image, space, q.From, exportPageBytes)
+		page, err := host.Export(image, space, q.From, a.r.limits.ExportPageBytes.Use())
 		if err != nil {
 			done(&control.Report{Error: err.Error()})
 			return

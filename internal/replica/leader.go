@@ -5,7 +5,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/host"
 	"meridian/internal/machine"
 	"meridian/internal/stream"
 )
@@ -13,20 +12,6 @@ import (
 // When a leader makes an entry. Consensus, fsync and packets are paid per entry, on every replica, and cost
 // as much as dozens of calls. So while inputs overlap, entries keep a gap, which widens if commits are slow.
 // A lone caller has nothing to gain from waiting, and a move's messages can't afford to: they get none.
-const (
-	entryBytes     = 1 << 20  // at which a batch is closed
-	maxQueuedBytes = 16 << 20 // past which inputs are dropped, to be sent again
-	maxUncommitted = 4        // entries
-	minGap         = time.Millisecond
-	maxGap         = 40 * time.Millisecond
-	usualWait      = 4 * time.Millisecond // for a commit, on a machine that isn't crowded
-	crowdMemory    = 50 * time.Millisecond
-	// maxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog
-	// must wait in mailboxes, where control messages can pass it, and not in the log, where they can't.
-	maxUnapplied   = 2
-	maxFollowerLag = 1024            // entries by which a majority may trail in applying: a successor's first delay
-	stuckAfter     = 2 * time.Second // without applying anything, after which another replica should lead
-)
 
 // A leader is a replica's extra duties for one term. It belongs to the control lane.
 type leader struct {
@@ -84,13 +69,13 @@ func (l *leader) onOutput(out *machine.Output) {
 
 // add queues an input of about this size, and reports false if there is no room.
 func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool {
-	if l.queuedBytes >= maxQueuedBytes {
+	if l.r.limits.MaxQueuedBytes.Reached(l.queuedBytes) {
 		return false
 	}
 	if l.queuedBytes > 0 || l.r.log.Last() > l.r.node.Commit() {
 		l.crowdedAt = l.r.world.Elapsed()
 	}
-	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && len(l.batches[n-1])+size > entryBytes {
+	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.r.limits.EntryBytes.Exceeded(len(l.batches[n-1])+size) {
 		l.batches = append(l.batches, nil)
 	}
 	last := &l.batches[len(l.batches)-1]
@@ -102,7 +87,7 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 
 func (l *leader) onCalls(calls []byte) {
 	// Clients get half of the room at most, so that they can't crowd out the streams.
-	if l.queuedBytes < maxQueuedBytes/2 {
+	if !l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedBytes) {
 		l.add(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
 	}
 }
@@ -155,15 +140,15 @@ func (l *leader) propose() bool {
 
 // hasRoom reports whether the log and the machines are near enough to the last entry for another.
 func (l *leader) hasRoom(last, commit uint64) bool {
-	return last-commit < maxUncommitted &&
-		commit < l.r.state.applied+maxUnapplied &&
-		commit <= l.facts.majorityApplied+maxFollowerLag
+	return !l.r.limits.MaxUncommitted.Reached(last-commit) &&
+		!l.r.limits.MaxUnapplied.Reached(commit-min(commit, l.r.state.applied)) &&
+		!l.r.limits.MaxFollowerLag.Exceeded(commit-min(commit, l.facts.majorityApplied))
 }
 
 // dequeue drops the first batch, which has been proposed. If it is the only one, its buffer is kept.
 func (l *leader) dequeue(batch machine.Inputs) {
 	l.queuedBytes -= len(batch)
-	if len(l.batches) == 1 && cap(batch) <= entryBytes {
+	if len(l.batches) == 1 && cap(batch) <= l.r.limits.EntryBytes.Get() {
 		l.batches[0] = batch[:0]
 	} else if len(l.batches) > 0 {
 		l.batches[0] = nil
@@ -184,15 +169,15 @@ func lowQuantile(estimate, sample time.Duration) time.Duration {
 func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	hurried := l.urgent || l.facts.news != nil || len(l.batches) > 1 || l.backlogged
 	switch {
-	case !committing && (hurried || now-l.crowdedAt > crowdMemory):
+	case !committing && (hurried || l.r.limits.CrowdMemory.Exceeded(now-l.crowdedAt)):
 		return 0
 	case hurried:
-		return minGap
+		return l.r.limits.MinGap.Use()
 	}
 	// Commits are also slow when the leader's one core is busy, and longer entries would only add to that. A slow
 	// flush on every replica is a crowded disk, which fewer entries relieve.
-	slow := max(l.commitTime*5/4, l.facts.quickestFlush*7/4, (l.commitWait-usualWait)*3/2)
-	return min(max(slow, l.courier.pause/2, minGap), maxGap)
+	slow := max(l.commitTime*5/4, l.facts.quickestFlush*7/4, (l.commitWait-l.r.limits.UsualWait.Use())*3/2)
+	return l.r.limits.MaxGap.Clamp(max(slow, l.courier.pause/2, l.r.limits.MinGap.Get()))
 }
 
 // due says when the next entry is wanted, if at all.
@@ -219,7 +204,7 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 // wakeAt has the replica settle at a time that its tick would miss.
 func (l *leader) wakeAt(at time.Duration) {
 	now := l.r.world.Elapsed()
-	if at-now > time.Second/time.Duration(ticksPerSecond) || l.timerAt > now && l.timerAt <= at {
+	if at-now > l.r.tickInterval() || l.timerAt > now && l.timerAt <= at {
 		return
 	}
 	l.timerAt = at
@@ -240,7 +225,7 @@ func (l *leader) gatherFacts() *control.Facts {
 	if l.scribes.appointed {
 		note().Scribe = new(uint32(l.scribes.index))
 	}
-	if l.budget.work > host.DefaultWork {
+	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		note().WorkMicros = uint32(l.budget.work.Microseconds())
 	}
 	return f
@@ -251,8 +236,8 @@ func (l *leader) tick() {
 	l.courier.tick()
 	l.facts.review()
 	l.appointScribe()
-	l.budget.adjust(r.world.Elapsed(), l.commitTime)
-	stuck := r.state.fed > r.state.applied && r.world.Elapsed()-r.state.appliedAt > stuckAfter
+	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
+	stuck := r.state.fed > r.state.applied && r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt)
 	if !r.fit() || stuck || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
 	}
@@ -266,7 +251,7 @@ func (l *leader) handOver() {
 }
 
 func (l *leader) handOverTo(successor int) {
-	if now := l.r.world.Elapsed(); l.handedOverAt == 0 || now-l.handedOverAt >= 300*time.Millisecond {
+	if now := l.r.world.Elapsed(); l.handedOverAt == 0 || l.r.limits.HandOverInterval.Reached(now-l.handedOverAt) {
 		l.r.cfg.Event("leadership handed over")
 		l.handedOverAt = now
 		l.r.node.HandOver(successor)

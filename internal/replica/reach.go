@@ -11,13 +11,6 @@ import (
 // with them its streams. So when no replica of a group answers, it has a follower try. If the follower gets
 // through, and the leader still doesn't, the fault is the leader's and the follower takes over. A follower
 // also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
-const (
-	doubtAfter    = 200 * time.Millisecond // of silence, and between tries
-	doubtPatience = 600 * time.Millisecond // for a group that has just come back to answer the leader too
-	// leastTenure keeps a group from passing the lead round and round, if each replica lacks some link.
-	leastTenure = 2 * time.Second
-	doubtLife   = time.Second // after a follower last heard from the group
-)
 
 // A doubt is a leader's inquiry into a group's silence. Any word from that group ends it.
 type doubt struct {
@@ -34,7 +27,7 @@ func (c *courier) doubtSelf(k *link) {
 	if d.askedAt == 0 {
 		d.askedAt = now
 	}
-	if now-d.askedAt < doubtAfter {
+	if !c.r.limits.DoubtAfter.Reached(now - d.askedAt) {
 		return
 	}
 	if d.askedAt = now; d.reachedAt == 0 {
@@ -63,19 +56,19 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 		return
 	}
 	k := l.courier.link(group)
-	if k.doubt.askedAt == 0 && now-k.doubt.answeredAt < doubtLife {
+	if k.doubt.askedAt == 0 && !r.limits.DoubtLife.Reached(now-k.doubt.answeredAt) {
 		return
 	}
 	if now > k.doubt.until {
 		k.doubt.reachedAt = 0
 	}
-	if k.doubt.until = now + doubtLife; !answered {
+	if k.doubt.until = now + r.limits.DoubtLife.Get(); !answered {
 		return
 	}
 	if k.doubt.reachedAt == 0 {
 		k.doubt.reachedAt, k.doubt.follower = now, from
 	}
-	if now-k.doubt.reachedAt >= doubtPatience && now-l.since >= leastTenure {
+	if r.limits.DoubtPatience.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
 		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
 		k.doubt = doubt{answeredAt: now}
 		l.handOverTo(from)

@@ -21,6 +21,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/transfer"
@@ -28,15 +29,10 @@ import (
 	"meridian/internal/world"
 )
 
-const (
-	// The machine lane is given this much at a time, so that what else is asked of it waits little.
-	feedEntries = 16
-	feedBytes   = 1 << 20
-)
-
 // A Replica is a world.Node.
 type Replica struct {
 	cfg     Config
+	limits  *limits.Replica
 	world   world.World
 	log     *wal.Log
 	store   *store.Store
@@ -68,10 +64,7 @@ type Replica struct {
 	ticks      int
 }
 
-const (
-	maxGateways = 1024
-	chaseWindow = 5 * time.Minute
-)
+const maxGateways = 1024
 
 // state is what the control lane knows of the machine lane.
 type state struct {
@@ -100,7 +93,9 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if cfg.Event == nil {
 		cfg.Event = func(string) {}
 	}
-	r := &Replica{cfg: cfg, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
+	cfg.Limits = cfg.Limits.OrDefault()
+	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
+	r.traces.ring = make([]uint64, r.limits.KeptTraces.Get())
 	if err := r.openDisk(); err != nil {
 		return nil, err
 	}
@@ -119,7 +114,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	index, err := r.applier.open()
 	if err == nil {
 		r.node, err = consensus.New(consensus.Config{
-			Self: cfg.Self, Replicas: cfg.Replicas, OldDisks: cfg.OldDisks, Log: r.log, World: w,
+			Self: cfg.Self, Replicas: cfg.Replicas, OldDisks: cfg.OldDisks, Limits: &cfg.Limits.Consensus, Log: r.log, World: w,
 			Lane: r.control, Disk: w.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: cfg.Event,
 		})
 	}
@@ -287,11 +282,16 @@ func (r *Replica) feed() {
 	// Nobody waits for a follower to apply, so it gathers entries: waking its lane, with cold caches, costs
 	// more than a small entry does. It takes them when a transcript comes, or at its next tick.
 	hurry := r.leader != nil || !r.known.Known || r.node.Hurried() || !r.node.Trusted()
-	for s.fed < r.node.Commit() && s.fed-s.applied < 2*feedEntries && (hurry || s.fed < s.wanted || r.node.Commit()-s.fed >= feedEntries) {
-		entries, err := r.log.Entries(s.fed+1, min(r.node.Commit(), s.fed+feedEntries)+1, feedBytes)
+	batch := &r.limits.FeedEntries
+	for s.fed < r.node.Commit() && s.fed-s.applied < 2*batch.Get() && (hurry || s.fed < s.wanted || batch.Reached(r.node.Commit()-s.fed)) {
+		wanted := batch.Clamp(r.node.Commit() - s.fed)
+		entries, err := r.log.Entries(s.fed+1, s.fed+wanted+1, r.limits.FeedBytes.Get())
 		if err != nil {
 			r.fail(err)
 			return
+		}
+		if uint64(len(entries)) < wanted {
+			r.limits.FeedBytes.Use()
 		}
 		if s.fed == s.applied {
 			s.appliedAt = r.world.Elapsed()
@@ -307,7 +307,7 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	r.cfg.Log.Warn("rebuilding the state from a peer", "why", why, "index", atLeast)
 	r.cfg.Event("catch-up begun")
 	r.lastRepair = why
-	r.chasing = r.restoredAt != 0 && r.world.Elapsed()-r.restoredAt < chaseWindow
+	r.chasing = r.restoredAt != 0 && !r.limits.ChaseWindow.Reached(r.world.Elapsed()-r.restoredAt)
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
 	// that is half fetched is worth finishing.
 	if _, resuming := r.store.Restoring(); !resuming {
@@ -329,7 +329,7 @@ func (r *Replica) onProgress(p progress) {
 	if s.restoring {
 		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
-	news := p.chores != nil || p.applied%auditEntries == 0 || s.blocked != p.blocked
+	news := p.chores != nil || r.audited(p.applied) || s.blocked != p.blocked
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied
 	}
@@ -357,7 +357,7 @@ func (r *Replica) fit() bool { return !r.state.restoring && !r.state.blocked && 
 func (r *Replica) noteFitness() {
 	before := r.node.Trusted()
 	r.node.SetState(r.state.applied, r.fit())
-	if r.node.Trusted() && r.fit() && r.state.applied+feedEntries >= r.node.Commit() {
+	if r.node.Trusted() && r.fit() && r.state.applied+r.limits.FeedEntries.Get() >= r.node.Commit() {
 		r.chasing = false
 	}
 	if before || !r.node.Trusted() {
@@ -378,28 +378,30 @@ func (r *Replica) onCopies(copies []transfer.Status) {
 	})
 }
 
-const ticksPerSecond = int(time.Second / consensus.TickInterval)
+func (r *Replica) tickInterval() time.Duration { return r.cfg.Limits.Consensus.TickInterval.Use() }
+
+func (r *Replica) ticksPerSecond() int { return int(time.Second / r.tickInterval()) }
 
 func (r *Replica) tick() {
-	r.control.After(consensus.TickInterval, r.tick)
+	r.control.After(r.tickInterval(), r.tick)
 	if r.stopped.Load() {
 		return
 	}
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	// A busy group's followers are never far behind, and hurrying them would double its packets in mid-move.
-	awaited := len(r.state.chores.Reached) > 0 || r.world.Elapsed()-r.state.choresAt < consensus.TickInterval
+	awaited := len(r.state.chores.Reached) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
 	r.node.SetEager(awaited && !r.node.Busy())
 	r.node.Tick()
 	r.settle()
 	if r.leader != nil {
 		r.leader.tick()
 	}
-	if r.world.Elapsed()-r.stoodAt >= r.standingInterval() {
+	if r.standingInterval().Reached(r.world.Elapsed() - r.stoodAt) {
 		r.stand()
 	}
 	r.askWitnesses()
-	if r.ticks%ticksPerSecond == 0 {
+	if r.ticks%r.ticksPerSecond() == 0 {
 		r.truncateLog()
 		r.chore.Do(r.measureDisk)
 		r.applier.lane.Do(r.applier.everySecond)
@@ -414,7 +416,7 @@ func (r *Replica) tick() {
 // risen, and a replica that has restarted in the middle of one has known nothing else.
 func (r *Replica) measureStrain() {
 	switch flush := r.node.FlushTime(); {
-	case r.ticks < ticksPerSecond:
+	case r.ticks < r.ticksPerSecond():
 		r.calmFlush = flush
 	case len(r.state.chores.Copies) == 0:
 		r.calmFlush += (flush - r.calmFlush) / 32
@@ -432,13 +434,13 @@ func (r *Replica) truncateLog() {
 
 // HandOver gives up leadership for a planned stop, and calls done when it has, or has tried long enough.
 func (r *Replica) HandOver(done func()) {
-	deadline := r.world.Elapsed() + time.Second
+	began := r.world.Elapsed()
 	var try func()
 	try = func() {
 		r.leaving = true
 		// The successor must have been heard from, or this process could end with its own vote unsent.
 		succeeded := r.leader == nil && r.known.Known
-		if succeeded || r.cfg.Replicas == 1 || r.world.Elapsed() > deadline {
+		if succeeded || r.cfg.Replicas == 1 || r.limits.HandOverWait.Exceeded(r.world.Elapsed()-began) {
 			done()
 			return
 		}
@@ -446,7 +448,7 @@ func (r *Replica) HandOver(done func()) {
 			r.leader.handOver()
 			r.settle()
 		}
-		r.control.After(5*time.Millisecond, try)
+		r.control.After(r.limits.HandOverPoll.Use(), try)
 	}
 	r.control.Do(try)
 }

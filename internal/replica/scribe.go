@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/wire"
 )
@@ -22,14 +23,6 @@ import (
 // run the handlers themselves, and outvote it. The same goes for any transcript that is lost or late, so
 // nothing depends on one. The scribe changes twice a second, so each follower's state is put to the test,
 // and its caches are warm should it have to lead.
-const (
-	scribeTerm         = 500 * time.Millisecond
-	scribeMaxLag       = 3 * auditEntries // standings are up to auditEntries old
-	vouchInterval      = 12 * time.Millisecond
-	transcriptPatience = 80 * time.Millisecond // of silence from the scribe, after which a follower stops waiting
-	maxTranscriptBytes = 16 << 20              // that a replica keeps; an entry with a longer one is run by all
-	maxTranscripts     = 4096
-)
 
 // scribes is a leader's choice of scribe.
 type scribes struct {
@@ -44,10 +37,11 @@ func (l *leader) appointScribe() {
 	r, s := l.r, &l.scribes
 	able := func(i int) bool {
 		standing := l.facts.standings[i]
-		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.facts.slow(i) && standing.Applied+scribeMaxLag >= r.state.applied
+		return i != int(r.cfg.Self.Index) && r.node.Live(i) && standing.GetSound() && !l.facts.slow(i) &&
+			!r.limits.ScribeMaxLag.Exceeded(r.state.applied-min(r.state.applied, standing.Applied))
 	}
 	now := r.world.Elapsed()
-	if now-s.since < scribeTerm && (!s.appointed || able(s.index)) {
+	if !r.limits.ScribeTerm.Reached(now-s.since) && (!s.appointed || able(s.index)) {
 		return
 	}
 	busy := s.since != 0 && s.work > s.workSince && float64(s.work-s.workSince) >= r.cfg.ScribeAbove*float64(now-s.since)
@@ -77,9 +71,9 @@ type shelf struct {
 	bytes int
 }
 
-func (s *shelf) put(t transcript) {
+func (s *shelf) put(t transcript, l *limits.Replica) {
 	i, found := slices.BinarySearchFunc(s.items, t.index, func(t transcript, index uint64) int { return cmp.Compare(t.index, index) })
-	if found || len(s.items) >= maxTranscripts || s.bytes+len(t.data) > maxTranscriptBytes {
+	if found || l.MaxTranscripts.Reached(len(s.items)) || l.MaxTranscriptBytes.Exceeded(s.bytes+len(t.data)) {
 		return
 	}
 	s.items, s.bytes = slices.Insert(s.items, i, t), s.bytes+len(t.data)
@@ -130,13 +124,14 @@ func (a *applier) waitsForTranscript(entry machine.Opened) bool {
 	if a.waitingSince == 0 {
 		a.waitingSince = now
 	}
-	left := max(a.waitingSince, a.heardAt) + transcriptPatience - now
-	if left <= 0 {
+	waited, patience := now-max(a.waitingSince, a.heardAt), &a.r.limits.TranscriptPatience
+	if patience.Reached(waited) {
 		a.r.cfg.Event("ran the handlers for want of a transcript")
 		a.waitingSince, a.deserted = 0, true
 		return false
 	}
 	if a.impatientAt <= now {
+		left := patience.Get() - waited
 		a.impatientAt = now + left
 		a.lane.After(left, a.run)
 	}
@@ -172,8 +167,8 @@ func (a *applier) applyWithTranscript(entry machine.Opened) (machine.Output, err
 		a.vouch(scribe, own)
 	} else {
 		own.data = slices.Clone(data)
-		a.written.from(own.index - min(own.index, maxTranscripts/8))
-		a.written.put(own)
+		a.written.from(own.index - min(own.index, uint64(a.r.limits.MaxTranscripts.Get()/8)))
+		a.written.put(own, a.r.limits)
 		a.publish()
 	}
 	return output, nil
@@ -187,7 +182,7 @@ func (a *applier) vouch(scribe uint16, t transcript) {
 	a.vouchTo, a.vouchers = scribe, append(a.vouchers, t)
 	if !a.vouchSoon {
 		a.vouchSoon = true
-		a.lane.After(vouchInterval, func() {
+		a.lane.After(a.r.limits.VouchInterval.Use(), func() {
 			a.vouchSoon = false
 			a.sendVouchers()
 		})
@@ -249,7 +244,7 @@ func (a *applier) onTranscripts(from uint16, agreed bool, transcripts []transcri
 	}
 	if !agreed {
 		for _, t := range transcripts {
-			a.vouched.put(t)
+			a.vouched.put(t, a.r.limits)
 		}
 		a.voucher = from
 		a.publish()
@@ -257,7 +252,7 @@ func (a *applier) onTranscripts(from uint16, agreed bool, transcripts []transcri
 	}
 	for _, t := range transcripts {
 		if t.index > a.machine.Index() {
-			a.received.put(t)
+			a.received.put(t, a.r.limits)
 		}
 	}
 	a.heardAt, a.deserted = a.r.world.Elapsed(), false

@@ -18,20 +18,13 @@ import (
 // A replica that finds no other state in touch serves its own after a wait, or one lost machine and one
 // laggard would stop a group of three for good. But a peer that is known to differ counts against it, silent
 // or not, until that peer agrees or has given up its state.
-const (
-	keptTraces = 4096
-	// witnessPatience is the silence after which a peer is taken to be out of touch.
-	witnessPatience = 2 * time.Second
-	// inquiryLife is how long a replica goes on asking after it last had cause to.
-	inquiryLife = 10 * time.Second
-)
 
 // recentTraces holds the trace after each of the last entries. The machine lane writes it and the control
 // lane reads it, so that a replica whose machine is busy isn't taken to be out of touch.
 type recentTraces struct {
 	mu          sync.Mutex
 	first, last uint64
-	ring        [keptTraces]uint64
+	ring        []uint64 // of limits.Replica.KeptTraces
 }
 
 // begin forgets all but the traces of a state that has just been opened.
@@ -41,24 +34,24 @@ func (t *recentTraces) begin(m *machine.Machine) {
 	t.last = m.Index()
 	t.first = t.last + 1 - min(t.last, machine.KeptTraces)
 	for index := t.first; index <= t.last; index++ {
-		t.ring[index%keptTraces] = m.TraceAt(index)
+		t.ring[index%uint64(len(t.ring))] = m.TraceAt(index)
 	}
 }
 
 func (t *recentTraces) add(index, trace uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last, t.ring[index%keptTraces] = index, trace
+	t.last, t.ring[index%uint64(len(t.ring))] = index, trace
 }
 
 // upTo returns the last trace at or before an index. It returns index 0 if that is forgotten.
 func (t *recentTraces) upTo(limit uint64) (index, trace uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if index = min(limit, t.last); index < t.first || t.last-index >= keptTraces {
+	if index = min(limit, t.last); index < t.first || t.last-index >= uint64(len(t.ring)) {
 		return 0, 0
 	}
-	return index, t.ring[index%keptTraces]
+	return index, t.ring[index%uint64(len(t.ring))]
 }
 
 // An inquiry is what a replica has learned of its peers' traces. It belongs to the control lane.
@@ -82,7 +75,7 @@ type witness struct {
 // inquire has the peers asked for their traces, now and at each tick for a while.
 func (r *Replica) inquire() {
 	q := &r.state.inquiry
-	if q.until = r.world.Elapsed() + inquiryLife; !q.open {
+	if q.until = r.world.Elapsed() + r.limits.InquiryLife.Use(); !q.open {
 		q.open = true
 		r.askWitnesses()
 	}
@@ -121,7 +114,7 @@ func (r *Replica) onTrace(from uint16, content []byte) {
 		}
 	case q.open && !r.state.restoring:
 		now := r.world.Elapsed()
-		if q.heardAt == 0 || now-q.heardAt > witnessPatience/2 {
+		if q.heardAt == 0 || now-q.heardAt > r.limits.WitnessPatience.Get()/2 {
 			q.since = now
 		}
 		q.heardAt = now
@@ -165,7 +158,7 @@ func (r *Replica) tally(index uint64) (t tally) {
 			t.differ++
 		case w.agreedAt >= index:
 			t.agree++
-		case q.heardAt-max(w.heardAt, q.since) >= witnessPatience:
+		case r.limits.WitnessPatience.Reached(q.heardAt - max(w.heardAt, q.since)):
 		case w.heardAt == 0:
 			t.unheard++
 		case w.hasState:

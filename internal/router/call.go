@@ -83,15 +83,6 @@ type call struct {
 	prev, next *call // in its service's queue
 }
 
-// maxOpen bounds the attempts remembered for a call that is kept going by one resend after another.
-const maxOpen = 64
-
-// Finished calls are kept for reuse, within these bounds.
-const (
-	maxSpareCalls   = 16 << 10
-	maxSparePayload = 2 << 10
-)
-
 func (r *Router) accept(in *Call, done func(Outcome)) {
 	s := r.service(in.Address)
 	id := identity{s, in.Session, in.Number}
@@ -120,7 +111,7 @@ func (r *Router) newCall(id identity, in *Call) *call {
 	}
 	c.identity, c.received, c.firstSent = id, in.Received, in.FirstSent
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
-	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, firstResend
+	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
 	c.arrived, c.sentAt = r.now, r.now
 	return c
 }
@@ -147,7 +138,7 @@ func (r *Router) send(c *call) {
 	var buffer [96 + grid.MaxMethodBytes]byte
 	head, body := attempt.Append(buffer[:0]), c.payload[c.methodLen:]
 	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
-	if len(g.frame) >= frameBytes {
+	if r.limits.FrameBytes.Reached(len(g.frame)) {
 		r.sendFrame(g)
 	} else if !g.filled {
 		g.filled = true
@@ -156,10 +147,10 @@ func (r *Router) send(c *call) {
 }
 
 func (r *Router) openAttempt(c *call) grid.AttemptID {
-	switch len(c.open) {
-	case 0:
+	switch {
+	case len(c.open) == 0:
 		c.opened = r.now
-	case maxOpen:
+	case r.limits.MaxOpen.Reached(len(c.open)):
 		c.open, c.doubted = slices.Delete(c.open, 0, 1), true
 	}
 	c.doubted = c.doubted || r.cfg.Repeats
@@ -243,13 +234,10 @@ func (r *Router) retryLater(c *call, why outcome.Code) {
 	}
 }
 
-// gapSearch bounds the search for a lower number. Missing one costs the client a resend.
-const gapSearch = 1024
-
 // gap tells a gap that this router will fill, having lost a frame, from one that the client has left.
 func (r *Router) gap(c *call, why outcome.Code) {
 	other := c.service.first
-	for i := 0; other != nil && i < gapSearch; i, other = i+1, other.next {
+	for i := 0; other != nil && !r.limits.GapSearch.Reached(i); i, other = i+1, other.next {
 		if other.session == c.session && other.number < c.number && other.state != closing {
 			r.retryLater(c, outcome.Gap)
 			return
@@ -259,12 +247,14 @@ func (r *Router) gap(c *call, why outcome.Code) {
 }
 
 // closingWait is how long a refused call waits for its other attempts to be turned away too.
-const closingWait = grid.MaxGapWait + time.Second
+func (r *Router) closingWait() time.Duration {
+	return r.cfg.Limits.Client.MaxGapWait.Get() + r.limits.ClosingSlack.Use()
+}
 
 func (r *Router) refuse(c *call, why outcome.Code) {
 	if c.state != closing {
 		c.state, c.refusal, c.sentAt = closing, why, r.now
-		c.service.due = min(c.service.due, r.now+closingWait)
+		c.service.due = min(c.service.due, r.now+r.closingWait())
 	}
 }
 
@@ -285,7 +275,7 @@ func (r *Router) expire(c *call) (next time.Duration, live bool) {
 			next = min(next, w.deadline)
 		}
 	}
-	if next == never || c.state == closing && r.now-c.sentAt >= closingWait {
+	if next == never || c.state == closing && r.now-c.sentAt >= r.closingWait() {
 		r.finish(c, Outcome{Code: c.verdict()})
 		return never, false
 	}
@@ -306,7 +296,7 @@ func (r *Router) finish(c *call, o Outcome) {
 		o.Tag = w.tag
 		w.done(o)
 	}
-	if len(r.spare) < maxSpareCalls && cap(c.payload) <= maxSparePayload {
+	if !r.limits.MaxSpareCalls.Reached(len(r.spare)) && !r.limits.MaxSparePayload.Exceeded(cap(c.payload)) {
 		clear(c.waiters)
 		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0]}
 		r.spare = append(r.spare, c)

@@ -22,14 +22,11 @@ type exchange struct {
 	done     func(response []byte, err error) // nil once it has been called
 }
 
-// firstAskAgain is short because a question, unlike a submission, costs the group no log entry.
-const firstAskAgain = 250 * time.Millisecond
-
 // Submit has a group's leader put body in the log, and gives done the state machine's response, or
 // ErrTimeout. The body may be put there more than once, always with the same id.
 func (r *Router) Submit(to grid.GroupID, body []byte, timeout time.Duration, done func(response []byte, err error)) {
 	r.do(func() {
-		r.begin(&exchange{leaderOf: r.group(to), backoff: firstResend, done: done}, grid.FrameSubmit, body, timeout)
+		r.begin(&exchange{leaderOf: r.group(to), backoff: r.limits.FirstResend.Get(), done: done}, grid.FrameSubmit, body, timeout)
 	})
 }
 
@@ -57,7 +54,7 @@ func (r *Router) ask(e *exchange, q *control.Question, timeout time.Duration, do
 		done(nil, err)
 		return
 	}
-	e.backoff = firstAskAgain
+	e.backoff = r.limits.FirstAskAgain.Use()
 	e.done = func(response []byte, err error) {
 		report := new(control.Report)
 		if err == nil {
@@ -113,7 +110,7 @@ func (r *Router) tendExchanges() {
 		case e.deadline <= r.now:
 			r.end(e, nil, ErrTimeout)
 		case e.resendAt <= r.now && (e.leaderOf == nil || e.leaderOf.usable()):
-			e.backoff = min(2*e.backoff, lastResend)
+			e.backoff = r.backOff(e.backoff)
 			r.sendExchange(e)
 		}
 		if e.leaderOf != nil {

@@ -54,9 +54,9 @@ func (r *Router) probe(g *group) {
 func (r *Router) tendGroup(g *group) {
 	if !g.wanted {
 		g.heard = r.now
-	} else if g.usable() && r.now-g.heard >= longSilence {
+	} else if g.usable() && r.limits.LongSilence.Reached(r.now-g.heard) {
 		r.suspect(g)
-	} else if (!g.usable() || r.now-g.heard >= silence) && r.now-g.probed >= probeEvery {
+	} else if (!g.usable() || r.limits.Silence.Reached(r.now-g.heard)) && r.limits.ProbeEvery.Reached(r.now-g.probed) {
 		r.probe(g)
 	}
 	g.wanted = false
@@ -67,7 +67,7 @@ func (r *Router) takeHint(g *group, from uint16, hint grid.Leadership) {
 		return
 	}
 	wasUsable, claims := g.usable(), hint.Known && hint.Index == from
-	if claims && g.suspect && r.now-g.suspectedAt >= longSilence {
+	if claims && g.suspect && r.limits.LongSilence.Reached(r.now-g.suspectedAt) {
 		// A group that an operator has revived from old disks may be back in a lower term.
 		g.leader = hint
 	}
@@ -111,7 +111,7 @@ func (r *Router) sendFrame(g *group) {
 		return
 	}
 	r.world.Send(g.leaderNode(), grid.Urgent, bytes.Clone(g.frame))
-	if g.frame = g.frame[:0]; cap(g.frame) > 2*frameBytes {
+	if g.frame = g.frame[:0]; cap(g.frame) > 2*r.limits.FrameBytes.Get() {
 		g.frame = nil
 	}
 }

@@ -13,13 +13,6 @@ import (
 // ErrUnknownAddress means that no service has the address.
 var ErrUnknownAddress = errors.New("no service has this address")
 
-const (
-	lookupTimeout   = 300 * time.Millisecond // of one question, after which others are asked
-	lookupAgain     = 500 * time.Millisecond // for one service
-	lookupAddresses = 1024                   // in one question
-	maxLookups      = 16                     // at once; addresses that have to wait make larger batches
-)
-
 // Resolve gives done an address's row, or ErrUnknownAddress, or ErrTimeout. Like a call, it works while
 // the registry is down, and so the row may be a little old.
 func (r *Router) Resolve(address string, timeout time.Duration, done func(*control.Row, error)) {
@@ -37,7 +30,7 @@ func (r *Router) resolve(address string, deadline time.Duration, done func(*cont
 		case r.now >= deadline:
 			done(nil, ErrTimeout)
 		default:
-			r.after(tickEvery, func() { r.resolve(address, deadline, done) })
+			r.after(r.limits.TickEvery.Get(), func() { r.resolve(address, deadline, done) })
 		}
 	})
 }
@@ -49,7 +42,9 @@ type lookups struct {
 	turn    int // of the groups, at being asked first
 }
 
-func (l *lookups) ready() bool { return len(l.queue) > 0 && l.running < maxLookups }
+func (r *Router) mayLookUp() bool {
+	return len(r.lookups.queue) > 0 && !r.limits.MaxLookups.Reached(r.lookups.running)
+}
 
 func (r *Router) lookUp(s *service) {
 	s.lookingUp, s.lookedUp = true, r.now
@@ -57,14 +52,14 @@ func (r *Router) lookUp(s *service) {
 }
 
 func (r *Router) lookUpAgain(s *service) {
-	if !s.lookingUp && r.now-s.lookedUp >= lookupAgain {
+	if !s.lookingUp && r.limits.LookupAgain.Reached(r.now-s.lookedUp) {
 		r.lookUp(s)
 	}
 }
 
 func (r *Router) startLookups() {
-	for l := &r.lookups; l.ready(); {
-		n := min(len(l.queue), lookupAddresses)
+	for l := &r.lookups; r.mayLookUp(); {
+		n := r.limits.LookupAddresses.Clamp(len(l.queue))
 		addresses := make([]string, n)
 		for i, s := range l.queue[:n] {
 			addresses[i] = s.address
@@ -152,7 +147,10 @@ func (r *Router) consult(s *search, groups []*group, done func(all bool)) {
 	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}}
 	left, all := len(groups), true
 	for _, g := range groups {
-		r.ask(&exchange{leaderOf: g}, q, lookupTimeout, func(report *control.Report, err error) {
+		r.ask(&exchange{leaderOf: g}, q, r.limits.LookupTimeout.Get(), func(report *control.Report, err error) {
+			if errors.Is(err, ErrTimeout) {
+				r.limits.LookupTimeout.Use()
+			}
 			all = all && err == nil && report.Error == ""
 			s.take(report.GetRows().GetRows())
 			if left--; left == 0 {

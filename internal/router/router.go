@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/wire"
 	"meridian/internal/world"
 )
@@ -31,32 +32,21 @@ type Config struct {
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
 	// attempt might then still run, so a call that has been sent is never reported as refused.
 	Repeats bool
+	Limits  *limits.Set // nil for the defaults
 }
 
 // ErrTimeout means that no response came in time. What was submitted may still take effect.
 var ErrTimeout = errors.New("no response in time")
 
-const (
-	tickEvery   = 25 * time.Millisecond  // while there is work; all timeouts are this coarse
-	surveyEvery = time.Second            // groups with no known leader are probed, with or without work
-	silence     = 100 * time.Millisecond // of a leader that has work, before its group is probed
-	longSilence = 3 * time.Second        // before it is sent nothing more, so that new calls can be cleanly refused
-	probeEvery  = 50 * time.Millisecond
-
-	firstResend = time.Second // of what has had no answer, with no other sign of loss
-	lastResend  = 4 * time.Second
-
-	frameBytes = 256 << 10 // at which a frame of calls is closed
-
-	never = time.Duration(1<<63 - 1)
-)
+const never = time.Duration(1<<63 - 1)
 
 // A Router serves one life of one gateway.
 type Router struct {
-	cfg   Config
-	world world.World
-	lane  world.Lane
-	now   time.Duration // when the lane's current function began
+	cfg    Config
+	limits *limits.Router
+	world  world.World
+	lane   world.Lane
+	now    time.Duration // when the lane's current function began
 
 	groups  map[grid.GroupID]*group
 	ordered []*group // the same, in the order of first use
@@ -80,8 +70,9 @@ type Router struct {
 
 // New starts a router. The caller has the world deliver to it.
 func New(cfg Config, w world.World) *Router {
+	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Router{
-		cfg: cfg, world: w, lane: w.NewLane("router", world.Brief),
+		cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief),
 		groups:    map[grid.GroupID]*group{},
 		byAddress: map[string]*service{},
 		byID:      map[grid.ServiceID]*service{},
@@ -95,7 +86,7 @@ func New(cfg Config, w world.World) *Router {
 		for id := range cfg.Groups {
 			r.group(grid.GroupID(id))
 		}
-		r.after(surveyEvery, r.survey)
+		r.after(r.limits.SurveyEvery.Use(), r.survey)
 	})
 	return r
 }
@@ -153,13 +144,13 @@ func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.r
 func (r *Router) run(f func()) {
 	r.now = r.world.Elapsed()
 	f()
-	if !r.flushing && (len(r.filled) > 0 || r.lookups.ready()) {
+	if !r.flushing && (len(r.filled) > 0 || r.mayLookUp()) {
 		r.flushing = true
 		r.do(r.flush)
 	}
 	if !r.ticking && len(r.active)+len(r.waiting) > 0 {
 		r.ticking = true
-		r.after(tickEvery, r.tick)
+		r.after(r.limits.TickEvery.Use(), r.tick)
 	}
 }
 
@@ -189,7 +180,7 @@ func (r *Router) survey() {
 			r.probe(g)
 		}
 	}
-	r.after(surveyEvery, r.survey)
+	r.after(r.limits.SurveyEvery.Use(), r.survey)
 }
 
 // Stats counts what a router has done since it began.

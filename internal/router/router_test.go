@@ -46,7 +46,7 @@ func TestANewLeaderGetsAllUnansweredWork(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2, 3)
 	s.Submit(0, []byte("body"), time.Minute, func([]byte, error) {})
-	s.pass(silence + tickEvery)
+	s.pass(defaults.Router.Silence.Get() + defaults.Router.TickEvery.Get())
 	first := s.take(grid.FrameSubmit)
 	if probes := s.take(grid.FrameProbe); len(probes) != 3 {
 		t.Fatalf("a silent group got %d probes", len(probes))
@@ -77,7 +77,7 @@ func TestALeaderOfALowerTermIsBelievedInTheEnd(t *testing.T) {
 	s.call("a", 2)
 	s.lead(node(0, 1), 1, 3)
 	s.wantAttempts("")
-	s.pass(longSilence)
+	s.pass(defaults.Router.LongSilence.Get())
 	s.lead(node(0, 1), 1, 3)
 	s.wantAttempts("0/1@1[2]")
 }
@@ -85,7 +85,7 @@ func TestALeaderOfALowerTermIsBelievedInTheEnd(t *testing.T) {
 func TestOnlyACallThatCannotRunIsRefused(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2)
-	s.pass(longSilence + time.Second)
+	s.pass(defaults.Router.LongSilence.Get() + time.Second)
 	s.call("a", 3)
 	s.pass(2 * scriptTimeout)
 	s.wantOutcomes("2:timeout 3:unavailable")
@@ -107,7 +107,7 @@ func TestAGapWithAnAttemptOpenIsUnknown(t *testing.T) {
 	s.call("a", 5)
 	s.passLed(2 * time.Second)
 	s.answer(0, grid.Gap, home, 5)
-	s.passLed(closingWait + time.Second)
+	s.passLed(s.closingWait() + time.Second)
 	s.wantOutcomes("5:timeout")
 }
 
@@ -156,11 +156,11 @@ func TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute(t *testing.T) {
 func TestACallWithAForgottenAttemptIsNeverRefused(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 5)
-	for term := range uint64(maxOpen) {
+	for term := range uint64(defaults.Router.MaxOpen.Get()) {
 		s.lead(node(0, 0), 0, term+2)
 	}
 	s.open[5] = s.open[5][1:]
-	s.answer(0, grid.Gap, home, slices.Repeat([]uint64{5}, maxOpen)...)
+	s.answer(0, grid.Gap, home, slices.Repeat([]uint64{5}, defaults.Router.MaxOpen.Get())...)
 	s.wantOutcomes("5:timeout")
 }
 
@@ -175,7 +175,7 @@ func TestAGapOfTheRoutersOwnMakingIsFilled(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2, 3)
 	s.answer(0, grid.Gap, home, 3)
-	s.pass(tickEvery)
+	s.pass(defaults.Router.TickEvery.Get())
 	s.wantAttempts("0/0@1[2 3] 0/0@1[3]")
 	s.answer(0, grid.Replied, home, 2, 3)
 	s.wantOutcomes("2:replied 3:replied")
@@ -188,8 +188,8 @@ func TestBusyIsRetriedInOrderAndEverMoreSlowly(t *testing.T) {
 	s.call("a", 4)
 	s.wantAttempts("0/0@1[2 3]")
 	rounds := 0
-	for range scriptTimeout/probeEvery + 10 {
-		s.passLed(probeEvery)
+	for range scriptTimeout/defaults.Router.ProbeEvery.Get() + 10 {
+		s.passLed(defaults.Router.ProbeEvery.Get())
 		if got := s.attempts(); got == "0/0@1[2 3 4]" {
 			s.answer(0, grid.Busy, home, 2, 3, 4)
 			rounds++
@@ -197,7 +197,7 @@ func TestBusyIsRetriedInOrderAndEverMoreSlowly(t *testing.T) {
 			t.Fatalf("sent %s", got)
 		}
 	}
-	if limit := int(scriptTimeout/longestPause) + 6; rounds < 5 || rounds > limit {
+	if limit := int(scriptTimeout/defaults.Router.LongestPause.Get()) + 6; rounds < 5 || rounds > limit {
 		t.Errorf("%d rounds of resends, want 5 to %d", rounds, limit)
 	}
 	s.wantOutcomes("2:busy 3:busy 4:busy")
@@ -207,7 +207,7 @@ func TestCallsInASlowMailboxAreNotResent(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2, 3, 4, 5, 6, 7, 8, 9)
 	for n := uint64(2); n <= 9; n++ {
-		s.passLed(firstResend / 2)
+		s.passLed(defaults.Router.FirstResend.Get() / 2)
 		s.answer(0, grid.Replied, home, n)
 	}
 	s.wantAttempts("0/0@1[2 3 4 5 6 7 8 9]")
@@ -216,13 +216,13 @@ func TestCallsInASlowMailboxAreNotResent(t *testing.T) {
 func TestTheOutcomeOfAResentCallOvertakesNothing(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2, 3, 4)
-	s.passLed(firstResend * 3 / 4)
+	s.passLed(defaults.Router.FirstResend.Get() * 3 / 4)
 	s.call("a", 5)
-	s.passLed(firstResend / 2)
+	s.passLed(defaults.Router.FirstResend.Get() / 2)
 	s.wantAttempts("0/0@1[2 3 4] 0/0@1[5] 0/0@1[2 3 4]")
 	for n := uint64(2); n <= 5; n++ {
 		s.answer(0, grid.Replied, home, n)
-		s.passLed(firstResend / 2)
+		s.passLed(defaults.Router.FirstResend.Get() / 2)
 	}
 	s.wantAttempts("")
 }
@@ -231,7 +231,7 @@ func TestAnOvertakenCallIsResent(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2)
 	for n := uint64(3); n < 6; n++ {
-		s.passLed(firstResend / 2)
+		s.passLed(defaults.Router.FirstResend.Get() / 2)
 		s.call("a", n)
 		s.answer(0, grid.Replied, home, n)
 	}
@@ -243,7 +243,7 @@ func TestAnOvertakenCallIsResent(t *testing.T) {
 func TestAServiceThatLeftADeadGroupIsFound(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2)
-	s.pass(firstResend + 2*leastReview)
+	s.pass(defaults.Router.FirstResend.Get() + 2*defaults.Router.LeastReview.Get())
 	s.attempts()
 	s.resolved(row("a", 1, 2))
 	s.wantAttempts("1/0@2[2]")
@@ -281,7 +281,7 @@ func TestWithoutTheRegistryEveryGroupConfirmsAnUnknownAddress(t *testing.T) {
 	s.Resolve("b", time.Minute, func(_ *control.Row, err error) { got = err })
 	s.pass(0)
 	s.resolved()
-	s.pass(lookupTimeout + tickEvery)
+	s.pass(defaults.Router.LookupTimeout.Get() + defaults.Router.TickEvery.Get())
 	if asked := s.resolved(); !slices.Equal(asked, []grid.GroupID{0, 1}) || !errors.Is(got, ErrUnknownAddress) {
 		t.Fatalf("asked %v, and got %v", asked, got)
 	}

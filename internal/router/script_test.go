@@ -11,9 +11,12 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/wire"
 	"meridian/internal/world"
 )
+
+var defaults = limits.Default()
 
 // A script is a world of one router, in which the test plays every replica and moves the clock.
 type script struct {
@@ -128,7 +131,7 @@ func (s *script) lead(from grid.NodeID, leader uint16, term uint64) {
 // passLed lets time pass while replica 0 of every group answers probes, and nothing else.
 func (s *script) passLed(d time.Duration) {
 	for end := s.now + d; s.now < end; {
-		s.pass(probeEvery)
+		s.pass(defaults.Router.ProbeEvery.Get())
 		for _, f := range s.take(grid.FrameProbe) {
 			s.lead(f.to, 0, 1)
 		}

@@ -33,14 +33,6 @@ type service struct {
 	waits waits
 }
 
-const (
-	leastPortion = 16
-	lastChance   = 100 * time.Millisecond
-	longestPause = 800 * time.Millisecond
-	// leastReview keeps a long queue from being walked at every tick.
-	leastReview = 100 * time.Millisecond
-)
-
 func (r *Router) service(address []byte) *service {
 	s := r.byAddress[string(address)]
 	if s == nil {
@@ -109,7 +101,7 @@ func (r *Router) resendService(s *service) {
 
 func (r *Router) throttle(s *service) {
 	if !s.throttled {
-		s.throttled, s.pause, s.releaseAt, s.answers = true, tickEvery, r.now, 0
+		s.throttled, s.pause, s.releaseAt, s.answers = true, r.limits.TickEvery.Get(), r.now, 0
 	}
 }
 
@@ -117,21 +109,21 @@ func (r *Router) throttle(s *service) {
 // costs its group a bounded share of wasted attempts, and one that has emptied is soon fed at full rate.
 func (r *Router) release(s *service) {
 	if s.answers == 0 {
-		s.pause = min(2*s.pause, longestPause)
+		s.pause = r.limits.LongestPause.Clamp(2 * s.pause)
 	} else {
-		s.pause = tickEvery
+		s.pause = r.limits.TickEvery.Get()
 	}
-	portion, sent := max(leastPortion, 2*s.answers), 0
+	portion, sent := max(r.limits.LeastPortion.Use(), 2*s.answers), 0
 	for c := s.first; c != nil && sent < portion; c = c.next {
 		// An attempt just before the deadline would only turn a clean refusal into a doubt.
-		if c.state == queued && c.waiters[len(c.waiters)-1].deadline-r.now > lastChance {
+		if c.state == queued && !r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].deadline-r.now) {
 			r.send(c)
 			sent++
 		}
 	}
 	s.answers, s.releaseAt = 0, r.now+s.pause
 	// A service that answers, and has caught up, is let go. One that only bounces keeps its long pause.
-	s.throttled = sent == portion || s.pause > tickEvery
+	s.throttled = sent == portion || s.pause > r.limits.TickEvery.Get()
 }
 
 func (r *Router) tendServices() {
@@ -165,13 +157,19 @@ func (r *Router) review(s *service) {
 		deadline, live := r.expire(c)
 		switch due = min(due, deadline); {
 		case live && c.state == closing:
-			due = min(due, c.sentAt+closingWait)
+			due = min(due, c.sentAt+r.closingWait())
 		case live && c.state == flying:
 			r.resendIfLost(c)
 			due = min(due, c.sentAt+c.backoff)
 		}
 	}
-	s.due = max(due, r.now+leastReview)
+	s.due = max(due, r.now+r.limits.LeastReview.Use())
+}
+
+// backOff returns the wait that follows one after which something had to be sent again.
+func (r *Router) backOff(wait time.Duration) time.Duration {
+	r.limits.FirstResend.Use()
+	return r.limits.LastResend.Clamp(2 * wait)
 }
 
 // resendIfLost tells loss from overload. A mailbox is served in order, so while a service is answering
@@ -185,6 +183,6 @@ func (r *Router) resendIfLost(c *call) {
 	if silent {
 		r.lookUpAgain(s) // it may have moved, from a group that has since died
 	}
-	c.backoff = min(2*c.backoff, lastResend)
+	c.backoff = r.backOff(c.backoff)
 	r.send(c)
 }

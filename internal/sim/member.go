@@ -50,7 +50,7 @@ func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
 		FS: m.disk.Mount(), Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
-		Tuning: m.tuning, Limits: m.s.setup.limits,
+		Tuning: m.tuning, Limits: m.s.nodeLimits(),
 		Applied: m.checkTrace,
 		Event:   m.event,
 		Stopped: func(err error) {

@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
 	"meridian/internal/world"
@@ -14,7 +15,7 @@ import (
 func TestAGroupDownForTenMinutesLeavesTheOthersBoundedAndUnharmed(t *testing.T) {
 	const backlog = 64 << 10
 	shape := calm(3, 3)
-	shape.limits.BacklogBytes = backlog
+	shape.limits = func(l *limits.Set) { l.Host.BacklogBytes.Set(backlog) }
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()
 		t.CheckpointBytes, t.KeepLogBytes = 64<<10, 64<<10

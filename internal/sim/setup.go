@@ -2,10 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"meridian/internal/host"
+	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/simworld"
 )
@@ -14,7 +15,7 @@ import (
 // bug that needs one thing to happen many times is hidden by a run that does a little of everything.
 type setup struct {
 	groups, replicas, gateways int
-	limits                     host.Limits
+	limits                     func(*limits.Set)     // changes the defaults, on every node
 	tuning                     func() replica.Tuning // each replica has its own
 	weather                    simworld.Weather      // while no fault is on it
 
@@ -42,11 +43,7 @@ func drawSetup(u *simworld.Universe) setup {
 	r := u.Rand
 	s := setup{
 		groups: pick(r, 2, 3, 3, 3, 4), replicas: pick(r, 3, 3, 3, 5, 5, 7), gateways: 2 + r.IntN(2),
-		limits: host.Limits{
-			SmallBytes: pick[int64](r, 1, 2<<10, 16<<10, 0), BacklogBytes: pick(r, 4<<10, 64<<10, 0),
-			WindowBytes: pick(r, 1<<10, 16<<10, 0), ForgetAfter: pick(r, 50*time.Millisecond, time.Second, 0),
-			WindowCalls: pick(r, 1, 4, 0),
-		},
+		limits:   drawLimits(r),
 		weather:  simworld.Weather{Delay: u.Between(200*time.Microsecond, 5*time.Millisecond)},
 		services: 3 + r.IntN(8), keys: pick(r, 8, 64, 1000), writers: pick(r, 0, 0, 1),
 		duration: time.Duration(4+r.IntN(5)) * time.Second,
@@ -64,6 +61,25 @@ func drawSetup(u *simworld.Universe) setup {
 	s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return !u.Chance(share) })
 	s.tuning = func() replica.Tuning { return drawTuning(u) }
 	return s
+}
+
+func drawLimits(r *rand.Rand) func(*limits.Set) {
+	h := limits.Default().Host
+	h.SmallBytes.Set(pick(r, 1, 2<<10, 16<<10, h.SmallBytes.Get()))
+	h.BacklogBytes.Set(pick(r, 4<<10, 64<<10, h.BacklogBytes.Get()))
+	h.WindowBytes.Set(pick(r, 1<<10, 16<<10, h.WindowBytes.Get()))
+	h.ForgetAfter.Set(pick(r, 50*time.Millisecond, time.Second, h.ForgetAfter.Get()))
+	h.WindowCalls.Set(pick(r, 1, 4, h.WindowCalls.Get()))
+	return func(l *limits.Set) { l.Host = h }
+}
+
+// nodeLimits returns the limits of one replica or gateway.
+func (s *simulation) nodeLimits() *limits.Set {
+	l := limits.Default()
+	if s.setup.limits != nil {
+		s.setup.limits(l)
+	}
+	return l
 }
 
 func drawTuning(u *simworld.Universe) replica.Tuning {

@@ -13,11 +13,9 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/wire"
 )
-
-// sliceBytes is where a slice is closed early, so that it fits a frame and an entry.
-const sliceBytes = 256 << 10
 
 // A Slice is a run of messages, each behind its length. Its Data never changes.
 type Slice struct {
@@ -48,11 +46,15 @@ type ends struct {
 
 // A Set is all the streams of one group.
 type Set struct {
+	limits  *limits.Machine
 	peers   [grid.Registry + 1]*ends
 	touched []*ends
 	now     grid.Time
 	alone   []byte // this entry's last large message, as a slice
 }
+
+// NewSet returns a set with no streams yet.
+func NewSet(l *limits.Machine) Set { return Set{limits: l} }
 
 func (s *Set) touch(peer grid.GroupID) *ends {
 	e := s.peers[peer]
@@ -73,10 +75,10 @@ func (s *Set) Begin(now grid.Time) { s.now = now }
 // Send copies message onto the stream to a group. It never refuses: room is checked where a call begins.
 func (s *Set) Send(to grid.GroupID, message []byte) {
 	e := s.touch(to)
-	if len(e.open) >= sliceBytes || len(message) >= sliceBytes {
+	if s.limits.SliceBytes.Reached(len(e.open)) || s.limits.SliceBytes.Reached(len(message)) {
 		s.closeSlice(e)
 	}
-	if len(message) >= sliceBytes {
+	if s.limits.SliceBytes.Reached(len(message)) {
 		s.sendAlone(e, message)
 		return
 	}
@@ -104,7 +106,7 @@ func (s *Set) closeSlice(e *ends) {
 	}
 	e.unacked = append(e.unacked, Slice{Data: slices.Clone(e.open), At: s.now})
 	e.fresh++
-	if e.open = e.open[:0]; cap(e.open) > 2*sliceBytes {
+	if e.open = e.open[:0]; cap(e.open) > 2*s.limits.SliceBytes.Get() {
 		e.open = nil
 	}
 }

@@ -8,13 +8,16 @@ import (
 
 	"pgregory.net/rapid"
 
+	"meridian/internal/limits"
 	"meridian/internal/wire"
 )
+
+var defaults = limits.Default()
 
 // Frames are lost, repeated and reordered, and both ends restart from checkpoints.
 func TestEveryMessageArrivesOnceAndInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sender, receiver := new(Set), new(Set)
+		sender, receiver := new(NewSet(&defaults.Machine)), new(NewSet(&defaults.Machine))
 		var sent, got []string
 		var made []Slice // every slice that ever was, so that any may turn up at any time
 		offer := func(number int) {
@@ -58,18 +61,18 @@ func TestEveryMessageArrivesOnceAndInOrder(t *testing.T) {
 }
 
 func reload(s *Set) *Set {
-	loaded, r := new(Set), wire.Read(bytes.Join(s.Save(), nil))
+	loaded, r := new(NewSet(&defaults.Machine)), wire.Read(bytes.Join(s.Save(), nil))
 	loaded.Load(&r)
 	return loaded
 }
 
 func FuzzLoad(f *testing.F) {
-	s := new(Set)
+	s := new(NewSet(&defaults.Machine))
 	s.Send(3, []byte("message"))
 	s.End()
 	f.Add(bytes.Join(s.Save(), nil))
 	f.Fuzz(func(t *testing.T, saved []byte) {
 		r := wire.Read(saved)
-		new(Set).Load(&r)
+		new(NewSet(&defaults.Machine)).Load(&r)
 	})
 }

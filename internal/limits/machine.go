@@ -1,0 +1,11 @@
+package limits
+
+// Machine limits the frame around both state machines.
+type Machine struct {
+	// SliceBytes is the size at which a stream's slice is closed early, so that it fits a frame and an entry.
+	SliceBytes Bytes `default:"256KiB" draw:"1B.."`
+	// AnswerFrameBytes is the size at which a frame of answers for a gateway is closed.
+	AnswerFrameBytes Bytes `default:"1MiB" draw:"1B.."`
+	// AuditEntries is the distance between the indices at which replicas compare their traces.
+	AuditEntries Entries `default:"128" draw:"1.."`
+}

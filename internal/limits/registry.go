@@ -1,0 +1,59 @@
+package limits
+
+// Registry limits the state machine that decides where services run. Its times are on its own clock.
+type Registry struct {
+	// TickEvery is the time between entries while any deadline runs.
+	TickEvery Duration `default:"250ms" draw:"10ms.."`
+	// MaxTick is the most that one entry moves the clock. With less than TickEvery the clock would run slow.
+	MaxTick Duration `default:"1s" draw:"250ms.."`
+	// SilentAfter is how long a group may acknowledge nothing before it is given no new work.
+	SilentAfter Duration `default:"2s" draw:"1ms.."`
+	// StuckAfter is how long a move may make no progress before the status shows it.
+	StuckAfter Duration `default:"5s" draw:"1ms.."`
+	// MaxIdle is how long it may before it is aborted.
+	MaxIdle Duration `default:"30s" draw:"1ms.."`
+	// MaxFrozen is how long a service may be frozen before its move is aborted.
+	MaxFrozen Duration `default:"3s" draw:"1ms.."`
+	// MaxCompile is how long a group has to compile a module.
+	MaxCompile Duration `default:"1m" draw:"1ms.."`
+	// LeftWait is how long a move waits for the source's figure for the freeze before it is done without it.
+	LeftWait Duration `default:"1s" draw:"1ms.."`
+	// OwnerWait is how long a command waits for an owner to acknowledge its rows.
+	OwnerWait Duration `default:"20s" draw:"1ms.."`
+	// OthersWait is how long it waits for all other groups to.
+	OthersWait Duration `default:"1s" draw:"1ms.."`
+
+	// What the registry takes in and keeps.
+
+	// MaxBatch is how many services or moves one command or one answer may have.
+	MaxBatch Count `default:"50000" draw:"1.."`
+	// MaxServices is how many addresses a grid has room for.
+	MaxServices Count `default:"1048576" draw:"1.."`
+	// MaxActiveMoves is how many moves may be under way or queued.
+	MaxActiveMoves Count `default:"50000" draw:"1.."`
+	// MaxEndedMoves is how many ended moves are remembered.
+	MaxEndedMoves Entries `default:"100000" draw:"1.."`
+	// ForgetMoves is how many more may gather before the oldest are forgotten together.
+	ForgetMoves Entries `default:"1000" draw:"1.."`
+	// MaxPending is how many commands may wait for their groups.
+	MaxPending Count `default:"4096" draw:"1.."`
+	// MaxAskers is how many requests for one of those are answered.
+	MaxAskers Count `default:"4" draw:"1.."`
+	// MaxMemos is how many responses are kept for commands that are sent again.
+	MaxMemos Entries `default:"100000" draw:"1.."`
+	// MaxMemoBytes is the same in bytes.
+	MaxMemoBytes DiskBytes `default:"64MiB" draw:"1B.."`
+	// MaxAuditRecords is how many records of commands are kept.
+	MaxAuditRecords Entries `default:"100000" draw:"1.."`
+	// MaxTokens is how many tokens are listed. Half of the room is kept for revocations.
+	MaxTokens Count `default:"10000" draw:"2.."`
+	// MaxModuleBytes is the size of all modules together.
+	MaxModuleBytes DiskBytes `default:"1GiB" draw:"1B.."`
+
+	// Streams to groups.
+
+	// RowsPerMessage is how many rows one message carries.
+	RowsPerMessage Count `default:"4096" draw:"1.."`
+	// MaxBacklogBytes is the backlog toward a group beyond which it is sent only what it has to act on.
+	MaxBacklogBytes Bytes `default:"32MiB" draw:"1B.."`
+}

@@ -1,0 +1,152 @@
+package limits
+
+// Replica limits the work that a replica does outside its state machine.
+type Replica struct {
+	// Making entries.
+
+	// EntryBytes is the size at which a batch of inputs is closed.
+	EntryBytes Bytes `default:"1MiB" draw:"1B.."`
+	// MaxQueuedBytes is how much may wait for an entry. Further inputs are dropped, to be sent again. Clients get
+	// half.
+	MaxQueuedBytes Bytes `default:"16MiB" draw:"2B.."`
+	// MaxUncommitted is how many entries may wait for their commit.
+	MaxUncommitted Entries `default:"4" draw:"1..16"`
+	// MaxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog must wait in
+	// mailboxes, where control messages can pass it, and not in the log, where they can't.
+	MaxUnapplied Entries `default:"2" draw:"1..16"`
+	// MaxFollowerLag is how far a majority may trail in applying, which is a successor's first delay. Followers report
+	// only at intervals, so this also caps the entries in one StandingInterval.
+	MaxFollowerLag Entries `default:"1024" draw:"8.."`
+	// MinGap is the least time between entries while inputs overlap.
+	MinGap Duration `default:"1ms" draw:"1us..5ms"`
+	// MaxGap is the most.
+	MaxGap Duration `default:"40ms" draw:"1us.."`
+	// UsualWait is what a commit takes on a machine that isn't overloaded. Longer waits widen the gap.
+	UsualWait Duration `default:"4ms" draw:"1us.."`
+	// CrowdMemory is how long the gap is kept after inputs last overlapped.
+	CrowdMemory Duration `default:"50ms" draw:"1us..1s"`
+	// MaxWork is the most handlers' time, by their fuel, that a leader allows one entry.
+	MaxWork Duration `default:"48ms" draw:"1us.."`
+
+	// Giving up leadership.
+
+	// StuckAfter is how long a leader may apply nothing before another replica should lead. It must outlast an entry.
+	StuckAfter Duration `default:"2s" draw:"100ms.."`
+	// SlowFlush is the flush time from which a replica's disk is compared with its peers'.
+	SlowFlush Duration `default:"100ms" draw:"1us.."`
+	// HandOverInterval is the least time between a leader's attempts to hand over.
+	HandOverInterval Duration `default:"300ms" draw:"1ms.."`
+	// HandOverWait is how long a planned stop waits for a successor.
+	HandOverWait Duration `default:"1s" draw:"1ms.."`
+	// HandOverPoll is how often it looks for one.
+	HandOverPoll Duration `default:"5ms" draw:"1ms..50ms"`
+	// DoubtAfter is another group's silence after which a leader has a follower try to reach it, and the time between
+	// tries.
+	DoubtAfter Duration `default:"200ms" draw:"1ms.."`
+	// DoubtPatience is how long a group that answers a follower has to answer the leader too.
+	DoubtPatience Duration `default:"600ms" draw:"1ms.."`
+	// DoubtLife is how long the leader goes on probing after a follower last heard from the group. It must span two
+	// tries.
+	DoubtLife Duration `default:"1s" draw:"500ms..2s"`
+	// LeastTenure keeps a group from passing the lead round and round if each replica lacks some link. A leader needs
+	// that long to do any work.
+	LeastTenure Duration `default:"2s" draw:"200ms.."`
+
+	// Applying entries.
+
+	// FeedEntries is how many entries the machine lane is given at a time, so that what else is asked of it waits
+	// little.
+	FeedEntries Entries `default:"16" draw:"1.."`
+	// FeedBytes is the same in bytes.
+	FeedBytes Bytes `default:"1MiB" draw:"1B.."`
+	// RunTime is how long the applier keeps its lane to itself, if it has more entries.
+	RunTime Duration `default:"2ms" draw:"1us.."`
+	// PressedAfter is how long calls must have been waiting for a group to count as overloaded.
+	PressedAfter Duration `default:"1s" draw:"1us.."`
+	// MaxDirtyBytes is the unwritten state at which a checkpoint is due, unless a third of the cache is less. A
+	// checkpoint for every entry would only make a run slow.
+	MaxDirtyBytes Bytes `default:"32MiB" draw:"4KiB.."`
+	// TidyInterval is the time between the steps in which records are written back before a checkpoint.
+	TidyInterval Duration `default:"500us" draw:"1us..10ms"`
+	// TailBytes is how much of the log stays in memory, for the entries that are on their way to followers.
+	TailBytes Bytes `default:"2MiB" draw:"1B.."`
+
+	// Sending streams.
+
+	// FrameBytes is the size at which a frame of slices is closed.
+	FrameBytes Bytes `default:"512KiB" draw:"1B.."`
+	// FlightBytes is how much may be sent to one group and not acknowledged.
+	FlightBytes Bytes `default:"4MiB" draw:"1B.."`
+	// FrameCost spaces the rounds of sending by the number of frames in the last, so that a leader with 47 peers
+	// batches more instead of spending its core on packets.
+	FrameCost Duration `default:"300us" draw:"1us..5ms"`
+	// MinPause is the shortest pause between rounds that is worth a timer.
+	MinPause Duration `default:"1ms" draw:"1us..10ms"`
+	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.
+	AckDelay Duration `default:"8ms" draw:"1us..30ms"`
+	// ResendAfter is the time without an acknowledgement after which slices are sent again.
+	ResendAfter Duration `default:"250ms" draw:"1ms..1s"`
+	// ProbeAfter is the silence of a group that owes an answer after which it is asked who leads.
+	ProbeAfter Duration `default:"120ms" draw:"1ms..500ms"`
+	// HeardLately is how long after its leader's last word a group counts as reachable for a freeze. It must span a
+	// round trip and the time to the next entry.
+	HeardLately Duration `default:"300ms" draw:"150ms..1s"`
+
+	// Replicas' reports to their leader.
+
+	// StandingInterval is the time between a replica's reports.
+	StandingInterval Duration `default:"1s" draw:"20ms.."`
+	// BusyStandingInterval is the same while the group waits for a copy, a compilation or an index.
+	BusyStandingInterval Duration `default:"100ms" draw:"20ms..500ms"`
+	// ProgressInterval is the time between the log's records of how far copies have got.
+	ProgressInterval Duration `default:"400ms" draw:"10ms.."`
+	// CopyGrace is how long a majority that has a copy or a module waits for the other live replicas.
+	CopyGrace Duration `default:"10s" draw:"1us.."`
+	// ApplyGrace is how long a majority that has applied an index does.
+	ApplyGrace Duration `default:"500ms" draw:"1us.."`
+	// ChaseWindow is the time within which a replica that needs a second state from a peer counts as chasing its
+	// group.
+	ChaseWindow Duration `default:"5m" draw:"1ms.."`
+	// ChaseGrace is how long copies are kept open for such a replica.
+	ChaseGrace Duration `default:"3m" draw:"1ms.."`
+	// ChaseSilence is its silence after which they no longer are.
+	ChaseSilence Duration `default:"3s" draw:"1ms.."`
+
+	// Comparing states.
+
+	// KeptAudits is at how many indices a leader keeps its replicas' traces.
+	KeptAudits Count `default:"64" draw:"1.."`
+	// KeptTraces is how many of its own traces a replica keeps in memory: at least as many as a checkpoint holds.
+	KeptTraces Entries `default:"4096" draw:"256.."`
+	// WitnessPatience is the silence after which a peer is taken to be out of touch. It must be long beside any delay
+	// of a healthy network.
+	WitnessPatience Duration `default:"2s" draw:"1s..4s"`
+	// InquiryLife is how long a replica goes on asking for its peers' traces after it last had cause to. It must
+	// outlast WitnessPatience.
+	InquiryLife Duration `default:"10s" draw:"5s.."`
+
+	// Applying recorded effects instead of running handlers.
+
+	// ScribeTerm is how long one follower verifies the leader's handlers.
+	ScribeTerm Duration `default:"500ms" draw:"1ms..2s"`
+	// ScribeMaxLag is how far behind a follower may seem, and be chosen. Its reports are up to Machine.AuditEntries
+	// old.
+	ScribeMaxLag Entries `default:"384" draw:"1.."`
+	// VouchInterval is how long a leader gathers digests for it.
+	VouchInterval Duration `default:"12ms" draw:"1us..100ms"`
+	// TranscriptPatience is its silence after which the other followers run the handlers themselves.
+	TranscriptPatience Duration `default:"80ms" draw:"1us..200ms"`
+	// MaxTranscriptBytes is how many bytes of transcripts a replica keeps. An entry with a longer one is run by all.
+	MaxTranscriptBytes Bytes `default:"16MiB" draw:"1B.."`
+	// MaxTranscripts is how many transcripts it keeps.
+	MaxTranscripts Count `default:"4096" draw:"1.."`
+
+	// Exports.
+
+	// ExportPageBytes is the size of a page. It leaves room in the body of the call that imports the page.
+	ExportPageBytes Bytes `default:"256KiB" draw:"1B.."`
+	// ExportWait is how long an export waits for a checkpoint to read.
+	ExportWait Duration `default:"10s" draw:"1ms.."`
+	// ExportPoll is how often it looks for one.
+	ExportPoll Duration `default:"20ms" draw:"1ms.."`
+}

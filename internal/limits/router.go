@@ -1,0 +1,60 @@
+package limits
+
+// Router limits a gateway's search for owners and leaders, and its resends.
+type Router struct {
+	// TickEvery is the time between ticks while there is work. All timeouts are this coarse.
+	TickEvery Duration `default:"25ms" draw:"2ms..100ms"`
+	// SurveyEvery is how often groups with no known leader are probed, with or without work.
+	SurveyEvery Duration `default:"1s" draw:"50ms..2s"`
+	// Silence is that of a leader that has work, after which its group is probed.
+	Silence Duration `default:"100ms" draw:"1ms..500ms"`
+	// LongSilence is that after which it is sent nothing more, so that new calls can be cleanly refused. It must
+	// outlast Silence and a probe.
+	LongSilence Duration `default:"3s" draw:"1s.."`
+	// ProbeEvery is the time between probes of one group.
+	ProbeEvery Duration `default:"50ms" draw:"5ms..200ms"`
+
+	// Calls.
+
+	// FirstResend is the wait before a call that has had no answer is sent again, with no other sign of loss.
+	FirstResend Duration `default:"1s" draw:"20ms.."`
+	// LastResend is what that wait doubles to.
+	LastResend Duration `default:"4s" draw:"100ms.."`
+	// FrameBytes is the size at which a frame of calls is closed.
+	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
+	// MaxOpen is how many attempts are remembered for a call that is kept going by one resend after another.
+	MaxOpen Count `default:"64" draw:"1.."`
+	// GapSearch bounds the search for a call with a lower number. Missing one costs the client a resend.
+	GapSearch Count `default:"1024" draw:"1.."`
+	// ClosingSlack is how much longer than Client.MaxGapWait a refused call waits for its other attempts to be turned
+	// away too.
+	ClosingSlack Duration `default:"1s" draw:"1ms.."`
+	// MaxSpareCalls is how many finished calls are kept for reuse.
+	MaxSpareCalls Count `default:"16384" draw:"1.."`
+	// MaxSparePayload is the largest buffer that is kept with one.
+	MaxSparePayload Bytes `default:"2KiB" draw:"1B.."`
+
+	// Services that have had no room.
+
+	// LeastPortion is how many calls are sent to one at a time, at least.
+	LeastPortion Count `default:"16" draw:"1.."`
+	// LongestPause is the most time between portions.
+	LongestPause Duration `default:"800ms" draw:"5ms.."`
+	// LastChance is the time before its deadline within which a call is no longer sent.
+	LastChance Duration `default:"100ms" draw:"1ms.."`
+	// LeastReview keeps a long queue from being walked at every tick.
+	LeastReview Duration `default:"100ms" draw:"1ms..500ms"`
+
+	// Questions.
+
+	// FirstAskAgain is the wait before a question is asked again. It is short because a question costs no log entry.
+	FirstAskAgain Duration `default:"250ms" draw:"5ms.."`
+	// LookupTimeout is the wait for one group's table, after which others are asked. It must outlast a round trip.
+	LookupTimeout Duration `default:"300ms" draw:"50ms..1s"`
+	// LookupAgain is the least time between lookups of one service.
+	LookupAgain Duration `default:"500ms" draw:"1ms..1s"`
+	// LookupAddresses is how many addresses one question has.
+	LookupAddresses Count `default:"1024" draw:"1.."`
+	// MaxLookups is how many run at once. Addresses that have to wait make larger batches.
+	MaxLookups Count `default:"16" draw:"1.."`
+}
