@@ -42,6 +42,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
+- [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
 
 ## Operating

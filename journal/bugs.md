@@ -37,3 +37,4 @@ because what a seed does changes with the code.
 | 1 seed in 10,000 | A replica whose log had been damaged said that it was ready before its disk said that it had healed. A power cut undid that, a second disk was lost, and the group waited for ever. | It counts only after that flush. | `TestAReplicaIsNotReadyUntilItsDiskSaysThatItHasHealed` |
 | 2 seeds in 20,000 | After a power cut the only two states were one entry apart, and the one ahead had forgotten its earlier traces. Neither could be vouched for, so neither was served, and the group waited for ever. | A checkpoint keeps the last 256 traces. | `TestTwoStatesOneEntryApartCanVouchForEachOther` |
 | real processes | Replacing a machine was refused, because the other replicas were asked once, 40 ms after it was killed, and three weren't ready. It had been the leader. | They are asked for up to 5 s. | `internal/localgrid`: `TestAReplacementWaitsOutAnElection` |
+| reading, then a story | Three of seven returned from a cut and were told to fetch a state as of the leader's commit index. The leader died before the other three heard of that commit. They were too few to commit anything, so they never applied the entry, and the group waited for ever with six replicas up. | Followers tell the leader what they know to be committed. That replaces the 256 traces in a checkpoint. | `TestACommitThatOnlyReplicasWithoutAStateKnowIsShared`, `TestTwoStatesOneEntryApartCanVouchForEachOther` |

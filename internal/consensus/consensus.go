@@ -53,7 +53,8 @@ type Node struct {
 	role     raft.StateType
 	term     uint64
 	lead     uint64 // raft's id, or 0
-	commit   uint64
+	commit   uint64 // raft's, or higher if we have led and a follower knew more (commit.go)
+	opened   position
 	floor    uint64 // every replica's log reaches this far
 	eager    bool
 	hurried  bool // by the leader
@@ -186,6 +187,7 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 // Tick lets time pass. It is to be called every Limits.TickInterval.
 func (n *Node) Tick() {
 	if n.Leading() {
+		n.learnCommit(n.knownCommit())
 		n.choosePrompt()
 		n.releaseHeld()
 		// An idle group beats half as often: that is most of what it costs.
@@ -268,7 +270,7 @@ func (n *Node) write(m *pb.Message) {
 		n.Log.Append(entries)
 	}
 	if m.Term != nil {
-		n.commit = m.GetCommit()
+		n.commit = max(n.commit, m.GetCommit())
 		n.Log.SetState(wal.State{Term: m.GetTerm(), Vote: m.GetVote(), Commit: n.commit})
 	}
 	n.waiting = append(n.waiting, m.Responses...)

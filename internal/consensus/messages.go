@@ -21,6 +21,7 @@ func (n *Node) send(m *pb.Message) {
 			return
 		}
 	}
+	n.shareCommit(to, m)
 	n.transmit(to, m)
 	if m.GetType() == pb.MsgSnap {
 		n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // it is only a position, so it is sent already
@@ -67,6 +68,8 @@ func (n *Node) Receive(from int, content []byte) {
 			m.From = new(p.id)
 			if m.GetType() == pb.MsgAppResp {
 				p.flowing = !m.GetReject()
+			} else if m.GetTerm() == n.term {
+				n.learnCommit(m.GetCommit())
 			}
 		}
 		n.step(m)

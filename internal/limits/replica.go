@@ -116,7 +116,8 @@ type Replica struct {
 
 	// KeptAudits is at how many indices a leader keeps its replicas' traces.
 	KeptAudits Count `default:"64" draw:"1.."`
-	// KeptTraces is how many of its own traces a replica keeps in memory: at least as many as a checkpoint holds.
+	// KeptTraces is how many of its own traces a replica keeps in memory. They must span the entries by which
+	// the replicas of a busy group differ.
 	KeptTraces Entries `default:"4096" draw:"256.."`
 	// WitnessPatience is the silence after which a peer is taken to be out of touch. It must be long beside any delay
 	// of a healthy network.

@@ -132,14 +132,13 @@ func (e *Env) Fail(err error) {
 
 // A Machine is a group's state on one replica.
 type Machine struct {
-	env    Env
-	logic  Logic
-	traces [KeptTraces]uint64 // after each of the last entries
-}
+	env   Env
+	logic Logic
 
-// KeptTraces is how many traces outlast a restart. A checkpoint can be a few entries ahead of what any peer
-// then knows to be committed, and they must have an index at which to compare their states.
-const KeptTraces = 256
+	// Term is a consensus term by which all applied entries had been committed. The machine only keeps it in
+	// its checkpoints, for its owner. It is not replicated state.
+	Term uint64
+}
 
 // A Loader makes a Logic from the store and from what its Save returned, which is nil in a new group.
 type Loader func(env *Env, saved []byte) (Logic, error)
@@ -161,10 +160,7 @@ func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*M
 		if r.Uint() != stateFormat {
 			return nil, ErrFormat
 		}
-		m.env.Now, m.env.trace = grid.Time(r.Uint()), r.Fixed()
-		for i := range m.traces {
-			m.traces[i] = r.Fixed()
-		}
+		m.Term, m.env.Now, m.env.trace = r.Uint(), grid.Time(r.Uint()), r.Fixed()
 		m.env.Streams.Load(&r)
 		if state = r.Rest(); r.Err() != nil {
 			return nil, fmt.Errorf("%w: checkpoint: %w", store.ErrDamaged, r.Err())
@@ -178,10 +174,7 @@ func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*M
 
 // Cut begins a checkpoint of the state after the last entry.
 func (m *Machine) Cut() *store.Checkpoint {
-	head := wire.Fixed(wire.Uint([]byte{stateFormat}, m.env.Now), m.env.trace)
-	for _, trace := range m.traces {
-		head = wire.Fixed(head, trace)
-	}
+	head := wire.Fixed(wire.Uint(wire.Uint([]byte{stateFormat}, m.Term), m.env.Now), m.env.trace)
 	parts := append([][]byte{head}, m.env.Streams.Save()...)
 	return m.env.Store.Cut(m.env.Index, append(parts, m.logic.Save()))
 }
@@ -191,9 +184,6 @@ func (m *Machine) Index() uint64 { return m.env.Index }
 
 // Trace returns a digest of all that the machine has ever written and sent.
 func (m *Machine) Trace() uint64 { return m.env.trace }
-
-// TraceAt returns the trace after one of the last KeptTraces entries.
-func (m *Machine) TraceAt(index uint64) uint64 { return m.traces[index%KeptTraces] }
 
 // Streams describes all streams, for a new leader.
 func (m *Machine) Streams() []stream.Update { return m.env.Streams.All() }
@@ -255,7 +245,6 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 			e.Trace(xxh3.Hash(slice.Data))
 		}
 	}
-	m.traces[e.Index%KeptTraces] = e.trace
 	return out, errors.Join(e.Store.Err(), e.err)
 }
 

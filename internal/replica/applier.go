@@ -94,6 +94,8 @@ func (a *applier) start(generation int) {
 	if a.saved, a.sound = a.machine.Index(), !a.chores.Hollow; a.saved == machine.FirstIndex {
 		a.saved = 0 // a new group's state is not on disk
 	}
+	index, term := a.machine.Index(), a.machine.Term
+	a.r.control.Do(func() { a.r.node.SetOpenedState(index, term) })
 	a.schedule()
 	a.stock()
 	a.report(chores, nil)
@@ -119,9 +121,9 @@ func (a *applier) lead(l *leader) {
 	}
 }
 
-func (a *applier) take(generation int, entries []wal.Entry) {
+func (a *applier) take(generation int, term uint64, entries []wal.Entry) {
 	if generation == a.generation && a.machine != nil {
-		a.queue = append(a.queue, entries...)
+		a.queue, a.machine.Term = append(a.queue, entries...), max(a.machine.Term, term)
 		a.run()
 	}
 }

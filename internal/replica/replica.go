@@ -297,8 +297,8 @@ func (r *Replica) feed() {
 			s.appliedAt = r.world.Elapsed()
 		}
 		s.fed += uint64(len(entries))
-		generation := s.generation
-		r.applier.lane.Do(func() { r.applier.take(generation, entries) })
+		generation, term := s.generation, r.node.Term()
+		r.applier.lane.Do(func() { r.applier.take(generation, term, entries) })
 	}
 }
 

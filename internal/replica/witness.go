@@ -27,15 +27,12 @@ type recentTraces struct {
 	ring        []uint64 // of limits.Replica.KeptTraces
 }
 
-// begin forgets all but the traces of a state that has just been opened.
+// begin forgets all but the trace of a state that has just been opened.
 func (t *recentTraces) begin(m *machine.Machine) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last = m.Index()
-	t.first = t.last + 1 - min(t.last, machine.KeptTraces)
-	for index := t.first; index <= t.last; index++ {
-		t.ring[index%uint64(len(t.ring))] = m.TraceAt(index)
-	}
+	t.first, t.last = m.Index(), m.Index()
+	t.ring[t.last%uint64(len(t.ring))] = m.Trace()
 }
 
 func (t *recentTraces) add(index, trace uint64) {

@@ -27,6 +27,11 @@ var mutants = []mutant{
 		" && q.restarted+q.blank >= majority",
 		"",
 	}}},
+	{"leader-ignores-its-followers-commit", []edit{{
+		"internal/consensus/commit.go",
+		"	if index > n.commit && index <= n.Log.Last() {",
+		"	if false {",
+	}}},
 	{"thaw-on-a-timeout", []edit{{
 		"internal/host/departure.go",
 		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }",

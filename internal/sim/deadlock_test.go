@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sim/witness"
+)
+
+// A minority returns from a cut, and is told to fetch a state as of the leader's commit index. The leader
+// dies before the others have heard of that commit, and they are too few to commit anything.
+func TestACommitThatOnlyReplicasWithoutAStateKnowIsShared(t *testing.T) {
+	shape := calm(1, 7)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		leader := g.leader()
+		followers := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == leader })
+		laggards, current := followers[:3], followers[3:]
+		among := func(members []*member, id grid.NodeID) bool {
+			return slices.ContainsFunc(members, func(m *member) bool { return m.id == id })
+		}
+		mend := s.sever(func(from, to grid.NodeID) bool { return among(laggards, from) || among(laggards, to) })
+		for range 200 {
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		}
+		s.pass(3 * time.Second) // for the log to be truncated
+
+		// The followers that are current take one more entry, and hear nothing from the leader after it.
+		deaf := false
+		before := leader.applied
+		s.Tap = func(grid.NodeID, grid.NodeID, []byte) { deaf = deaf || leader.applied > before }
+		mendDeafness := s.sever(func(from, to grid.NodeID) bool { return deaf && from == leader.id && among(current, to) })
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		mend()
+		for s.reached["event: catch-up begun"] < len(laggards) {
+			s.pass(100 * time.Microsecond)
+		}
+		for _, m := range current {
+			s.expect(m.applied < leader.applied, "%v has heard of the last commit", m.id)
+		}
+		leader.cutPower()
+		mendDeafness()
+
+		late := s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		s.expect(late.waited < 5*time.Second, "the call waited %v", late.waited)
+	})
+}
