@@ -16,7 +16,7 @@ var floors = []string{
 	"node localgrid history",
 	"gateway console provision archive witness workload client",
 	"admin transport replica",
-	"router balance token pki pipeline consensus transfer process guestbuild",
+	"router balance health token pki pipeline consensus transfer process guestbuild",
 	"host registry topology outcome",
 	"machine",
 	"stream sandbox store wal world",
@@ -25,7 +25,7 @@ var floors = []string{
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world.
-var pure = strings.Fields("host registry machine stream consensus transfer replica router balance")
+var pure = strings.Fields("host registry machine stream consensus transfer replica router balance health")
 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 

@@ -1,19 +1,58 @@
 # Prometheus alert rules for a grid. A page means that callers are harmed, or are one failure from it.
+# docs/runbook.md says what to do about each alert.
+#
+# The rules on groups use the gateways' metrics, which are the judgement that `meridian status` prints. A dead
+# group has no metrics of its own, so a rule on those would be silent just when it matters.
 groups:
   - name: meridian
+    interval: 15s
     rules:
-      - alert: MeridianGroupHasNoLeader
-        expr: max by (group) (meridian_replica_leader) == 0
+      # Every gateway must agree. One that is cut off raises MeridianGatewayCutOff instead.
+      - alert: MeridianGroupDown
+        expr: min by (group) (meridian_grid_group_problem{problem="no_quorum"}) == 1
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Group {{ $labels.group }} has no leader"
-          description: "Its services don't answer. `meridian status` says what each replica waits for."
+          summary: "Group {{ $labels.group }} is down"
+          description: "It has no leader with a majority. `meridian status {{ $labels.group }}` says what each replica waits for."
+
+      - alert: MeridianNoGateway
+        expr: absent(meridian_grid_group_up)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway reports on the grid"
+          description: "Either no client can call, or Prometheus can't scrape the gateways. The alerts on groups are blind meanwhile."
+
+      - alert: MeridianCallsStalled
+        expr: max by (group) (meridian_grid_group_problem{problem="calls_stalled"}) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Calls wait in group {{ $labels.group }}, and don't run"
+          description: "`meridian status {{ $labels.group }}` names the services, and what they wait for."
+
+      - alert: MeridianStreamStuck
+        expr: max by (group) (meridian_grid_group_problem{problem="stream_stalled"}) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "A stream between group {{ $labels.group }} and another live group delivers nothing"
+          description: "`meridian status {{ $labels.group }}` names the other group. Suspect the network between them."
+
+      # The registry aborts such a move 18 s after it is first reported, so one sample is enough, and is remembered.
+      # For the same reason, don't scrape the gateways less often than every 15 s.
+      - alert: MeridianMoveStuck
+        expr: max by (group) (max_over_time(meridian_grid_group_problem{problem="move_stalled"}[2m])) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "A move to or from group {{ $labels.group }} has stopped advancing"
+          description: "`meridian moves` says what it waits for, or why it was aborted."
 
       - alert: MeridianGroupAtItsLimit
         expr: >-
-          sum by (group) (meridian_replica_ready) <= floor(max by (group) (meridian_replica_group_size) / 2) + 1
-          and sum by (group) (meridian_replica_ready) < max by (group) (meridian_replica_group_size)
+          max by (group) (meridian_grid_group_replicas_ready) == floor(max by (group) (meridian_grid_group_replicas) / 2) + 1
+          and max by (group) (meridian_grid_group_replicas_ready) < max by (group) (meridian_grid_group_replicas)
         for: 2m
         labels: {severity: page}
         annotations:
@@ -21,11 +60,11 @@ groups:
           description: "Bring the others back, or use `meridian replace`."
 
       - alert: MeridianGroupDegraded
-        expr: sum by (group) (meridian_replica_ready) < max by (group) (meridian_replica_group_size)
+        expr: min by (group) (meridian_grid_group_problem{problem="replicas_missing"}) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Group {{ $labels.group }} has only {{ $value }} replicas ready"
+          summary: "Some replicas of group {{ $labels.group }} are not ready"
           description: "If a machine is gone for good, use `meridian replace`."
 
       - alert: MeridianNodeDown
@@ -67,22 +106,6 @@ groups:
           summary: "Group {{ $labels.group }} is nearly always busy"
           description: "Calls to it wait. Use `meridian rebalance`."
 
-      - alert: MeridianStreamStuck
-        expr: max by (group) (meridian_replica_stream_backlog_age_seconds and meridian_replica_leader == 1) > 60
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "Group {{ $labels.group }} can't hand its messages on"
-          description: "`meridian status` names the group that isn't taking them."
-
-      - alert: MeridianMoveStuck
-        expr: max by (group) (meridian_replica_stuck_moves and meridian_replica_leader == 1) > 0
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "A move at group {{ $labels.group }} is stuck"
-          description: "`meridian moves` says what it waits for; `meridian cancel` ends it."
-
       - alert: MeridianCallsFailing
         expr: sum(rate(meridian_gateway_calls_total{kind="outcome_unknown"}[5m])) / sum(rate(meridian_gateway_calls_total[5m])) > 0.01
         for: 5m
@@ -92,11 +115,12 @@ groups:
           description: "Some group is down or overloaded. See `meridian status`."
 
       - alert: MeridianGatewayCutOff
-        expr: meridian_gateway_leaders == 0
+        expr: >-
+          count by (instance) (meridian_grid_group_up == 0 and on (group) max by (group) (meridian_grid_group_up) == 1)
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Gateway {{ $labels.instance }} reaches no group"
+          summary: "Gateway {{ $labels.instance }} can't reach {{ $value }} of the groups that other gateways reach"
           description: "Take it out of the load balancer, and check its network."
 
       - alert: MeridianRevocationsStale

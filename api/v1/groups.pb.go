@@ -22,28 +22,32 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A group's condition follows from its worst problem. From best to worst: healthy, degraded, stalled, down.
 type Condition int32
 
 const (
 	Condition_CONDITION_UNSPECIFIED Condition = 0
-	Condition_CONDITION_HEALTHY     Condition = 1 // every replica is ready
-	Condition_CONDITION_DEGRADED    Condition = 2 // it serves, without some replicas
-	Condition_CONDITION_DOWN        Condition = 3 // it has no leader with a majority, as far as this gateway can tell
+	Condition_CONDITION_HEALTHY     Condition = 1  // it has no problem
+	Condition_CONDITION_DEGRADED    Condition = 2  // it serves, but lacks replicas or waits for a group that is down
+	Condition_CONDITION_DOWN        Condition = 3  // it has no leader with a majority, as far as this gateway can tell
+	Condition_CONDITION_STALLED     Condition = 40 // it has a leader, but some of its calls, streams or moves don't advance
 )
 
 // Enum value maps for Condition.
 var (
 	Condition_name = map[int32]string{
-		0: "CONDITION_UNSPECIFIED",
-		1: "CONDITION_HEALTHY",
-		2: "CONDITION_DEGRADED",
-		3: "CONDITION_DOWN",
+		0:  "CONDITION_UNSPECIFIED",
+		1:  "CONDITION_HEALTHY",
+		2:  "CONDITION_DEGRADED",
+		3:  "CONDITION_DOWN",
+		40: "CONDITION_STALLED",
 	}
 	Condition_value = map[string]int32{
 		"CONDITION_UNSPECIFIED": 0,
 		"CONDITION_HEALTHY":     1,
 		"CONDITION_DEGRADED":    2,
 		"CONDITION_DOWN":        3,
+		"CONDITION_STALLED":     40,
 	}
 )
 
@@ -72,6 +76,68 @@ func (x Condition) Number() protoreflect.EnumNumber {
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_groups_proto_rawDescGZIP(), []int{0}
+}
+
+// A Problem is a reason why a group is not healthy.
+type Problem int32
+
+const (
+	Problem_PROBLEM_UNSPECIFIED      Problem = 0
+	Problem_PROBLEM_NO_QUORUM        Problem = 1 // down: fewer than a majority of its replicas are ready
+	Problem_PROBLEM_CALLS_STALLED    Problem = 2 // stalled: its log doesn't advance, or a service has calls that it can't run
+	Problem_PROBLEM_STREAM_STALLED   Problem = 3 // stalled: a stream between it and another live group delivers nothing
+	Problem_PROBLEM_MOVE_STALLED     Problem = 4 // stalled: a move between it and another live group makes no progress
+	Problem_PROBLEM_REPLICAS_MISSING Problem = 5 // degraded: some of its replicas are not ready, or don't answer
+	Problem_PROBLEM_PEER_DOWN        Problem = 6 // degraded: a stream or a move of its waits for a group that is down
+)
+
+// Enum value maps for Problem.
+var (
+	Problem_name = map[int32]string{
+		0: "PROBLEM_UNSPECIFIED",
+		1: "PROBLEM_NO_QUORUM",
+		2: "PROBLEM_CALLS_STALLED",
+		3: "PROBLEM_STREAM_STALLED",
+		4: "PROBLEM_MOVE_STALLED",
+		5: "PROBLEM_REPLICAS_MISSING",
+		6: "PROBLEM_PEER_DOWN",
+	}
+	Problem_value = map[string]int32{
+		"PROBLEM_UNSPECIFIED":      0,
+		"PROBLEM_NO_QUORUM":        1,
+		"PROBLEM_CALLS_STALLED":    2,
+		"PROBLEM_STREAM_STALLED":   3,
+		"PROBLEM_MOVE_STALLED":     4,
+		"PROBLEM_REPLICAS_MISSING": 5,
+		"PROBLEM_PEER_DOWN":        6,
+	}
+)
+
+func (x Problem) Enum() *Problem {
+	p := new(Problem)
+	*p = x
+	return p
+}
+
+func (x Problem) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Problem) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_groups_proto_enumTypes[1].Descriptor()
+}
+
+func (Problem) Type() protoreflect.EnumType {
+	return &file_api_v1_groups_proto_enumTypes[1]
+}
+
+func (x Problem) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Problem.Descriptor instead.
+func (Problem) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{1}
 }
 
 type TopRequest_By int32
@@ -107,11 +173,11 @@ func (x TopRequest_By) String() string {
 }
 
 func (TopRequest_By) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_groups_proto_enumTypes[1].Descriptor()
+	return file_api_v1_groups_proto_enumTypes[2].Descriptor()
 }
 
 func (TopRequest_By) Type() protoreflect.EnumType {
-	return &file_api_v1_groups_proto_enumTypes[1]
+	return &file_api_v1_groups_proto_enumTypes[2]
 }
 
 func (x TopRequest_By) Number() protoreflect.EnumNumber {
@@ -167,7 +233,8 @@ type StatusResponse struct {
 	MovesQueued   uint32                 `protobuf:"varint,4,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
 	MovesRunning  uint32                 `protobuf:"varint,5,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
 	Autopilot     bool                   `protobuf:"varint,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
-	Stuck         []string               `protobuf:"bytes,7,rep,name=stuck,proto3" json:"stuck,omitempty"` // whatever is waiting, in any group, and for what
+	Stuck         []string               `protobuf:"bytes,7,rep,name=stuck,proto3" json:"stuck,omitempty"`                                      // the lines of all groups, those of the worst groups first
+	Condition     Condition              `protobuf:"varint,40,opt,name=condition,proto3,enum=meridian.v1.Condition" json:"condition,omitempty"` // of the worst group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +318,13 @@ func (x *StatusResponse) GetStuck() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetCondition() Condition {
+	if x != nil {
+		return x.Condition
+	}
+	return Condition_CONDITION_UNSPECIFIED
+}
+
 type GroupStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`    // its number, or "registry"
@@ -260,8 +334,9 @@ type GroupStatus struct {
 	Replicas      []*ReplicaStatus       `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Load          *GroupLoad             `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`       // unset if no replica has answered
 	Backlog       []*Backlog             `protobuf:"bytes,7,rep,name=backlog,proto3" json:"backlog,omitempty"` // its streams that hold anything
-	Stuck         []string               `protobuf:"bytes,8,rep,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck         []string               `protobuf:"bytes,8,rep,name=stuck,proto3" json:"stuck,omitempty"`     // its problems in words, worst first, and then whatever else it waits for
 	Draining      bool                   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	Problems      []Problem              `protobuf:"varint,40,rep,packed,name=problems,proto3,enum=meridian.v1.Problem" json:"problems,omitempty"` // each kind once, worst first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +432,13 @@ func (x *GroupStatus) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *GroupStatus) GetProblems() []Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1584,7 +1666,7 @@ var File_api_v1_groups_proto protoreflect.FileDescriptor
 const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xf4\x01\n" +
+	"\rStatusRequest\"\xaa\x02\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1592,7 +1674,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\fmoves_queued\x18\x04 \x01(\rR\vmovesQueued\x12#\n" +
 	"\rmoves_running\x18\x05 \x01(\rR\fmovesRunning\x12\x1c\n" +
 	"\tautopilot\x18\x06 \x01(\bR\tautopilot\x12\x14\n" +
-	"\x05stuck\x18\a \x03(\tR\x05stuck\"\xdb\x02\n" +
+	"\x05stuck\x18\a \x03(\tR\x05stuck\x124\n" +
+	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\"\x8d\x03\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x124\n" +
@@ -1602,7 +1685,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x04load\x18\x06 \x01(\v2\x16.meridian.v1.GroupLoadR\x04load\x12.\n" +
 	"\abacklog\x18\a \x03(\v2\x14.meridian.v1.BacklogR\abacklog\x12\x14\n" +
 	"\x05stuck\x18\b \x03(\tR\x05stuck\x12\x1a\n" +
-	"\bdraining\x18\t \x01(\bR\bdrainingB\t\n" +
+	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
+	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblemsB\t\n" +
 	"\a_leader\"\xb3\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
@@ -1703,12 +1787,21 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11TrustDisksRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +
 	"\x12TrustDisksResponse\x12\x1a\n" +
-	"\breplicas\x18\x01 \x03(\rR\breplicas*i\n" +
+	"\breplicas\x18\x01 \x03(\rR\breplicas*\x80\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +
 	"\x12CONDITION_DEGRADED\x10\x02\x12\x12\n" +
-	"\x0eCONDITION_DOWN\x10\x03B\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
+	"\x0eCONDITION_DOWN\x10\x03\x12\x15\n" +
+	"\x11CONDITION_STALLED\x10(*\xbf\x01\n" +
+	"\aProblem\x12\x17\n" +
+	"\x13PROBLEM_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11PROBLEM_NO_QUORUM\x10\x01\x12\x19\n" +
+	"\x15PROBLEM_CALLS_STALLED\x10\x02\x12\x1a\n" +
+	"\x16PROBLEM_STREAM_STALLED\x10\x03\x12\x18\n" +
+	"\x14PROBLEM_MOVE_STALLED\x10\x04\x12\x1c\n" +
+	"\x18PROBLEM_REPLICAS_MISSING\x10\x05\x12\x15\n" +
+	"\x11PROBLEM_PEER_DOWN\x10\x06B\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_groups_proto_rawDescOnce sync.Once
@@ -1722,55 +1815,58 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 	return file_api_v1_groups_proto_rawDescData
 }
 
-var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_v1_groups_proto_goTypes = []any{
 	(Condition)(0),              // 0: meridian.v1.Condition
-	(TopRequest_By)(0),          // 1: meridian.v1.TopRequest.By
-	(*StatusRequest)(nil),       // 2: meridian.v1.StatusRequest
-	(*StatusResponse)(nil),      // 3: meridian.v1.StatusResponse
-	(*GroupStatus)(nil),         // 4: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),       // 5: meridian.v1.ReplicaStatus
-	(*GroupLoad)(nil),           // 6: meridian.v1.GroupLoad
-	(*Backlog)(nil),             // 7: meridian.v1.Backlog
-	(*TopRequest)(nil),          // 8: meridian.v1.TopRequest
-	(*TopResponse)(nil),         // 9: meridian.v1.TopResponse
-	(*ServiceLoad)(nil),         // 10: meridian.v1.ServiceLoad
-	(*DirectoryRequest)(nil),    // 11: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),   // 12: meridian.v1.DirectoryResponse
-	(*Group)(nil),               // 13: meridian.v1.Group
-	(*Replica)(nil),             // 14: meridian.v1.Replica
-	(*AddGroupRequest)(nil),     // 15: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),    // 16: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),        // 17: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),       // 18: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),  // 19: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil), // 20: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),   // 21: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),  // 22: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),   // 23: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),  // 24: meridian.v1.TrustDisksResponse
-	(*durationpb.Duration)(nil), // 25: google.protobuf.Duration
-	(*PlanResponse)(nil),        // 26: meridian.v1.PlanResponse
+	(Problem)(0),                // 1: meridian.v1.Problem
+	(TopRequest_By)(0),          // 2: meridian.v1.TopRequest.By
+	(*StatusRequest)(nil),       // 3: meridian.v1.StatusRequest
+	(*StatusResponse)(nil),      // 4: meridian.v1.StatusResponse
+	(*GroupStatus)(nil),         // 5: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),       // 6: meridian.v1.ReplicaStatus
+	(*GroupLoad)(nil),           // 7: meridian.v1.GroupLoad
+	(*Backlog)(nil),             // 8: meridian.v1.Backlog
+	(*TopRequest)(nil),          // 9: meridian.v1.TopRequest
+	(*TopResponse)(nil),         // 10: meridian.v1.TopResponse
+	(*ServiceLoad)(nil),         // 11: meridian.v1.ServiceLoad
+	(*DirectoryRequest)(nil),    // 12: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),   // 13: meridian.v1.DirectoryResponse
+	(*Group)(nil),               // 14: meridian.v1.Group
+	(*Replica)(nil),             // 15: meridian.v1.Replica
+	(*AddGroupRequest)(nil),     // 16: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),    // 17: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),        // 18: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),       // 19: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),  // 20: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil), // 21: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),   // 22: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),  // 23: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),   // 24: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),  // 25: meridian.v1.TrustDisksResponse
+	(*durationpb.Duration)(nil), // 26: google.protobuf.Duration
+	(*PlanResponse)(nil),        // 27: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	4,  // 0: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
-	0,  // 1: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
-	5,  // 2: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	6,  // 3: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
-	7,  // 4: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
-	25, // 5: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	1,  // 6: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	10, // 7: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	13, // 8: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	14, // 9: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	26, // 10: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	14, // 11: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 0: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
+	0,  // 1: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
+	0,  // 2: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
+	6,  // 3: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	7,  // 4: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
+	8,  // 5: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
+	1,  // 6: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
+	26, // 7: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 8: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	11, // 9: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	14, // 10: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	15, // 11: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	27, // 12: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	15, // 13: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -1786,7 +1882,7 @@ func file_api_v1_groups_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_groups_proto_rawDesc), len(file_api_v1_groups_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -105,7 +105,7 @@ func (s *Server) keepsGroup(ctx context.Context, id uint32) (services uint32, re
 	}
 	others := slices.Delete(slices.Clone(survey.Groups), i, i+1)
 	for _, other := range inParallel(others, func(g *apiv1.Group) *apiv1.GroupStatus { return s.groupStatus(ctx, g) }) {
-		if other.Condition == apiv1.Condition_CONDITION_DOWN {
+		if other.Condition == apiv1.Condition_CONDITION_DOWN || other.Leader == nil {
 			reasons = append(reasons, fmt.Sprintf("group %s to come back, which may hold calls for it", other.Name))
 		} else if slices.ContainsFunc(other.Backlog, func(b *apiv1.Backlog) bool { return b.To == fmt.Sprint(id) }) {
 			reasons = append(reasons, fmt.Sprintf("the calls that group %s has sent it", other.Name))
@@ -128,7 +128,7 @@ func registryNeeds(survey *request.Survey, group *apiv1.Group) (reasons []string
 }
 
 func stillHolds(status *apiv1.GroupStatus) (reasons []string) {
-	if status.Condition == apiv1.Condition_CONDITION_DOWN || status.Load == nil {
+	if status.Condition == apiv1.Condition_CONDITION_DOWN || status.Leader == nil || status.Load == nil {
 		return []string{"it to answer"}
 	}
 	if status.Load.Waiting > 0 || len(status.Backlog) > 0 {

@@ -3,24 +3,25 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/health"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 )
 
 const (
 	defaultTop = 20
-	// stuckBacklog is the age at which a stream's backlog is reported as stuck.
-	stuckBacklog = 2 * time.Second
+	// electionTime is how long a group whose replicas answer is given to elect a leader, before it is called down.
+	electionTime = 2 * time.Second
+	electionPoll = 100 * time.Millisecond
 )
 
 var healthQuestion = &control.Question{Kind: &control.Question_Health{Health: true}}
@@ -64,39 +65,16 @@ func (s *Server) knownGroups(ctx context.Context) ([]*apiv1.Group, *request.Surv
 	return *s.groups.Load(), survey
 }
 
-// Status asks everyone at once, and waits for nobody for long.
+// Status asks everyone at once, and waits for nobody for long. Package health judges the answers.
 func (s *Server) Status(ctx context.Context, _ *connect.Request[apiv1.StatusRequest]) (*connect.Response[apiv1.StatusResponse], error) {
-	status, _ := s.status(ctx)
-	return connect.NewResponse(status), nil
-}
-
-func (s *Server) status(ctx context.Context) (*apiv1.StatusResponse, *request.Survey) {
 	groups, survey := s.knownGroups(ctx)
-	status := &apiv1.StatusResponse{
-		Version: survey.GetVersion(), Autopilot: survey.GetAutopilot().GetOn(),
-		MovesQueued: survey.GetMovesQueued(), MovesRunning: survey.GetMovesRunning(),
-	}
-	status.Groups = inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) *apiv1.GroupStatus {
-		return s.groupStatus(ctx, g)
+	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
+		return s.observe(ctx, g)
 	})
-	if survey == nil {
-		status.Stuck = append(status.Stuck, "the registry doesn't answer: calls go on, but deploys and moves wait for it")
+	if survey == nil && observed[len(groups)].HasQuorum() { // the registry was electing a leader
+		survey, _ = s.survey(ctx, false, glanceTimeout)
 	}
-	for i, g := range status.Groups {
-		switch {
-		case i == len(groups):
-		case survey == nil && g.Load != nil:
-			status.Services += g.Load.Services
-			status.Version = max(status.Version, g.Load.Version)
-		default:
-			status.Services += groups[i].Services
-		}
-		for _, line := range g.Stuck {
-			status.Stuck = append(status.Stuck, nameOf(grid.GroupID(g.Group))+": "+line)
-		}
-	}
-	status.Stuck = append(status.Stuck, survey.GetStuck()...)
-	return status, survey
+	return connect.NewResponse(health.Judge(observed, survey)), nil
 }
 
 func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {
@@ -107,93 +85,25 @@ func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {
 	return nodes
 }
 
+// observe asks a group's replicas how they are, and again while they may be in an ordinary election.
+func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation {
+	for began := time.Now(); ; {
+		loads := make(chan *control.Load, 1)
+		go func() { loads <- s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout) }()
+		replicas := inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
+			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
+			return report.GetHealth()
+		})
+		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads}
+		if !o.MayBeElecting() || time.Since(began) >= electionTime || !process.Sleep(ctx, electionPoll) {
+			return o
+		}
+	}
+}
+
+// groupStatus judges one group by itself.
 func (s *Server) groupStatus(ctx context.Context, g *apiv1.Group) *apiv1.GroupStatus {
-	id := grid.GroupID(g.Group)
-	loads := make(chan *control.Load, 1)
-	go func() { loads <- s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout) }()
-	healths := inParallel(s.replicasOf(id), func(node grid.NodeID) *control.Health {
-		report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
-		return report.GetHealth()
-	})
-	status := describeGroup(healths, <-loads)
-	status.Name, status.Group, status.Draining = id.String(), g.Group, g.Draining
-	return status
-}
-
-// describeGroup takes nil for what it has not been told.
-func describeGroup(healths []*control.Health, load *control.Load) *apiv1.GroupStatus {
-	status := &apiv1.GroupStatus{Load: describeLoad(load), Stuck: load.GetStuck()}
-	var leader *control.Health
-	ready := 0
-	for i, h := range healths {
-		status.Replicas = append(status.Replicas, describeReplica(uint32(i), h))
-		if h.GetReady() {
-			ready++
-		}
-		// A leader that has been cut off may not know yet that there is another.
-		if h.GetRole() == "leader" && h.Term >= leader.GetTerm() {
-			leader, status.Leader = h, new(uint32(i))
-		}
-	}
-	status.Stuck = append(status.Stuck, replicasWaits(healths)...)
-	switch majority := grid.Majority(len(healths)); {
-	case leader == nil || ready < majority:
-		status.Condition = apiv1.Condition_CONDITION_DOWN
-		line := fmt.Sprintf("%d of %d replicas are ready; it needs %d, and a leader", ready, len(healths), majority)
-		status.Stuck = slices.Insert(status.Stuck, 0, line)
-	case ready < len(healths):
-		status.Condition = apiv1.Condition_CONDITION_DEGRADED
-	default:
-		status.Condition = apiv1.Condition_CONDITION_HEALTHY
-	}
-	for _, b := range leader.GetStreams() {
-		to, age := grid.GroupID(b.Group), time.Duration(b.AgeNanos)
-		status.Backlog = append(status.Backlog, &apiv1.Backlog{To: to.String(), Bytes: b.Bytes, Age: durationpb.New(age)})
-		if age >= stuckBacklog {
-			status.Stuck = append(status.Stuck, fmt.Sprintf("%d bytes have waited %v for %s to take them", b.Bytes, age.Round(time.Second), nameOf(to)))
-		}
-	}
-	return status
-}
-
-// replicasWaits says each thing once, however many replicas wait for it.
-func replicasWaits(healths []*control.Health) (lines []string) {
-	waiters := make(map[string][]int)
-	for i, h := range healths {
-		waiters[h.GetWaitingFor()] = append(waiters[h.GetWaitingFor()], i)
-	}
-	for i, h := range healths {
-		switch who := waiters[h.GetWaitingFor()]; {
-		case h.GetWaitingFor() == "" || who[0] != i:
-		case len(who) == 1:
-			lines = append(lines, fmt.Sprintf("replica %d waits for %s", i, h.WaitingFor))
-		default:
-			lines = append(lines, fmt.Sprintf("replicas %v wait for %s", who, h.WaitingFor))
-		}
-	}
-	return lines
-}
-
-func describeReplica(index uint32, h *control.Health) *apiv1.ReplicaStatus {
-	if h == nil {
-		return &apiv1.ReplicaStatus{Index: index, Role: "unreachable"}
-	}
-	return &apiv1.ReplicaStatus{
-		Index: index, Role: h.Role, Ready: h.Ready, WaitingFor: h.WaitingFor,
-		Term: h.Term, Commit: h.Commit, Applied: h.Applied, Checkpoint: h.Checkpoint,
-		LogBytes: h.LogBytes, FreeBytes: h.FreeBytes, LastRepair: h.LastRepair,
-	}
-}
-
-func describeLoad(l *control.Load) *apiv1.GroupLoad {
-	if l == nil {
-		return nil
-	}
-	return &apiv1.GroupLoad{
-		Busy: l.Busy, CallsPerSecond: l.CallsPerSecond, Services: l.Services, Bytes: l.Bytes, Waiting: l.Waiting,
-		Leaving: l.Leaving, Arriving: l.Arriving, OldCopies: l.OldCopies, Version: l.Version,
-		Calls: l.Calls, Rejects: l.Rejects, Forwarded: l.Forwarded,
-	}
+	return health.Judge([]health.Observation{s.observe(ctx, g)}, nil).Groups[0]
 }
 
 // Top lists the busiest services.

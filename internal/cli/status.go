@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,11 +16,15 @@ import (
 )
 
 func statusCommand() *cobra.Command {
-	var watch bool
+	var watch, check bool
 	cmd := &cobra.Command{
 		Use:   "status [GROUP]",
 		Short: "Show each group's health, load and backlog, and whatever is stuck",
 		Long: `Status shows every group, or the replicas and streams of one.
+
+A group is "down" without a leader and a majority, "stalled" if some of its calls, streams
+or moves don't advance, and "degraded" if it lacks replicas or waits for a group that is
+down. Status exits with 0 whenever it has an answer; with --check, only if all is healthy.
 
 CPU is the share of its time that a group spends running calls: near 100%, calls queue.
 WAITING counts the calls that have not run yet: a group that is more than a second
@@ -27,31 +32,49 @@ behind is "queueing". BACKLOG is what other groups have not yet taken from it, w
 the age of the oldest.`,
 		Example: `  meridian status
   meridian status registry
-  meridian status --watch`,
+  meridian status --watch
+  meridian status --check`,
 		Args:              arguments("[GROUP]"),
 		ValidArgsFunction: completeFirst(completeGroups),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			return r.watch(ctx, watch, func() error { return showStatus(ctx, r, args) })
+			return r.watch(ctx, watch, func() error { return showStatus(ctx, r, args, check) })
 		}),
 	}
 	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with 1 unless every group that is shown is healthy")
+	cmd.MarkFlagsMutuallyExclusive("watch", "check")
 	return cmd
 }
 
-func showStatus(ctx context.Context, r *remote, args []string) error {
+func showStatus(ctx context.Context, r *remote, args []string, check bool) error {
 	status, err := ask(ctx, r, r.api.Status, &apiv1.StatusRequest{})
 	if err != nil {
 		return err
 	}
+	shown := status.Groups
 	if len(args) == 0 {
-		return r.print(status, func(w io.Writer) { writeGrid(w, status) })
+		err = r.print(status, func(w io.Writer) { writeGrid(w, status) })
+	} else if i := slices.IndexFunc(shown, func(g *apiv1.GroupStatus) bool { return g.Name == args[0] }); i >= 0 {
+		shown = shown[i : i+1]
+		err = r.print(shown[0], func(w io.Writer) { writeGroup(w, shown[0]) })
+	} else {
+		err = advise(fmt.Errorf("the grid has no group %q", args[0]), `"meridian status" lists its groups.`)
 	}
-	for _, g := range status.Groups {
-		if g.Name == args[0] {
-			return r.print(g, func(w io.Writer) { writeGroup(w, g) })
-		}
+	if err != nil || !check {
+		return err
 	}
-	return advise(fmt.Errorf("the grid has no group %q", args[0]), `"meridian status" lists its groups.`)
+	return checkHealthy(shown)
+}
+
+func checkHealthy(groups []*apiv1.GroupStatus) error {
+	var unhealthy phrases
+	for _, g := range groups {
+		unhealthy.addIf(g.Condition != apiv1.Condition_CONDITION_HEALTHY, "%s is %s", g.Name, word(g.Condition))
+	}
+	if len(unhealthy) == 0 {
+		return nil
+	}
+	return advise(fmt.Errorf("not every group is healthy: %s", unhealthy), "docs/runbook.md says what to do about each problem.")
 }
 
 // watch runs show once or, if asked to, every second until the operator interrupts.
@@ -121,6 +144,9 @@ func groupNotes(g *apiv1.GroupStatus) (notes phrases) {
 	l := g.Load
 	// More than a second's calls behind. Its CPU may not show it, if it waits for its disks or its network.
 	notes.addIf(float64(l.GetWaiting()) > max(l.GetCallsPerSecond(), 100), "queueing")
+	for _, p := range g.Problems {
+		notes = append(notes, strings.ReplaceAll(word(p), "_", " "))
+	}
 	notes.addIf(g.Draining, "draining")
 	notes.addIf(l.GetLeaving() > 0, "%d leaving", l.GetLeaving())
 	notes.addIf(l.GetArriving() > 0, "%d arriving", l.GetArriving())

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -9,13 +12,14 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/health"
 )
 
 // statusLife keeps scrapers, however many, from asking every replica more often than this.
 const statusLife = time.Second
 
 // gridMetrics turns the grid's status into metrics, so that one gateway is enough to scrape. Every gateway
-// reports the same grid: aggregate them with max. The only label is the group.
+// reports the same grid: aggregate them with max. The only labels are the group and the kind of problem.
 type gridMetrics struct {
 	gateway *Gateway
 
@@ -61,11 +65,22 @@ func (s sample) gauge(name, help string, value float64) {
 	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("meridian_grid_"+name, help, nil, s.labels), prometheus.GaugeValue, value)
 }
 
-func (s sample) group(g *apiv1.GroupStatus) {
-	var up, ready, backlog, age float64
-	if g.Condition != apiv1.Condition_CONDITION_DOWN {
-		up = 1
+func (s sample) flag(name, help string, on bool) {
+	value := 0.0
+	if on {
+		value = 1
 	}
+	s.gauge(name, help, value)
+}
+
+func (s sample) with(label, value string) sample {
+	s.labels = maps.Clone(s.labels)
+	s.labels[label] = value
+	return s
+}
+
+func (s sample) group(g *apiv1.GroupStatus) {
+	var ready, backlog, age float64
 	for _, r := range g.Replicas {
 		if r.Ready {
 			ready++
@@ -74,7 +89,12 @@ func (s sample) group(g *apiv1.GroupStatus) {
 	for _, b := range g.Backlog {
 		backlog, age = backlog+float64(b.Bytes), max(age, b.Age.AsDuration().Seconds())
 	}
-	s.gauge("group_up", "Whether the group has a leader and a majority.", up)
+	s.flag("group_up", "Whether the group has a leader and a majority.", g.Condition != apiv1.Condition_CONDITION_DOWN)
+	s.flag("group_healthy", "Whether the group has no problem.", g.Condition == apiv1.Condition_CONDITION_HEALTHY)
+	for _, p := range health.Problems() {
+		s.with("problem", strings.ToLower(strings.TrimPrefix(p.String(), "PROBLEM_"))).
+			flag("group_problem", "Whether `meridian status` finds this problem in the group.", slices.Contains(g.Problems, p))
+	}
 	s.gauge("group_replicas", "Replicas in the group.", float64(len(g.Replicas)))
 	s.gauge("group_replicas_ready", "Replicas that are caught up and voting.", ready)
 	s.gauge("group_backlog_bytes", "What other groups have not yet taken from its streams.", backlog)

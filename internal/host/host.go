@@ -72,6 +72,7 @@ type Host struct {
 	choresChanged bool
 	tidied        int
 	meters        meters
+	blocked       blockedServices
 	mode          mode
 	transcript    []byte
 	key, value    []byte // scratch for rows

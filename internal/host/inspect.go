@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -45,6 +44,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 	for s := range h.services {
 		fuel += s.meter.fuel
 	}
+	h.sampleBlocked(period, fuel > 1)
 	for s := range h.services {
 		m := &s.meter
 		waiting := s.mail.len() + s.lobby.len()
@@ -79,7 +79,7 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 
 func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
-		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(),
+		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded,
 	}
@@ -126,18 +126,6 @@ func (s *service) waiting() int64 {
 }
 
 func (h *Host) stuck() (reasons []string) {
-	for _, move := range inOrder(h.departures) {
-		d := h.departures[move]
-		name := fmt.Sprintf("move %d of %s", move, h.rows[d.service.id].address)
-		switch {
-		case d.stage == frozen && h.env.Now.Sub(d.frozenAt) > time.Second:
-			reasons = append(reasons, name+" is frozen, and waits for the registry's decision")
-		case d.stage > copying && h.env.Streams.Waited(d.destination) > time.Second:
-			reasons = append(reasons, fmt.Sprintf("%s waits for group %v to take its changes", name, d.destination))
-		case d.stage == level && h.env.Streams.Waited(grid.Registry) > time.Second:
-			reasons = append(reasons, name+" won't freeze until the registry answers")
-		}
-	}
 	if h.limits.MinFreeBytes.Undercut(h.freeBytes) {
 		reasons = append(reasons, errDiskFull.Error())
 	}

@@ -10,6 +10,8 @@ type Registry struct {
 	SilentAfter Duration `default:"2s" draw:"1ms.."`
 	// StuckAfter is how long a move may make no progress before the status shows it.
 	StuckAfter Duration `default:"5s" draw:"1ms.."`
+	// StalledAfter is how long it may before its groups are unhealthy. A majority may wait 10 s for a slow replica.
+	StalledAfter Duration `default:"12s" draw:"1ms.."`
 	// MaxIdle is how long it may before it is aborted.
 	MaxIdle Duration `default:"30s" draw:"1ms.."`
 	// MaxFrozen is how long a service may be frozen before its move is aborted.

@@ -86,7 +86,6 @@ func (s sheet) load(l *control.Load) {
 	s.gauge("replica_leaving_services", "Services that are moving away.", float64(l.Leaving))
 	s.gauge("replica_arriving_services", "Services that are moving here.", float64(l.Arriving))
 	s.gauge("replica_old_copies", "Copies left by moves, and not yet freed.", float64(l.OldCopies))
-	s.gauge("replica_stuck_moves", "Moves that have been waiting for long.", float64(len(l.Stuck)))
 	s.counter("replica_calls_total", "Calls that the replica has run.", l.Calls)
 	s.counter("replica_rejects_total", "Calls that the replica has rejected.", l.Rejects)
 	s.counter("replica_forwarded_total", "Messages sent on to a service's new owner.", l.Forwarded)

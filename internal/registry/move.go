@@ -214,7 +214,7 @@ func (r *Registry) superviseMoves() {
 // timed reports whether time has yet to tell what becomes of a move, or if it is stuck.
 func (r *Registry) timed(m *record.Move) bool {
 	waited, patience := r.patience(m)
-	return patience != nil || !r.limits.StuckAfter.Reached(waited)
+	return patience != nil || !r.limits.StalledAfter.Reached(waited)
 }
 
 // patience returns how long a move has waited, and how long it may; or nil if it may wait for ever.

@@ -14,10 +14,7 @@ import (
 	"meridian/internal/registry/request"
 )
 
-const (
-	defaultServiceLimit = 1000
-	maxStuckLines       = 20
-)
+const defaultServiceLimit = 1000
 
 // Answer implements machine.Logic.
 func (r *Registry) Answer(q *control.Question) *control.Report {
@@ -132,7 +129,7 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 }
 
 func (r *Registry) surveyMoves(s *request.Survey, list bool) {
-	stuck := 0
+	stuck := make(map[[2]uint32]*request.StuckMoves) // by source and destination
 	for _, m := range r.moves.Values() {
 		v := m.View
 		if v.Phase == apiv1.Phase_PHASE_QUEUED {
@@ -146,13 +143,24 @@ func (r *Registry) surveyMoves(s *request.Survey, list bool) {
 		if !r.stuck(m) {
 			continue
 		}
-		if stuck++; stuck <= maxStuckLines {
-			s.Stuck = append(s.Stuck, fmt.Sprintf("move %d of %s is %s, and waits for %s", v.Id, v.Address, v.Phase.Word(), r.waitingFor(m)))
+		pair := stuck[[2]uint32{v.Source, v.Destination}]
+		if pair == nil {
+			pair = &request.StuckMoves{Source: v.Source, Destination: v.Destination}
+			stuck[[2]uint32{v.Source, v.Destination}], s.Stuck = pair, append(s.Stuck, pair)
+		}
+		if pair.Moves++; pair.Moves == 1 || !pair.Stalled && r.stalled(m) {
+			pair.Stalled = r.stalled(m)
+			pair.Example = fmt.Sprintf("move %d of %s is %s, and waits for %s", v.Id, v.Address, v.Phase.Word(), r.waitingFor(m))
 		}
 	}
-	if stuck > maxStuckLines {
-		s.Stuck = append(s.Stuck, fmt.Sprintf("%d more moves are stuck", stuck-maxStuckLines))
-	}
+}
+
+// stalled reports whether a stuck move is a fault of the grid. One that is paused is not, and neither is one
+// whose module is still being compiled, which has a timeout of its own.
+func (r *Registry) stalled(m *record.Move) bool {
+	waited, _ := r.patience(m) // which leaves out the time for which it has queued
+	obstacle := r.obstacle(m)
+	return r.limits.StalledAfter.Reached(waited) && obstacle != pausedByOperator && obstacle != moduleNotCompiled
 }
 
 // stuck reports whether an operator should hear of a move. Waiting for its turn is not being stuck.

@@ -38,6 +38,7 @@ type link struct {
 
 	slices   []stream.Slice // numbered from acked+1
 	acked    uint64
+	ackedAt  time.Duration // when that last rose, or 0
 	sent     uint64
 	flying   int           // bytes sent and not acknowledged
 	waitedAt time.Duration // since when we have waited for the next acknowledgement
@@ -138,7 +139,7 @@ func (c *courier) drop(k *link, acked uint64) {
 		if k.sent > k.acked {
 			k.flying -= len(k.slices[0].Data)
 		}
-		k.slices[0] = stream.Slice{}
+		k.slices[0], k.ackedAt = stream.Slice{}, c.r.world.Elapsed()
 		k.slices, k.waitedAt, k.resends = k.slices[1:], c.r.world.Elapsed(), 0
 	}
 	k.sent = max(k.sent, k.acked)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/grid"
@@ -17,7 +19,7 @@ func (r *Replica) publishHealth() {
 	h := &control.Health{
 		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
-		FreeBytes: r.freeBytes, LastRepair: r.lastRepair,
+		FreeBytes: r.freeBytes, LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()),
 	}
 	switch {
 	case !r.node.Trusted():
@@ -44,6 +46,17 @@ func (r *Replica) publishHealth() {
 	}
 	h.Ready = r.node.Trusted() && r.known.Known && r.fit()
 	r.health.Store(h)
+}
+
+// stalledFor returns for how long the replica has had something to apply, and has applied nothing. It is called
+// at every tick, and goes on counting through changes of leader.
+func (r *Replica) stalledFor() time.Duration {
+	now, applied := r.world.Elapsed(), r.state.applied
+	idle := r.log.Last() <= applied && (r.leader == nil || r.leader.queuedBytes == 0)
+	if idle || applied != r.advanced.index {
+		r.advanced.index, r.advanced.at = applied, now
+	}
+	return now - r.advanced.at
 }
 
 func (r *Replica) onAsk(from grid.NodeID, content []byte) {
@@ -103,6 +116,11 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 			continue
 		}
 		b := &control.Backlog{Group: uint32(k.group), AgeNanos: int64(max(0, c.l.facts.clock().Sub(k.slices[0].At)))}
+		// The age alone would call a stream stalled that is only far behind. A new leader that has seen no
+		// acknowledgement yet has nothing but the age.
+		if b.StalledNanos = b.AgeNanos; k.ackedAt != 0 {
+			b.StalledNanos = min(b.AgeNanos, int64(c.r.world.Elapsed()-k.ackedAt))
+		}
 		for _, slice := range k.slices {
 			b.Bytes += int64(len(slice.Data))
 		}

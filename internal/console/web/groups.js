@@ -15,10 +15,19 @@ export const serving = (status) => (status?.groups ?? []).filter((g) => g.name !
 
 const sum = (groups, field) => groups.reduce((total, g) => total + num(g.load?.[field]), 0);
 
+// tone is the class of the text about a group, or the grid. The gateway judges the condition; the page only shows it.
+const tone = ({ condition }) => ({ healthy: "good", degraded: "warn" })[word(condition)] ?? "bad";
+
+const failing = (g) => tone(g) === "bad";
+
+// lineTone is that of a line that says what a group waits for, which a healthy group may have too.
+const lineTone = (g) => (failing(g) ? "bad" : "warn");
+
 export function showTotals({ status, trouble }) {
   const groups = serving(status);
   const healthy = groups.filter((g) => word(g.condition) === "healthy").length;
   render("totals", status && figures([
+    ["Grid", h(`span.${tone(status)}`, {}, word(status.condition))],
     ["Healthy groups", h(healthy === groups.length ? "span" : "span.warn", {}, `${healthy} of ${groups.length}`)],
     ["Services", count(status.services)],
     ["Calls a second", count(sum(groups, "callsPerSecond"))],
@@ -28,9 +37,10 @@ export function showTotals({ status, trouble }) {
   ]));
   const stuck = status?.stuck ?? [];
   const shown = 3;
+  const grave = (status?.groups ?? []).filter(failing).flatMap((g) => g.stuck ?? []).length; // their lines come first
   render("alerts",
     trouble && h("p.bad", {}, `${trouble} What you see may be out of date.`),
-    stuck.slice(0, shown).map((text) => h("p.warn", {}, text)),
+    stuck.slice(0, shown).map((text, i) => h(i < grave ? "p.bad" : "p.warn", {}, text)),
     stuck.length > shown && h("p.warn", {}, `${stuck.length - shown} more: choose a group to see what it waits for.`));
 }
 
@@ -50,7 +60,7 @@ export function showHeatmap({ status, measure, group }) {
   const registry = status?.groups?.find((g) => g.name === "registry");
   render("legend",
     registry && h("button.registry", { ...does("group", "registry"), "aria-pressed": `${group === "registry"}` },
-      "Registry", dots(registry)),
+      "Registry", dots(registry), tone(registry) !== "good" && h(`b.${tone(registry)}`, {}, word(registry.condition))),
     h("span", {}, m.text(0)), h("span.ramp"), h("span", {}, m.text(full)));
 }
 
@@ -64,7 +74,7 @@ function tile(g, measure, full, chosen) {
   const heat = queueing ? 1 : Math.min(value / full, 1);
   const condition = word(g.condition);
   const leaving = num(g.load?.leaving), arriving = num(g.load?.arriving);
-  return h(`button.tile.${condition}${heat > 0.8 ? ".hot" : ""}`, {
+  return h(`button.tile.${condition}${heat > 0.8 && !failing(g) ? ".hot" : ""}`, {
     ...does("group", g.name),
     style: `--share:${heat.toFixed(3)}`,
     "aria-pressed": `${chosen}`,
@@ -73,7 +83,7 @@ function tile(g, measure, full, chosen) {
   h("span.name", {}, h("span", {}, h("span.wide", {}, "Group "), g.name),
     h("span", {}, leaving > 0 && `↑${leaving}`, arriving > 0 && ` ↓${arriving}`, g.draining && " draining")),
   queueing && h("span.queue", {}, "queueing"),
-  h("b", {}, condition === "down" ? "down" : measure.text(value)),
+  h("b", {}, failing(g) ? condition : measure.text(value)),
   h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`),
   dots(g));
 }
@@ -97,7 +107,7 @@ export function showReplicas({ status, group }) {
       g.load && `${counted(g.load.waiting, "call")} waiting · `,
       backlog.length === 0 ? "no stream backlog"
         : `streams hold ${size(backlogBytes)}; the oldest, to ${backlog[0].to}, for ${time(ms(backlog[0].age))}`),
-    (g.stuck ?? []).slice(0, 5).map((text) => h("p.warn", {}, text)));
+    (g.stuck ?? []).slice(0, 5).map((text) => h(`p.${lineTone(g)}`, {}, text)));
 }
 
 const lag = (r, newest) => (num(r.applied) === newest ? `at ${count(newest)}` : `${count(newest - num(r.applied))} behind`);

@@ -70,6 +70,58 @@ func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18, 0}
 }
 
+type BlockedService_Cause int32
+
+const (
+	BlockedService_NOT_SCHEDULED BlockedService_Cause = 0 // it has calls to run, and its group runs none
+	BlockedService_FROZEN        BlockedService_Cause = 1 // its move waits for the registry's decision
+	BlockedService_OUT_OF_ORDER  BlockedService_Cause = 2 // its calls wait for earlier ones of the same callers
+	BlockedService_UNKNOWN_ROUTE BlockedService_Cause = 3 // its messages wait for a row of the registry's table
+)
+
+// Enum value maps for BlockedService_Cause.
+var (
+	BlockedService_Cause_name = map[int32]string{
+		0: "NOT_SCHEDULED",
+		1: "FROZEN",
+		2: "OUT_OF_ORDER",
+		3: "UNKNOWN_ROUTE",
+	}
+	BlockedService_Cause_value = map[string]int32{
+		"NOT_SCHEDULED": 0,
+		"FROZEN":        1,
+		"OUT_OF_ORDER":  2,
+		"UNKNOWN_ROUTE": 3,
+	}
+)
+
+func (x BlockedService_Cause) Enum() *BlockedService_Cause {
+	p := new(BlockedService_Cause)
+	*p = x
+	return p
+}
+
+func (x BlockedService_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_grid_control_control_proto_enumTypes[1].Descriptor()
+}
+
+func (BlockedService_Cause) Type() protoreflect.EnumType {
+	return &file_internal_grid_control_control_proto_enumTypes[1]
+}
+
+func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BlockedService_Cause.Descriptor instead.
+func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29, 0}
+}
+
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
 // effect as soon as its entry is applied, ahead of any call that is waiting.
 //
@@ -2168,9 +2220,10 @@ type Health struct {
 	Checkpoint    uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	LogBytes      int64                  `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	FreeBytes     int64                  `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Streams       []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                         // those that hold anything
-	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
-	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
+	Streams       []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                                // those that hold anything
+	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"`        // why this replica's state was last rebuilt, if it ever was
+	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                              // the replicas that a leader hears from
+	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"` // for how long it has had inputs or entries to apply, and has applied none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,11 +2342,19 @@ func (x *Health) GetLive() []uint32 {
 	return nil
 }
 
+func (x *Health) GetStalledNanos() int64 {
+	if x != nil {
+		return x.StalledNanos
+	}
+	return 0
+}
+
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	AgeNanos      int64                  `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
+	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"` // for how much of that time the group has acknowledged nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2349,6 +2410,13 @@ func (x *Backlog) GetAgeNanos() int64 {
 	return 0
 }
 
+func (x *Backlog) GetStalledNanos() int64 {
+	if x != nil {
+		return x.StalledNanos
+	}
+	return 0
+}
+
 // Load is what a group does, over the last few seconds.
 type Load struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2363,10 +2431,11 @@ type Load struct {
 	OldCopies      uint32                 `protobuf:"varint,9,opt,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"` // not yet freed
 	Top            []*ServiceLoad         `protobuf:"bytes,10,rep,name=top,proto3" json:"top,omitempty"`                              // busiest first
 	// Counted since this replica started.
-	Calls         uint64   `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
-	Rejects       uint64   `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	Forwarded     uint64   `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stuck         []string `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"` // what its moves are waiting for, if that is taking long
+	Calls         uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
+	Rejects       uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Forwarded     uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Stuck         []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`     // whatever else an operator should know, in words
+	Blocked       []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"` // the few that have been blocked longest, longest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2499,6 +2568,90 @@ func (x *Load) GetStuck() []string {
 	return nil
 }
 
+func (x *Load) GetBlocked() []*BlockedService {
+	if x != nil {
+		return x.Blocked
+	}
+	return nil
+}
+
+// A BlockedService can't run its calls, however much CPU its group has to spare.
+type BlockedService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // empty if the group has no row for it yet
+	Cause         BlockedService_Cause   `protobuf:"varint,3,opt,name=cause,proto3,enum=meridian.control.BlockedService_Cause" json:"cause,omitempty"`
+	Calls         int64                  `protobuf:"varint,4,opt,name=calls,proto3" json:"calls,omitempty"`
+	Nanos         int64                  `protobuf:"varint,5,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockedService) Reset() {
+	*x = BlockedService{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockedService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockedService) ProtoMessage() {}
+
+func (x *BlockedService) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
+func (*BlockedService) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *BlockedService) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *BlockedService) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *BlockedService) GetCause() BlockedService_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return BlockedService_NOT_SCHEDULED
+}
+
+func (x *BlockedService) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *BlockedService) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
 type ServiceLoad struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Service        uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2513,7 +2666,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2678,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2691,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -2596,7 +2749,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2761,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2774,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -2818,7 +2971,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06health\x18\x03 \x01(\v2\x18.meridian.control.HealthR\x06health\x12*\n" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
-	"\bregistry\x18\x06 \x01(\fR\bregistry\"\xdf\x02\n" +
+	"\bregistry\x18\x06 \x01(\fR\bregistry\"\x84\x03\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -2837,11 +2990,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	" \x03(\v2\x19.meridian.control.BacklogR\astreams\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
 	"lastRepair\x12\x12\n" +
-	"\x04live\x18\f \x03(\rR\x04live\"R\n" +
+	"\x04live\x18\f \x03(\rR\x04live\x12#\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"w\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
-	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\"\x94\x03\n" +
+	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\xd0\x03\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -2858,7 +3013,20 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05calls\x18\v \x01(\x04R\x05calls\x12\x18\n" +
 	"\arejects\x18\f \x01(\x04R\arejects\x12\x1c\n" +
 	"\tforwarded\x18\r \x01(\x04R\tforwarded\x12\x14\n" +
-	"\x05stuck\x18\x0e \x03(\tR\x05stuck\"\xaf\x01\n" +
+	"\x05stuck\x18\x0e \x03(\tR\x05stuck\x12:\n" +
+	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\"\xfb\x01\n" +
+	"\x0eBlockedService\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12<\n" +
+	"\x05cause\x18\x03 \x01(\x0e2&.meridian.control.BlockedService.CauseR\x05cause\x12\x14\n" +
+	"\x05calls\x18\x04 \x01(\x03R\x05calls\x12\x14\n" +
+	"\x05nanos\x18\x05 \x01(\x03R\x05nanos\"K\n" +
+	"\x05Cause\x12\x11\n" +
+	"\rNOT_SCHEDULED\x10\x00\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10\x01\x12\x10\n" +
+	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
+	"\rUNKNOWN_ROUTE\x10\x03\"\xaf\x01\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2886,80 +3054,84 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_grid_control_control_proto_rawDescData
 }
 
-var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_grid_control_control_proto_goTypes = []any{
-	(Progress_Stage)(0),    // 0: meridian.control.Progress.Stage
-	(*Message)(nil),        // 1: meridian.control.Message
-	(*Rows)(nil),           // 2: meridian.control.Rows
-	(*Row)(nil),            // 3: meridian.control.Row
-	(*Module)(nil),         // 4: meridian.control.Module
-	(*ModuleReady)(nil),    // 5: meridian.control.ModuleReady
-	(*Begin)(nil),          // 6: meridian.control.Begin
-	(*Begun)(nil),          // 7: meridian.control.Begun
-	(*Expect)(nil),         // 8: meridian.control.Expect
-	(*Pace)(nil),           // 9: meridian.control.Pace
-	(*Ready)(nil),          // 10: meridian.control.Ready
-	(*Changes)(nil),        // 11: meridian.control.Changes
-	(*Seal)(nil),           // 12: meridian.control.Seal
-	(*Prepared)(nil),       // 13: meridian.control.Prepared
-	(*Left)(nil),           // 14: meridian.control.Left
-	(*Settled)(nil),        // 15: meridian.control.Settled
-	(*Release)(nil),        // 16: meridian.control.Release
-	(*Abort)(nil),          // 17: meridian.control.Abort
-	(*Failed)(nil),         // 18: meridian.control.Failed
-	(*Progress)(nil),       // 19: meridian.control.Progress
-	(*Facts)(nil),          // 20: meridian.control.Facts
-	(*Standing)(nil),       // 21: meridian.control.Standing
-	(*Question)(nil),       // 22: meridian.control.Question
-	(*Addresses)(nil),      // 23: meridian.control.Addresses
-	(*LoadQuestion)(nil),   // 24: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil), // 25: meridian.control.ExportQuestion
-	(*Report)(nil),         // 26: meridian.control.Report
-	(*Health)(nil),         // 27: meridian.control.Health
-	(*Backlog)(nil),        // 28: meridian.control.Backlog
-	(*Load)(nil),           // 29: meridian.control.Load
-	(*ServiceLoad)(nil),    // 30: meridian.control.ServiceLoad
-	(*ExportPage)(nil),     // 31: meridian.control.ExportPage
+	(Progress_Stage)(0),       // 0: meridian.control.Progress.Stage
+	(BlockedService_Cause)(0), // 1: meridian.control.BlockedService.Cause
+	(*Message)(nil),           // 2: meridian.control.Message
+	(*Rows)(nil),              // 3: meridian.control.Rows
+	(*Row)(nil),               // 4: meridian.control.Row
+	(*Module)(nil),            // 5: meridian.control.Module
+	(*ModuleReady)(nil),       // 6: meridian.control.ModuleReady
+	(*Begin)(nil),             // 7: meridian.control.Begin
+	(*Begun)(nil),             // 8: meridian.control.Begun
+	(*Expect)(nil),            // 9: meridian.control.Expect
+	(*Pace)(nil),              // 10: meridian.control.Pace
+	(*Ready)(nil),             // 11: meridian.control.Ready
+	(*Changes)(nil),           // 12: meridian.control.Changes
+	(*Seal)(nil),              // 13: meridian.control.Seal
+	(*Prepared)(nil),          // 14: meridian.control.Prepared
+	(*Left)(nil),              // 15: meridian.control.Left
+	(*Settled)(nil),           // 16: meridian.control.Settled
+	(*Release)(nil),           // 17: meridian.control.Release
+	(*Abort)(nil),             // 18: meridian.control.Abort
+	(*Failed)(nil),            // 19: meridian.control.Failed
+	(*Progress)(nil),          // 20: meridian.control.Progress
+	(*Facts)(nil),             // 21: meridian.control.Facts
+	(*Standing)(nil),          // 22: meridian.control.Standing
+	(*Question)(nil),          // 23: meridian.control.Question
+	(*Addresses)(nil),         // 24: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 25: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 26: meridian.control.ExportQuestion
+	(*Report)(nil),            // 27: meridian.control.Report
+	(*Health)(nil),            // 28: meridian.control.Health
+	(*Backlog)(nil),           // 29: meridian.control.Backlog
+	(*Load)(nil),              // 30: meridian.control.Load
+	(*BlockedService)(nil),    // 31: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 32: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 33: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
-	2,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	4,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	5,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	6,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	7,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	8,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	10, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	11, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	13, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	14, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	15, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	16, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	17, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	18, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	19, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	9,  // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	3,  // 16: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	12, // 17: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	12, // 18: meridian.control.Changes.check:type_name -> meridian.control.Seal
-	12, // 19: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	3,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	5,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	6,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	7,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	8,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	9,  // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	11, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	12, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	14, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	15, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	16, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	17, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	18, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	19, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	20, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	10, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	4,  // 16: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	13, // 17: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	13, // 18: meridian.control.Changes.check:type_name -> meridian.control.Seal
+	13, // 19: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	0,  // 20: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	19, // 21: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	19, // 22: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	23, // 23: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	24, // 24: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	25, // 25: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	2,  // 26: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	27, // 27: meridian.control.Report.health:type_name -> meridian.control.Health
-	29, // 28: meridian.control.Report.load:type_name -> meridian.control.Load
-	31, // 29: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	28, // 30: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	30, // 31: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 21: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	20, // 22: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	24, // 23: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	25, // 24: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	26, // 25: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	3,  // 26: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	28, // 27: meridian.control.Report.health:type_name -> meridian.control.Health
+	30, // 28: meridian.control.Report.load:type_name -> meridian.control.Load
+	33, // 29: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	29, // 30: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	32, // 31: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	31, // 32: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	1,  // 33: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -3000,8 +3172,8 @@ func file_internal_grid_control_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   31,
+			NumEnums:      2,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -889,13 +889,13 @@ type Survey struct {
 	Groups            []*v1.Group            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	MovesQueued       uint32                 `protobuf:"varint,3,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
 	MovesRunning      uint32                 `protobuf:"varint,4,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
-	Stuck             []string               `protobuf:"bytes,5,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	Autopilot         *v1.Autopilot          `protobuf:"bytes,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
 	AutopilotMayOrder bool                   `protobuf:"varint,7,opt,name=autopilot_may_order,json=autopilotMayOrder,proto3" json:"autopilot_may_order,omitempty"` // it is on, and its cool-down has passed
 	Behind            []uint32               `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`                                           // groups that have not acknowledged all that the registry has told them
 	Pinned            []uint32               `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Resting           []uint32               `protobuf:"varint,10,rep,packed,name=resting,proto3" json:"resting,omitempty"` // moved too lately for the autopilot
 	Moving            []*Moving              `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
+	Stuck             []*StuckMoves          `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -958,13 +958,6 @@ func (x *Survey) GetMovesRunning() uint32 {
 	return 0
 }
 
-func (x *Survey) GetStuck() []string {
-	if x != nil {
-		return x.Stuck
-	}
-	return nil
-}
-
 func (x *Survey) GetAutopilot() *v1.Autopilot {
 	if x != nil {
 		return x.Autopilot
@@ -1007,6 +1000,90 @@ func (x *Survey) GetMoving() []*Moving {
 	return nil
 }
 
+func (x *Survey) GetStuck() []*StuckMoves {
+	if x != nil {
+		return x.Stuck
+	}
+	return nil
+}
+
+// StuckMoves are the moves from one group to another that have made no progress for some seconds.
+type StuckMoves struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination   uint32                 `protobuf:"varint,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	Moves         uint32                 `protobuf:"varint,3,opt,name=moves,proto3" json:"moves,omitempty"`
+	Example       string                 `protobuf:"bytes,4,opt,name=example,proto3" json:"example,omitempty"`  // what one of them waits for, in words; one that is stalled, if any is
+	Stalled       bool                   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"` // one has waited longer than any step should take, and not for an operator or a compiler
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StuckMoves) Reset() {
+	*x = StuckMoves{}
+	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StuckMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StuckMoves) ProtoMessage() {}
+
+func (x *StuckMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StuckMoves.ProtoReflect.Descriptor instead.
+func (*StuckMoves) Descriptor() ([]byte, []int) {
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StuckMoves) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *StuckMoves) GetDestination() uint32 {
+	if x != nil {
+		return x.Destination
+	}
+	return 0
+}
+
+func (x *StuckMoves) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *StuckMoves) GetExample() string {
+	if x != nil {
+		return x.Example
+	}
+	return ""
+}
+
+func (x *StuckMoves) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 type Moving struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1019,7 +1096,7 @@ type Moving struct {
 
 func (x *Moving) Reset() {
 	*x = Moving{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_registry_request_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1108,7 @@ func (x *Moving) String() string {
 func (*Moving) ProtoMessage() {}
 
 func (x *Moving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_registry_request_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1121,7 @@ func (x *Moving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moving.ProtoReflect.Descriptor instead.
 func (*Moving) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Moving) GetService() uint32 {
@@ -1089,7 +1166,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_registry_request_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1178,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_registry_request_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1191,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -1209,20 +1286,27 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\x8e\x03\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xb2\x03\n" +
 	"\x06Survey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06groups\x18\x02 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12!\n" +
 	"\fmoves_queued\x18\x03 \x01(\rR\vmovesQueued\x12#\n" +
-	"\rmoves_running\x18\x04 \x01(\rR\fmovesRunning\x12\x14\n" +
-	"\x05stuck\x18\x05 \x03(\tR\x05stuck\x124\n" +
+	"\rmoves_running\x18\x04 \x01(\rR\fmovesRunning\x124\n" +
 	"\tautopilot\x18\x06 \x01(\v2\x16.meridian.v1.AutopilotR\tautopilot\x12.\n" +
 	"\x13autopilot_may_order\x18\a \x01(\bR\x11autopilotMayOrder\x12\x16\n" +
 	"\x06behind\x18\b \x03(\rR\x06behind\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\rR\x06pinned\x12\x18\n" +
 	"\aresting\x18\n" +
 	" \x03(\rR\aresting\x120\n" +
-	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\"z\n" +
+	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x122\n" +
+	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuckJ\x04\b\x05\x10\x06\"\x90\x01\n" +
+	"\n" +
+	"StuckMoves\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
+	"\vdestination\x18\x02 \x01(\rR\vdestination\x12\x14\n" +
+	"\x05moves\x18\x03 \x01(\rR\x05moves\x12\x18\n" +
+	"\aexample\x18\x04 \x01(\tR\aexample\x12\x18\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\"z\n" +
 	"\x06Moving\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12 \n" +
@@ -1257,7 +1341,7 @@ func file_internal_registry_request_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),             // 0: meridian.request.Response.Code
 	(*Command)(nil),                // 1: meridian.request.Command
@@ -1268,66 +1352,68 @@ var file_internal_registry_request_request_proto_goTypes = []any{
 	(*Revocations)(nil),            // 6: meridian.request.Revocations
 	(*SurveyQuery)(nil),            // 7: meridian.request.SurveyQuery
 	(*Survey)(nil),                 // 8: meridian.request.Survey
-	(*Moving)(nil),                 // 9: meridian.request.Moving
-	(*Response)(nil),               // 10: meridian.request.Response
-	(*v1.WhereRequest)(nil),        // 11: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),       // 12: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),      // 13: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),       // 14: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),       // 15: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),        // 16: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),          // 17: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil), // 18: meridian.v1.SetAutopilotRequest
-	(*v1.AddGroupRequest)(nil),     // 19: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),        // 20: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),  // 21: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),   // 22: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),               // 23: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),  // 24: meridian.v1.RevokeTokenRequest
-	(*v1.OrderRequest)(nil),        // 25: meridian.v1.OrderRequest
-	(*v1.ListServicesRequest)(nil), // 26: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),    // 27: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),    // 28: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),   // 29: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),        // 30: meridian.v1.AuditRequest
-	(*v1.Group)(nil),               // 31: meridian.v1.Group
-	(*v1.Autopilot)(nil),           // 32: meridian.v1.Autopilot
+	(*StuckMoves)(nil),             // 9: meridian.request.StuckMoves
+	(*Moving)(nil),                 // 10: meridian.request.Moving
+	(*Response)(nil),               // 11: meridian.request.Response
+	(*v1.WhereRequest)(nil),        // 12: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),       // 13: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),      // 14: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),       // 15: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),       // 16: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),        // 17: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),          // 18: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil), // 19: meridian.v1.SetAutopilotRequest
+	(*v1.AddGroupRequest)(nil),     // 20: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),        // 21: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),  // 22: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),   // 23: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),               // 24: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),  // 25: meridian.v1.RevokeTokenRequest
+	(*v1.OrderRequest)(nil),        // 26: meridian.v1.OrderRequest
+	(*v1.ListServicesRequest)(nil), // 27: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),    // 28: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),    // 29: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),   // 30: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),        // 31: meridian.v1.AuditRequest
+	(*v1.Group)(nil),               // 32: meridian.v1.Group
+	(*v1.Autopilot)(nil),           // 33: meridian.v1.Autopilot
 }
 var file_internal_registry_request_request_proto_depIdxs = []int32{
-	11, // 0: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	12, // 1: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	13, // 2: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	14, // 3: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	12, // 0: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	13, // 1: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	14, // 2: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	15, // 3: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 4: meridian.request.Command.order:type_name -> meridian.request.Order
-	15, // 5: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	16, // 6: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	17, // 7: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	18, // 8: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	19, // 9: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	20, // 10: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	21, // 11: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	22, // 12: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	23, // 13: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	24, // 14: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	16, // 5: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	17, // 6: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	18, // 7: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	19, // 8: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	20, // 9: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	21, // 10: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	22, // 11: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	23, // 12: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	24, // 13: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	25, // 14: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	4,  // 15: meridian.request.Command.note:type_name -> meridian.request.Note
-	25, // 16: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	26, // 16: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
 	3,  // 17: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	26, // 18: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	27, // 19: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	27, // 18: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	28, // 19: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
 	2,  // 20: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	28, // 21: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	29, // 22: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	30, // 23: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	29, // 21: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	30, // 22: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	31, // 23: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
 	7,  // 24: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	31, // 25: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	32, // 26: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	9,  // 27: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	0,  // 28: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	32, // 25: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	33, // 26: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	10, // 27: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	9,  // 28: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	0,  // 29: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_request_request_proto_init() }
@@ -1371,7 +1457,7 @@ func file_internal_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_registry_request_request_proto_rawDesc), len(file_internal_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
