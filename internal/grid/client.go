@@ -79,7 +79,7 @@ const (
 	Gap
 	// UnknownSession: as Gap, but the service has no record of the session, which may have expired.
 	UnknownSession
-	// BadStamp: this attempt was not accepted, because its stamp is too far in the future.
+	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time.
 	BadStamp
 )
 

@@ -69,12 +69,15 @@ type Route struct {
 	Epoch Epoch
 }
 
-// Time is nanoseconds since 1970. Inside a state machine it is the stamp of a log entry: it never goes
-// back, and no promise depends on its being right.
+// Time is in nanoseconds: since 1970 if it is a wall time, and since an arbitrary moment if it is a group's
+// or a service's steady time. No promise depends on a wall time being right.
 type Time int64
 
 // Never is later than every Time.
 const Never Time = 1<<63 - 1
+
+// MaxSpan is a duration that is as good as for ever, and can still be added to a Time without overflow.
+const MaxSpan = 100 * 365 * 24 * time.Hour
 
 // Add returns t+d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
@@ -93,10 +96,10 @@ const (
 	MaxBodyBytes    = 1 << 20  // of a call or a reply
 	MaxFrameBytes   = 40 << 20 // between two nodes: room for a module behind a full batch
 
-	// OutcomeLife is how long a service keeps the outcome of a client's call, from the later of the
-	// call's stamp and its own clock. A resend that comes later never runs.
+	// OutcomeLife is how long a service keeps the outcome of a client's call, and how old a call's stamp
+	// may be for the call to run.
 	OutcomeLife = 5 * time.Minute
-	// SessionLife is how long a service remembers a session that has sent it nothing.
+	// SessionLife is the least time for which a service remembers a session that has sent it nothing.
 	SessionLife = 10 * time.Minute
 	// MaxStampLead is how far in the future a client's stamp may lie.
 	MaxStampLead = time.Minute

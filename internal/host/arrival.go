@@ -189,6 +189,7 @@ func (h *Host) takeOver(move grid.MoveID) {
 	h.env.Note("destination took over")
 	delete(h.arrivals, move)
 	h.settling[move], h.choresChanged = h.env.Index, true
+	a.service.resumeClock()
 	h.adopt(a.service)
 }
 

@@ -11,7 +11,19 @@ import (
 )
 
 // Clients resend, so a service keeps the outcome of each client's call until the client says that it has
-// it, or until a resend would be refused for its age anyway.
+// it, or for grid.OutcomeLife.
+//
+// No call runs twice, whatever any clock shows. Every attempt at a call has the same session, number and stamp.
+// Once the call has run, one of these two holds for ever, and each keeps an attempt from running:
+//
+//  1. The service has the session's record, whose count of calls that ran includes this one.
+//  2. The call's stamp is no later than head.forgotten. A record is only removed by forgetSession, which raises
+//     forgotten to the newest stamp that the session ran. It is never lowered, and it moves with the service.
+//
+// Clocks only decide when to forget, and so whether new calls are served: those need stamps above forgotten.
+// That is why it is only raised to stamps that are old by the settled wall time, which leaves out recent forward
+// jumps. A stamp that is merely out of step with the wall time is refused with no record, so that the call can be
+// sent again when the clocks agree.
 
 // An outcome is saved as its status, the route at which the call ran, its expiry, and its body.
 type outcome struct {
@@ -54,15 +66,19 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	}
 	id, lifetimes := clientCallID{sessionID(c.Session), c.Number}, &w.env.Limits.Client
 	known, exists := s.sessions.get(id.session)
-	switch {
+	if lifetimes.OutcomeLife.Exceeded(w.env.SettledWall().Sub(c.FirstSent)) {
+		s.forgotten = max(s.forgotten, c.FirstSent) // so that Expired stays true if the wall time goes back
+	}
+	switch wall := w.env.Wall(); {
 	case c.Number <= known.dropped:
 		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
 		w.answerAgain(s, id, c.Gateway)
-	case lifetimes.OutcomeLife.Exceeded(s.clock.Sub(c.FirstSent)):
+	case c.FirstSent <= s.forgotten:
 		w.env.Note("expired resend")
 		w.refuse(message, grid.Expired)
-	case lifetimes.MaxStampLead.Exceeded(c.FirstSent.Sub(s.clock)):
+	case lifetimes.OutcomeLife.Exceeded(wall.Sub(c.FirstSent)) || lifetimes.MaxStampLead.Exceeded(c.FirstSent.Sub(wall)):
+		w.env.Note("stamp out of step")
 		w.refuse(message, grid.BadStamp)
 	case c.Number > known.ran+1:
 		w.env.Note("early client call")
@@ -85,7 +101,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 
 func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int64 {
 	id := sessionID(c.Session)
-	known.latest = max(known.latest, c.FirstSent, s.clock)
+	known.latest, known.newestStamp = s.clock, max(known.newestStamp, c.FirstSent)
 	if known.ran == known.dropped {
 		known.checkAt = known.latest.Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.sweepBy(known.checkAt)
@@ -147,7 +163,7 @@ func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []
 	id := clientCallID{to.session, to.number}
 	o := outcome{status: status, route: w.host.rows[s.id].Route, body: body}
 	if known, ok := s.sessions.get(id.session); ok && id.number > known.dropped {
-		o.expires = max(known.latest, s.clock).Add(w.env.Limits.Client.OutcomeLife.Get())
+		o.expires = s.clock.Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.saveOutcome(id, o)
 	}
 	if status != deferred {

@@ -214,6 +214,7 @@ func (s *service) appendChange(pairs, key []byte) []byte {
 
 // describe adds the head to a batch that has emptied the journal, and says what the copy must then be.
 func (h *Host) describe(s *service, changes *control.Changes) *control.Seal {
+	s.updateTimes()
 	s.saveHead()
 	changes.Pairs = s.appendChange(changes.Pairs, headKey)
 	return &control.Seal{SourceIndex: h.env.Index, Digest: s.sum.Digest, Bytes: s.sum.Bytes, Keys: s.sum.Keys}
@@ -288,7 +289,7 @@ func (h *Host) depart(s *service) {
 	d, r := s.leaving, &h.rows[s.id]
 	r.service = nil
 	h.countOwed(s, -1)
-	h.setAlarm(s, 0)
+	h.setAlarm(s, alarm{})
 	s.countMail(-s.mailBytes)
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		h.forward(r, s.early[key])

@@ -73,8 +73,8 @@ type stagedTimer struct {
 func (w *crew) run(s *service, m sandbox.Message, from *asker) (int64, error) {
 	t := &w.handler
 	t.begin(s, from)
-	m.Self, m.Now = w.host.rows[s.id].address, int64(s.clock)
-	m.Seed = (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.clock)
+	m.Self, m.Now = w.host.rows[s.id].address, int64(s.calendar)
+	m.Seed = (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.calendar)
 	t.message = m
 	used, err := t.invoke()
 	if from != nil {
@@ -329,7 +329,7 @@ func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
 		return errTimers
 	}
 	// A timer fires in a later entry at the earliest, so one that sets itself again can't use up this one.
-	when := max(grid.Time(at), t.service.clock+1)
+	when := max(grid.Time(at), t.service.calendar+1)
 	return t.stageTimer(stagedTimer{name: timerName(name), timer: timer{when, slices.Clone(method), slices.Clone(body)}})
 }
 

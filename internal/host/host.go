@@ -14,8 +14,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/limits"
@@ -52,11 +50,12 @@ type Host struct {
 	ids     map[string]grid.ServiceID
 	parked  map[grid.ServiceID][][]byte // by the row that they wait for
 
-	crews       [store.Parts]*crew
-	alarms      *btree.BTreeG[alarm]
-	swamped     []*service // those that get no large replies, as of the start of a round
-	parkedBytes int
-	behindSince grid.Time // that every entry has left calls waiting, or Never
+	crews        [store.Parts]*crew
+	steadyAlarms alarmQueue
+	wallAlarms   alarmQueue
+	swamped      []*service // those that get no large replies, as of the start of a round
+	parkedBytes  int
+	behindSince  grid.Time // that every entry has left calls waiting, or Never
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy

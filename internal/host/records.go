@@ -228,7 +228,8 @@ type (
 	session   struct {
 		ran, dropped uint64
 		checkAt      grid.Time // its oldest outcome doesn't expire before this
-		latest       grid.Time // of its calls' stamps and the times at which they ran
+		latest       grid.Time // when its last call ran
+		newestStamp  grid.Time // of the calls that have run
 	}
 )
 
@@ -238,11 +239,11 @@ func (id sessionID) compare(o sessionID) int   { return slices.Compare(id[:], o[
 func readSessionID(r *wire.Reader) sessionID   { return sessionID{r.Fixed(), r.Fixed()} }
 
 func (s session) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.ran), s.dropped), s.checkAt), s.latest)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.ran), s.dropped), s.checkAt), s.latest), s.newestStamp)
 }
 
 func readSession(r *wire.Reader) session {
-	return session{r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint())}
+	return session{r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())}
 }
 
 // A clientCallID names a client's call within its service.

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"meridian/internal/grid"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
@@ -63,7 +61,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	h := &Host{
 		env: env, limits: &env.Limits.Host, freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
-		alarms:     btree.NewBTreeGOptions(alarm.before, btree.Options{NoLocks: true}),
+		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
 		arrivals: map[grid.MoveID]*arrival{}, settling: map[grid.MoveID]uint64{},
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, idle: map[moduleHash][]sandbox.Program{}},

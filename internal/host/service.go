@@ -3,6 +3,7 @@ package host
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
@@ -41,7 +42,7 @@ type service struct {
 
 	// These are derived, or this replica's own.
 	timerOrder timerOrder
-	alarm      grid.Time // at which it is in Host.alarms, or 0
+	alarm      alarm // as it is in the host's queues
 	storedHead store.Sum
 	unsaved    bool
 	meter      meter
@@ -50,10 +51,13 @@ type service struct {
 // A head is a service's own counters.
 type head struct {
 	module     moduleHash
-	clock      grid.Time // never goes back, also across a move
-	sweepAt    grid.Time // no record expires before this
-	timersWait grid.Time // no timer fires before this
-	handled    uint64    // messages, which seeds its randomness
+	clock      grid.Time     // its steady time, as of its last step: see clock.go
+	shift      time.Duration // from its group's steady time to its own
+	calendar   grid.Time     // what its handlers see, as of its last step
+	forgotten  grid.Time     // no client's call with a stamp up to this may run: see clients.go
+	sweepAt    grid.Time     // no record expires before this
+	timersWait grid.Time     // no timer fires before its calendar shows this
+	handled    uint64        // messages, which seeds its randomness
 	lastCall   uint64
 	lastTicket uint64
 	data       store.Sum // of its own keys
@@ -72,6 +76,7 @@ func readSum(r *wire.Reader) store.Sum {
 
 func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
+	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.lastCall), d.lastTicket)
 	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
 }
@@ -79,6 +84,7 @@ func (d *head) appendValue(b []byte) []byte {
 func readHead(r *wire.Reader) head {
 	return head{
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
+		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
@@ -194,8 +200,8 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 // still keeps calls in order, absorbs outcomes, and tells a client that resends what its call did.
 func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
-	s.deleted, s.unsaved = true, true
-	s.clock = max(s.clock, h.env.Now)
+	s.deleted = true
+	s.updateTimes()
 	s.crew.expireTickets(s, grid.Never)
 	s.timers, s.timerOrder = records[timerName, timer]{}, timerOrder{}
 

@@ -112,13 +112,31 @@ func (w *crew) expireSessions(s *service) grid.Time {
 		if known.dropped == known.ran {
 			known.checkAt = known.latest.Add(w.env.Limits.Client.SessionLife.Get())
 			if w.env.Limits.Client.SessionLife.Reached(s.clock.Sub(known.latest)) {
-				w.env.Note("session expired")
-				s.sessions.remove(s, id)
-				continue
+				if w.forgetSession(s, id, known) {
+					continue
+				}
+				known.checkAt = s.clock.Add(w.env.Limits.Client.OutcomeLife.Get())
 			}
 		}
 		s.sessions.put(s, id, known)
 		next = min(next, known.checkAt)
 	}
 	return next
+}
+
+// forgetSession removes an idle session's record, unless its stamps are so new that fresh calls might have the same.
+// A service that is short of room for sessions takes the wall time at its word.
+func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
+	wall := w.env.SettledWall()
+	if s.sessions.len() > w.limits.MaxSessions.Get()/2 {
+		wall = w.env.Wall()
+	}
+	if !w.env.Limits.Client.OutcomeLife.Exceeded(wall.Sub(known.newestStamp)) {
+		w.env.Note("session kept for its stamp")
+		return false
+	}
+	w.env.Note("session expired")
+	s.forgotten = max(s.forgotten, known.newestStamp)
+	s.sessions.remove(s, id)
+	return true
 }

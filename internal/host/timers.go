@@ -65,7 +65,7 @@ func (w *crew) fireTimer(s *service) int64 {
 	s.cancelTimer(name)
 	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
 	if err != nil && w.limits.MinFreeBytes.Undercut(w.host.freeBytes) {
-		s.timersWait = s.clock.Add(w.limits.TimerRetry.Use())
+		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)
 	}
 	return used

@@ -136,8 +136,8 @@ func (w *crew) work() {
 
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
 func (w *crew) step(s *service) int64 {
-	now := max(s.clock, w.env.Now)
-	sweep, timer, mail := s.sweepAt <= now, s.nextTimer().at <= now, s.mail.len() > 0
+	clock, calendar := s.times()
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, s.mail.len() > 0
 	queue, admits := &s.mail, s.admitsClients()
 	if admits && s.lobby.len() > 0 {
 		queue, mail = &s.lobby, true
@@ -145,7 +145,7 @@ func (w *crew) step(s *service) int64 {
 	if !sweep && !timer && !mail {
 		return 0
 	}
-	s.clock, s.unsaved = now, true
+	s.clock, s.calendar, s.unsaved = clock, calendar, true
 	s.handled++
 	s.renewWindow()
 	w.steps++
@@ -167,51 +167,4 @@ func (w *crew) step(s *service) int64 {
 		return stepWork + w.onClientCall(s, message)
 	}
 	return stepWork + w.onMessage(s, message)
-}
-
-// An alarm is the next moment at which a service has work though nothing arrives.
-type alarm struct {
-	at      grid.Time
-	service grid.ServiceID
-}
-
-func (a alarm) before(b alarm) bool { return a.at < b.at || a.at == b.at && a.service < b.service }
-
-// nextAlarm returns 0 if the service needs none.
-func (s *service) nextAlarm() grid.Time {
-	if at := min(s.sweepAt, s.nextTimer().at); at != grid.Never {
-		return max(1, at)
-	}
-	return 0
-}
-
-// arm sets a service's alarm. One that is in the ring is armed when it leaves that.
-func (h *Host) arm(s *service) { h.setAlarm(s, s.nextAlarm()) }
-
-func (h *Host) setAlarm(s *service, at grid.Time) {
-	if at == s.alarm {
-		return
-	}
-	if s.alarm != 0 {
-		h.alarms.Delete(alarm{s.alarm, s.id})
-	}
-	s.alarm = at
-	if at != 0 {
-		h.alarms.Set(alarm{at, s.id})
-	}
-}
-
-func (h *Host) nextAlarm() grid.Time {
-	if a, ok := h.alarms.Min(); ok {
-		return a.at
-	}
-	return grid.Never
-}
-
-func (h *Host) ringAlarms() {
-	for a, ok := h.alarms.Min(); ok && a.at <= h.env.Now; a, ok = h.alarms.Min() {
-		s := h.rows[a.service].service
-		h.setAlarm(s, 0)
-		s.enlist()
-	}
 }

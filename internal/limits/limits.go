@@ -33,6 +33,7 @@ type Shared struct {
 
 // Local limits change a node's speed and footprint, and never an outcome. They may differ between nodes.
 type Local struct {
+	Clock     Clock
 	Consensus Consensus
 	Replica   Replica
 	Router    Router

@@ -2,6 +2,9 @@ package limits
 
 // Machine limits the frame around both state machines.
 type Machine struct {
+	// SettlingTime is how long a forward jump of the wall time has to last before anything is forgotten for its age
+	// by that time. It takes between one and two of these.
+	SettlingTime Duration `default:"12h" draw:"1s.."`
 	// SliceBytes is the size at which a stream's slice is closed early, so that it fits a frame and an entry.
 	SliceBytes Bytes `default:"256KiB" draw:"1B.."`
 	// AnswerFrameBytes is the size at which a frame of answers for a gateway is closed.

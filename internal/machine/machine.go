@@ -67,13 +67,14 @@ type Output struct {
 type Env struct {
 	Group   grid.GroupID
 	Index   uint64    // of the entry being applied
-	Now     grid.Time // its stamp
+	Now     grid.Time // its stamp, in steady time: see clock.go
 	Limits  *limits.Shared
 	Store   *store.Store
 	Streams stream.Set
 	// Event, if set, is told the name of each rare thing that happens. The simulation counts them.
 	Event func(name string)
 
+	wall    wallTime
 	leading bool
 	answers []Frame
 	frames  []Frame
@@ -161,6 +162,7 @@ func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*M
 			return nil, ErrFormat
 		}
 		m.Term, m.env.Now, m.env.trace = r.Uint(), grid.Time(r.Uint()), r.Fixed()
+		m.env.wall = readWallTime(&r)
 		m.env.Streams.Load(&r)
 		if state = r.Rest(); r.Err() != nil {
 			return nil, fmt.Errorf("%w: checkpoint: %w", store.ErrDamaged, r.Err())
@@ -175,12 +177,15 @@ func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*M
 // Cut begins a checkpoint of the state after the last entry.
 func (m *Machine) Cut() *store.Checkpoint {
 	head := wire.Fixed(wire.Uint(wire.Uint([]byte{stateFormat}, m.Term), m.env.Now), m.env.trace)
-	parts := append([][]byte{head}, m.env.Streams.Save()...)
+	parts := append([][]byte{m.env.wall.append(head)}, m.env.Streams.Save()...)
 	return m.env.Store.Cut(m.env.Index, append(parts, m.logic.Save()))
 }
 
 // Index returns the index of the last entry applied.
 func (m *Machine) Index() uint64 { return m.env.Index }
+
+// Now returns the steady time of the last entry applied.
+func (m *Machine) Now() grid.Time { return m.env.Now }
 
 // Trace returns a digest of all that the machine has ever written and sent.
 func (m *Machine) Trace() uint64 { return m.env.trace }
@@ -232,6 +237,7 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	e := &m.env
 	e.Index++
 	e.Now = max(e.Now, entry.now)
+	e.wall.advance(e.Now, entry.Facts, &e.Limits.Machine.SettlingTime)
 	e.Streams.Begin(e.Now)
 	for entry.inputs.More() {
 		m.input(&entry.inputs)

@@ -61,7 +61,7 @@ var meanings = [...]meaning{
 	Busy:            {"busy", Refusal, true, http.StatusServiceUnavailable, "there is no room for the call now"},
 	Gap:             {"gap", Refusal, true, http.StatusConflict, "a lower number of this session has not come: send that first"},
 	UnknownSession:  {"unknown_session", Refusal, false, http.StatusConflict, "the service has no record of this session, which may have expired: begin a session with number 1"},
-	BadStamp:        {"bad_stamp", Refusal, false, http.StatusBadRequest, "the call's time is too far in the future: check the client's clock"},
+	BadStamp:        {"bad_stamp", Refusal, false, http.StatusBadRequest, "the call's time is too far from the grid's: check the client's clock, and `meridian status` for the grid's"},
 	UnknownAddress:  {"unknown_address", Refusal, false, http.StatusNotFound, "no service has this address"},
 	Malformed:       {"malformed", Refusal, false, http.StatusBadRequest, "the request is malformed"},
 	TooLarge:        {"too_large", Refusal, false, http.StatusRequestEntityTooLarge, "the call is too large"},

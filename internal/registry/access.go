@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
 	"meridian/internal/registry/request"
 )
 
@@ -82,14 +83,14 @@ func (r *Registry) revokeToken(c *request.Command, id string) error {
 	return nil
 }
 
-// roomForToken counts one more token. Expired ones are dropped only when their room is needed, so that a
-// jump of the clock is unlikely to bring a revoked token back.
+// roomForToken counts one more token. Expired ones are dropped only when their room is needed, and by
+// the settled wall time, so that a jump of the clock doesn't bring a revoked token back.
 func (r *Registry) roomForToken(limit uint32) error {
 	if r.state.Tokens >= limit {
 		r.limits.MaxTokens.Use()
 		var expired []string
 		for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
-			if r.expired(t) {
+			if expiredBy(t, r.env.SettledWall()) {
 				expired = append(expired, t.Id)
 			}
 		}
@@ -106,14 +107,14 @@ func (r *Registry) roomForToken(limit uint32) error {
 	return nil
 }
 
-func (r *Registry) expired(t *apiv1.Token) bool {
-	return t.Expires != nil && t.Expires.AsTime().Before(time.Unix(0, int64(r.env.Now)))
+func expiredBy(t *apiv1.Token, wall grid.Time) bool {
+	return t.Expires != nil && t.Expires.AsTime().Before(time.Unix(0, int64(wall)))
 }
 
 func (r *Registry) listTokens() *apiv1.ListTokensResponse {
 	response := new(apiv1.ListTokensResponse)
 	for t := range each[apiv1.Token](r.shelf, key(tokenKeys), nil) {
-		if !r.expired(t) {
+		if !expiredBy(t, r.env.Wall()) {
 			response.Tokens = append(response.Tokens, t)
 		}
 	}

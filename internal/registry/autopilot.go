@@ -14,8 +14,8 @@ import (
 )
 
 // Every gateway runs an autopilot, since only gateways see the groups' loads. The registry holds their
-// settings and their one budget, and has the last word on each of their orders. These times are stamps:
-// they have to pass while the registry is idle, and a jump costs no more than an early or a late move.
+// settings and their one budget, and has the last word on each of their orders. These times are the
+// group's steady time, and not the registry's own clock, because they have to pass while the registry is idle.
 
 const budgetPeriod = time.Hour
 

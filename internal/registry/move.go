@@ -253,7 +253,7 @@ func (r *Registry) enter(m *record.Move, phase apiv1.Phase) {
 }
 
 func (r *Registry) now() *timestamppb.Timestamp {
-	return timestamppb.New(time.Unix(0, int64(r.env.Now)))
+	return timestamppb.New(time.Unix(0, int64(r.env.Wall())))
 }
 
 // gotOn starts a move's timeout afresh, and remembers a slowdown beyond its end.

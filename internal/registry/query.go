@@ -103,7 +103,7 @@ func (r *Registry) listServices(q *apiv1.ListServicesRequest) *apiv1.ListService
 }
 
 func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
-	now := max(r.env.Now, grid.Time(q.Now))
+	now := max(r.env.Now, r.env.SteadyAt(grid.Time(q.Now)))
 	s := &request.Survey{
 		Version: r.state.Version, Groups: r.directory().Groups,
 		Autopilot: r.describeAutopilot(now), AutopilotMayOrder: r.autopilotMayOrder(now) == nil,

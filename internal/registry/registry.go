@@ -123,8 +123,8 @@ func (r *Registry) Advance(*control.Facts) grid.Time {
 	return grid.Never
 }
 
-// tick moves the registry's own clock on. It believes little of any one step between stamps, so neither a
-// jump of a leader's clock nor an outage of the registry itself makes all moves look stuck at once.
+// tick moves the registry's own clock on. It believes little of any one step between stamps, so that an
+// outage of the registry itself doesn't make all moves look stuck at once.
 func (r *Registry) tick() {
 	r.state.Clock += int64(r.limits.MaxTick.Clamp(r.env.Now.Sub(grid.Time(r.state.Stamp))))
 	r.state.Stamp = int64(r.env.Now)

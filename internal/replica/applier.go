@@ -47,6 +47,7 @@ type applier struct {
 type progress struct {
 	generation int
 	applied    uint64
+	now        grid.Time // of that entry
 	trace      uint64
 	checkpoint uint64
 	blocked    bool
@@ -203,7 +204,7 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, chores, a.leader, output}
 	if a.host != nil {
 		p.work = a.host.Work()
 	}

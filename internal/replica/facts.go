@@ -33,12 +33,13 @@ func (r *Replica) standingInterval() *limits.Duration {
 // stand tells the leader this replica's standing.
 func (r *Replica) stand() {
 	r.stoodAt = r.world.Elapsed()
+	wall := r.wall.Now() // even with no leader to tell, since a step is timed from when it is first seen
 	if !r.known.Known {
 		return
 	}
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
-		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(r.world.Now()), Chasing: r.chasing,
+		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(wall), SteadyTime: int64(r.steady.now()), Chasing: r.chasing,
 		FlushNanos: int64(r.node.FlushTime()),
 	}
 	for _, c := range r.state.copies {
@@ -82,12 +83,10 @@ func (r *Replica) onDiverged(index uint64) {
 
 // facts is a leader's summary of its replicas' standings.
 type facts struct {
-	r          *Replica
-	standings  []*control.Standing
-	offsets    []time.Duration // of each replica's wall clock from our Elapsed
-	offset     time.Duration   // their median, or 0 until a majority has spoken
-	slowOffset time.Duration
-	traces     map[uint64][]uint64
+	r         *Replica
+	standings []*control.Standing
+	wall      wallMedian
+	traces    map[uint64][]uint64
 
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 
@@ -115,7 +114,7 @@ type agreement struct {
 func newFacts(r *Replica) facts {
 	n := r.cfg.Replicas
 	return facts{
-		r: r, standings: make([]*control.Standing, n), offsets: make([]time.Duration, n), traces: map[uint64][]uint64{},
+		r: r, standings: make([]*control.Standing, n), traces: map[uint64][]uint64{},
 		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(),
 	}
 }
@@ -125,25 +124,9 @@ func (f *facts) take(from int, s *control.Standing) {
 		f.chasingSince[from] = f.heardAt[from]
 	}
 	f.standings[from] = s
-	f.offsets[from] = time.Duration(s.Clock) - f.r.world.Elapsed()
+	f.takeClocks(from, s)
 	f.review()
 	f.audit(from, s)
-}
-
-// clock returns the stamp for an entry. Time never goes back in a state machine, so one wrong clock could
-// do lasting harm: the stamp is the median of the group's clocks.
-// If the machine's time is ahead even of that, it goes on at half speed, so that its timeouts still come.
-func (f *facts) clock() grid.Time {
-	now := f.r.world.Elapsed()
-	if f.offset == 0 {
-		return f.r.world.Now()
-	}
-	return grid.Time(max(now+f.offset, now/2+f.slowOffset))
-}
-
-// saw takes the machine's time.
-func (f *facts) saw(t grid.Time) {
-	f.slowOffset = max(f.slowOffset, time.Duration(t)-f.r.world.Elapsed()/2)
 }
 
 // ofMajority returns the highest value that a majority of the replicas reach.
@@ -176,7 +159,6 @@ func (f *facts) review() {
 	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
-	f.offset, _ = ofMajority(f, func(i int, _ *control.Standing) time.Duration { return f.offsets[i] })
 	f.quickestFlush = f.r.node.FlushTime()
 	for i, s := range f.standings {
 		if s != nil && f.r.node.Live(i) {

@@ -57,7 +57,6 @@ func (l *leader) onOutput(out *machine.Output) {
 		return
 	}
 	l.wake = out.Wake
-	l.facts.saw(out.Now)
 	l.backlogged = out.Wake <= out.Now
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
@@ -109,7 +108,7 @@ func (l *leader) propose() bool {
 		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
 		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
-	if l.facts.offset == 0 || !l.hasRoom(last, commit) {
+	if !l.knowsTime() || !l.hasRoom(last, commit) {
 		return false
 	}
 	at, due := l.due(now, last)
@@ -125,8 +124,12 @@ func (l *leader) propose() bool {
 	if len(l.batches) > 0 {
 		batch = l.batches[0]
 	}
-	if !r.node.Propose(machine.Entry(l.facts.clock(), l.gatherFacts(), l.courier.acks(), batch)) {
+	stamp, facts := l.stamp(l.gatherFacts())
+	if !r.node.Propose(machine.Entry(stamp, facts, l.courier.acks(), batch)) {
 		return false // leadership is being handed over
+	}
+	if facts.GetWall() != 0 {
+		l.facts.wall.logged = l.wallOffset()
 	}
 	l.facts.proposed()
 	l.courier.acksProposed()
@@ -182,7 +185,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 
 // due says when the next entry is wanted, if at all.
 func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool) {
-	if l.queuedBytes > 0 || l.facts.news != nil {
+	if l.queuedBytes > 0 || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
 		return now, true
 	}
 	at, due = l.courier.acksSince+l.courier.ackDelay(), len(l.courier.unlogged) > 0
@@ -191,7 +194,7 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	}
 	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
 	// next entry should be ready by the time it has finished this one.
-	wait := l.wake.Sub(l.facts.clock())
+	wait := l.wake.Sub(l.r.steady.now())
 	if last > l.r.state.applied && (wait > 0 || last > l.r.node.Commit()) {
 		return at, due
 	}

@@ -53,6 +53,8 @@ type Replica struct {
 	gateways   [maxGateways]bool
 	state      state
 	known      grid.Leadership
+	steady     steadyClock
+	wall       *world.WallClock
 	stoodAt    time.Duration // when it last told the leader its standing
 	calmFlush  time.Duration // the log's flush time while nothing is being copied
 	preparing  bool
@@ -100,6 +102,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
 	r.traces.ring = make([]uint64, r.limits.KeptTraces.Get())
+	r.steady, r.wall = steadyClock{world: w}, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openDisk(); err != nil {
 		return nil, err
 	}
@@ -333,6 +336,7 @@ func (r *Replica) onProgress(p progress) {
 	if s.restoring {
 		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
+	r.steady.observe(p.now)
 	news := p.chores != nil || r.audited(p.applied) || s.blocked != p.blocked
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied

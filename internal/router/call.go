@@ -29,6 +29,8 @@ type Outcome struct {
 	Code  outcome.Code
 	Route grid.Route // where the call ran, if it did
 	Body  []byte     // the reply, or the reason for a reject; it may be kept, but not changed
+	// TurnedAway says that none of this router's attempts has run or will. Another router's may have.
+	TurnedAway bool
 }
 
 // Call sends calls in the order given, and calls done once for each. The caller must leave the slice,
@@ -224,7 +226,7 @@ func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
 	// between look overtaken, and each of those resends would do the same in its turn.
 	s.answeredAt, s.reached = r.now, max(s.reached, c.opened)
 	s.answers++
-	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body})
+	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()})
 }
 
 func (r *Router) retryLater(c *call, why outcome.Code) {
@@ -258,9 +260,11 @@ func (r *Router) refuse(c *call, why outcome.Code) {
 	}
 }
 
+func (c *call) mayRun() bool { return len(c.open) > 0 || c.doubted }
+
 // verdict is all that can be said of a call that has no outcome.
 func (c *call) verdict() outcome.Code {
-	if len(c.open) > 0 || c.doubted {
+	if c.mayRun() {
 		return outcome.Timeout
 	}
 	return c.refusal

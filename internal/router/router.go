@@ -46,6 +46,7 @@ type Router struct {
 	limits *limits.Router
 	world  world.World
 	lane   world.Lane
+	wall   *world.WallClock
 	now    time.Duration // when the lane's current function began
 
 	groups  map[grid.GroupID]*group
@@ -73,6 +74,7 @@ func New(cfg Config, w world.World) *Router {
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Router{
 		cfg: cfg, limits: &cfg.Limits.Router, world: w, lane: w.NewLane("router", world.Brief),
+		wall:      world.NewWallClock(w, &cfg.Limits.Clock),
 		groups:    map[grid.GroupID]*group{},
 		byAddress: map[string]*service{},
 		byID:      map[grid.ServiceID]*service{},
@@ -91,8 +93,9 @@ func New(cfg Config, w world.World) *Router {
 	return r
 }
 
-// Now returns the gateway's wall clock. It may be wrong and may jump, so it is no measure of durations.
-func (r *Router) Now() time.Time { return time.Unix(0, int64(r.world.Now())) }
+// Now returns the gateway's wall clock, without its brief steps. It may still be wrong and may jump,
+// so it is no measure of durations.
+func (r *Router) Now() time.Time { return time.Unix(0, int64(r.wall.Now())) }
 
 // Receive implements world.Node. A frame that is malformed is dropped, as if lost.
 func (r *Router) Receive(from grid.NodeID, frame []byte) {

@@ -40,7 +40,7 @@ type outcome struct {
 	status grid.Status
 	body   []byte
 	route  grid.Route // only clients are told
-	// mayExpire says that a client's call was, by some clock, older than its outcome is kept.
+	// mayExpire says that a client's call was truly older than its outcome is kept.
 	mayExpire bool
 	waited    time.Duration
 }

@@ -27,6 +27,7 @@ type session struct {
 	service *service
 	gateway *gateway // that it tries first
 	began   grid.Time
+	skew    time.Duration // of its clock
 	numbers uint64
 	pending []*call // by number
 	over    bool    // it has been told that a record has expired, and makes no more calls
@@ -48,7 +49,7 @@ func (s *simulation) newSession(to *service) *session {
 	n := len(s.clients.sessions) + 1
 	c := &session{
 		name: fmt.Sprint("client ", n), id: grid.SessionID{uint64(n), s.Rand.Uint64()},
-		service: to, gateway: pick(s.Rand, s.gateways...), began: s.trueTime(),
+		service: to, gateway: pick(s.Rand, s.gateways...), began: s.TrueTime(),
 	}
 	s.clients.sessions = append(s.clients.sessions, c)
 	return c
@@ -75,7 +76,7 @@ func (s *simulation) perform(from *session, task witness.Task) *call {
 // call resends a call, through any gateway, until it has an outcome.
 func (s *simulation) call(from *session, method string, body []byte, done func(*outcome)) *call {
 	from.numbers++
-	c := &call{session: from, number: from.numbers, method: method, body: body, firstSent: s.trueTime(), sentAt: s.Now(), done: done}
+	c := &call{session: from, number: from.numbers, method: method, body: body, firstSent: s.TrueTime().Add(from.skew), sentAt: s.Now(), done: done}
 	from.pending = append(from.pending, c)
 	s.clients.open++
 	s.attempt(c)
@@ -114,8 +115,9 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	from := c.session
 	o := &outcome{
 		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
-		mayExpire: s.latestTime().Sub(c.firstSent) >= grid.OutcomeLife, waited: s.Now() - c.sentAt,
+		mayExpire: s.TrueTime().Sub(c.firstSent) >= grid.OutcomeLife, waited: s.Now() - c.sentAt,
 	}
+	o.mayExpire = o.mayExpire || said.Code == code.Expired && s.wrongTimeMayHaveSettled()
 	s.count("gateway said " + said.Code.String())
 	switch said.Code {
 	case code.Replied:
@@ -140,11 +142,13 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	return true
 }
 
-// hopeless reports whether a call may be waiting for a number that has expired, and so will never come.
+// hopeless reports whether a call may be refused for ever: for its age, or for a lower number that has expired.
 func (s *simulation) hopeless(c *call) bool {
-	from := c.session
-	idle := s.latestTime().Sub(from.began) >= grid.SessionLife && s.Now()-c.sentAt > 2*grid.MaxGapWait
-	return c.outcome == nil && c.number > 1 && from.pending[0] == c && (from.over || idle)
+	from, now := c.session, s.TrueTime()
+	waited := s.Now()-c.sentAt > 2*grid.MaxGapWait
+	stale := waited && now.Sub(c.firstSent) >= grid.OutcomeLife && s.reached["event: stamp out of step"] > 0
+	idle := waited && now.Sub(from.began) >= grid.SessionLife
+	return c.outcome == nil && from.pending[0] == c && (stale || c.number > 1 && (from.over || idle))
 }
 
 func (s *simulation) finish(c *call, o *outcome) {

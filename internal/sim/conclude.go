@@ -24,6 +24,7 @@ const (
 // conclude heals the grid, sees it come to rest, and checks the promises.
 func (s *simulation) conclude() {
 	s.heal()
+	s.checkClockRecovery()
 	for _, g := range s.groups {
 		s.settleDisputes(g, 0)
 	}

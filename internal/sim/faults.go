@@ -110,8 +110,7 @@ func (s *simulation) besiege(g *group) {
 	})
 }
 
-// heal ends all faults. The clocks are set to the latest time that any has shown, because a group's time
-// never goes back: it would otherwise stand still until the world caught up.
+// heal ends all faults, and puts all clocks right.
 func (s *simulation) heal() {
 	s.say("HEALING")
 	s.hostile = false
@@ -120,9 +119,8 @@ func (s *simulation) heal() {
 	}
 	s.MendAll()
 	s.Weather = simworld.Calm
-	s.leapt = s.maxSkew
 	for _, m := range s.members() {
-		m.hardware = simworld.Hardware{Skew: s.leapt}
+		m.hardware = simworld.Hardware{}
 		m.start()
 	}
 }
@@ -285,24 +283,10 @@ func (s *simulation) slowDown(m *member) func() {
 	return func() { set(0) }
 }
 
-func (s *simulation) jumpClock(m *member) func() {
-	m.hardware.Skew = s.leapt + pick[time.Duration](s.Rand, -1, 1)*s.Between(100*time.Millisecond, 30*time.Minute)
-	s.maxSkew = max(s.maxSkew, m.hardware.Skew)
-	return func() { m.hardware.Skew = s.leapt }
-}
-
 // passTime puts all clocks forward, the clients' too, so that deadlines pass and records expire.
 func (s *simulation) passTime(*member) func() {
-	s.leap(pick(s.Rand, 20*time.Second, grid.MaxReplyWait, grid.OutcomeLife, grid.SessionLife))
+	s.Leap(pick(s.Rand, 20*time.Second, grid.MaxReplyWait, grid.OutcomeLife, grid.SessionLife))
 	return func() {}
-}
-
-func (s *simulation) leap(d time.Duration) {
-	s.leapt += d
-	s.maxSkew += d
-	for _, m := range s.members() {
-		m.hardware.Skew += d
-	}
 }
 
 // spoil takes a replica down and changes its disk.

@@ -91,7 +91,6 @@ func (s *simulation) found(id grid.GroupID) *group {
 	g := &group{id: id, traces: map[uint64]uint64{}}
 	for i := range s.setup.replicas {
 		m := &member{s: s, group: g, id: grid.NodeID{Group: id, Index: uint16(i)}, disk: simdisk.New(), tuning: s.setup.tuning()}
-		m.hardware.Skew = s.leapt
 		if err := replica.Format(m.config()); err != nil {
 			s.fail("formatting %v: %w", m.id, err)
 		}

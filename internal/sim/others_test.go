@@ -194,7 +194,7 @@ func TestNoWriteLandsAfterTheFreeze(t *testing.T) {
 
 		thaw()
 		s.expectDone(id)
-		s.leap(time.Minute) // however long it waits: a line written now would be a fork
+		s.Leap(time.Minute) // however long it waits: a line written now would be a fork
 		s.pass(10 * time.Second)
 		stop()
 	})

@@ -70,7 +70,11 @@ func drawLimits(r *rand.Rand) func(*limits.Set) {
 	h.WindowBytes.Set(pick(r, 1<<10, 16<<10, h.WindowBytes.Get()))
 	h.ForgetAfter.Set(pick(r, 50*time.Millisecond, time.Second, h.ForgetAfter.Get()))
 	h.WindowCalls.Set(pick(r, 1, 4, h.WindowCalls.Get()))
-	return func(l *limits.Set) { l.Host = h }
+	stepDelay := pick(r, time.Millisecond, time.Second, limits.Default().Clock.StepDelay.Get())
+	return func(l *limits.Set) {
+		l.Host = h
+		l.Clock.StepDelay.Set(stepDelay)
+	}
 }
 
 // nodeLimits returns the limits of one replica or gateway.

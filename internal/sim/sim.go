@@ -68,11 +68,10 @@ type simulation struct {
 	operator operator
 	watch    watch
 
-	hostile   bool          // faults may strike
-	repairs   []*repair     // undo the faults that have
-	leapt     time.Duration // how far true time has been put forward
-	maxSkew   time.Duration // of any clock, ever
-	diskShort bool          // a disk has been nearly full
+	hostile   bool      // faults may strike
+	repairs   []*repair // undo the faults that have
+	steppedAt grid.Time // the true time at which a clock was first stepped, or 0
+	diskShort bool      // a disk has been nearly full
 
 	lines   map[lineID]authorship
 	stopped atomic.Bool // some replica has asked to be stopped
@@ -164,12 +163,6 @@ func (s *simulation) often(mean time.Duration, f func() bool) {
 		}
 	})
 }
-
-// trueTime is what a correct clock shows.
-func (s *simulation) trueTime() grid.Time { return simworld.Genesis.Add(s.Now() + s.leapt) }
-
-// latestTime is no earlier than any clock has ever shown.
-func (s *simulation) latestTime() grid.Time { return simworld.Genesis.Add(s.Now() + s.maxSkew) }
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 

@@ -1567,7 +1567,9 @@ type Facts struct {
 	// How long this entry's handlers may run, if entries are far apart.
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	// The follower that runs this entry's handlers beside the leader, and tells the others what they did.
-	Scribe        *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
+	Scribe *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
+	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
+	Wall          *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1665,17 +1667,25 @@ func (x *Facts) GetScribe() uint32 {
 	return 0
 }
 
+func (x *Facts) GetWall() int64 {
+	if x != nil && x.Wall != nil {
+		return *x.Wall
+	}
+	return 0
+}
+
 // A Standing is what a replica tells its leader, which sums them up in Facts.
 type Standing struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Applied   uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Trace     uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
-	Sound     bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and lacks no copy
-	Compiled  [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
-	Copied    []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
-	Copying   []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
-	FreeBytes int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Clock     int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Applied    uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Trace      uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
+	Sound      bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and lacks no copy
+	Compiled   [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
+	Copied     []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
+	Copying    []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
+	FreeBytes  int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Clock      int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                              // its wall clock
+	SteadyTime int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, as far as it knows; 0 if it doesn't
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
@@ -1770,6 +1780,13 @@ func (x *Standing) GetFreeBytes() int64 {
 func (x *Standing) GetClock() int64 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *Standing) GetSteadyTime() int64 {
+	if x != nil {
+		return x.SteadyTime
 	}
 	return 0
 }
@@ -2913,7 +2930,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\aCOPYING\x10\x00\x12\r\n" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
-	"\x06FROZEN\x10\x02\"\xc1\x02\n" +
+	"\x06FROZEN\x10\x02\"\xe3\x02\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -2925,9 +2942,11 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
 	"workMicros\x12\x1b\n" +
-	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01B\r\n" +
+	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01\x12\x17\n" +
+	"\x04wall\x18\x1e \x01(\x03H\x02R\x04wall\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
-	"\a_scribe\"\x87\x03\n" +
+	"\a_scribeB\a\n" +
+	"\x05_wall\"\xa8\x03\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -2937,7 +2956,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\a \x01(\x03R\tfreeBytes\x12\x14\n" +
-	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1a\n" +
+	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
+	"\vsteady_time\x18\x1e \x01(\x03R\n" +
+	"steadyTime\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\bR\bdiverged\x12\x18\n" +
 	"\achasing\x18\n" +
 	" \x01(\bR\achasing\x12\x1f\n" +

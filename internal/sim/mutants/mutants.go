@@ -87,6 +87,16 @@ var mutants = []mutant{
 		"	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
 		"	if r.service == nil {\n		w.env.Streams.Send(r.Owner, m.Append(nil))\n		return\n	}\n	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
 	}}},
+	{"wall-time-never-goes-back", []edit{{
+		"internal/machine/clock.go",
+		"w.offset = grid.Time(*facts.Wall).Sub(now);",
+		"w.offset = max(w.offset, grid.Time(*facts.Wall).Sub(now));",
+	}}},
+	{"expire-calls-by-an-unsettled-clock", []edit{{
+		"internal/host/clients.go",
+		"w.env.SettledWall()",
+		"w.env.Wall()",
+	}}},
 	{"take-over-without-a-copy", []edit{{
 		"internal/host/arrival.go",
 		"	if a.hollow {\n		h.env.Fail(ErrMissedCopy)",

@@ -10,6 +10,13 @@ import (
 // Genesis is what a true wall clock shows at the start.
 const Genesis = grid.Time(1_800_000_000 * time.Second)
 
+// TrueTime is what a correct wall clock shows.
+func (u *Universe) TrueTime() grid.Time { return Genesis.Add(u.now + u.leapt) }
+
+// Leap puts every wall clock and every monotonic clock forward, as if the whole world had been paused for d. The
+// queue of events, and so Now, is not affected.
+func (u *Universe) Leap(d time.Duration) { u.leapt += d }
+
 // Hardware outlasts a node's lives. Its fields may be changed at any time.
 type Hardware struct {
 	// Skew is how far the wall clock is ahead.
@@ -40,7 +47,7 @@ type Life struct {
 
 // NewLife starts a life. It receives nothing until Listen.
 func (u *Universe) NewLife(id grid.NodeID, hardware *Hardware) *Life {
-	l := &Life{u: u, id: id, hardware: hardware, born: u.now}
+	l := &Life{u: u, id: id, hardware: hardware, born: u.now + u.leapt}
 	l.inbox = l.NewLane("inbox", world.Brief)
 	return l
 }
@@ -79,10 +86,10 @@ func (l *Life) Resume() {
 }
 
 // Now implements world.World.
-func (l *Life) Now() grid.Time { return Genesis.Add(l.u.now + l.hardware.Skew) }
+func (l *Life) Now() grid.Time { return l.u.TrueTime().Add(l.hardware.Skew) }
 
 // Elapsed implements world.World.
-func (l *Life) Elapsed() time.Duration { return l.u.now - l.born }
+func (l *Life) Elapsed() time.Duration { return l.u.now + l.u.leapt - l.born }
 
 // Random implements world.World.
 func (l *Life) Random() uint64 { return l.u.Rand.Uint64() }

@@ -23,7 +23,8 @@ type Universe struct {
 	Tap func(from, to grid.NodeID, frame []byte)
 
 	now    time.Duration
-	events []event // a binary heap
+	leapt  time.Duration // the sum of all Leaps
+	events []event       // a binary heap
 	issued uint64
 	steps  uint64
 	trace  uint64

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	code "meridian/internal/outcome"
+	"meridian/internal/router"
+	"meridian/internal/sim/simworld"
+	"meridian/internal/sim/witness"
+)
+
+// believed is long enough for every node to follow a step of its clock, and for its leader to hear of that.
+const believed = 25 * time.Second
+
+// firstClocks returns the clocks of the gateways, and of the first n replicas of every group.
+func (s *simulation) firstClocks(n int) (clocks []*simworld.Hardware) {
+	for _, g := range s.allGroups() {
+		clocks = append(clocks, clocksOf(g.members[:n]...)...)
+	}
+	for _, g := range s.gateways {
+		clocks = append(clocks, &g.hardware)
+	}
+	return clocks
+}
+
+// resend makes one more attempt at a call, as a client that has lost its outcome would.
+func (s *simulation) resend(c *call) code.Code {
+	var said *router.Outcome
+	s.gateways[0].router.Call([]router.Call{{
+		Address: []byte(c.session.service.address), Method: []byte(c.method), Body: c.body, Timeout: patience / 2,
+		Session: c.session.id, Number: c.number, FirstSent: c.firstSent,
+	}}, func(o router.Outcome) { said = &o })
+	s.await(patience, func() string { return unless(said != nil, "a resend has no answer") })
+	return said.Code
+}
+
+func (s *simulation) expectServed(c *service, task witness.Task, within time.Duration) {
+	o := s.outcomeOf(s.ask(c, task))
+	s.expect(o.status == grid.Replied && o.waited <= within, "%v has status %d after %v", o, o.status, o.waited)
+}
+
+func TestABriefStepOfMostClocksCostsNothing(t *testing.T) {
+	story(t, calm(2, 7), func(s *simulation) {
+		s.deploy(2)
+		c := s.services[0]
+		timed := s.ask(c, witness.Task{Ending: witness.AfterTimer, Timer: 30 * time.Second})
+		stop := s.keepCalling(c, 100*time.Millisecond, relay(s.services[1], 1))
+		for _, step := range []time.Duration{time.Hour, -time.Hour} {
+			s.setClocks(step, s.firstClocks(4)...)
+			s.pass(3 * time.Second)
+			s.setClocks(0, s.firstClocks(4)...)
+			s.pass(3 * time.Second)
+		}
+		stop()
+		s.expect(s.longestWait(c, 0) < time.Second, "a call waited for %v", s.longestWait(c, 0))
+		s.expect(timed.outcome == nil, "a timer has fired early")
+	})
+}
+
+// The calls that are under way must all get their real outcomes, and a move must not be aborted.
+func TestALongStepOfMostClocksCostsOnlyTime(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			story(t, calm(2, 3), func(s *simulation) {
+				s.deploy(2)
+				c := s.services[0]
+				first := s.ask(c, witness.Task{})
+				s.outcomeOf(first)
+				unanswered := s.ask(c, witness.Task{Ending: witness.Never})
+				stop := s.keepCalling(c, time.Second, relay(s.services[1], 1))
+				s.setClocks(step, s.firstClocks(2)...)
+				s.pass(believed)
+				s.expectEvent("stamp out of step")
+				s.move(c, 1)
+				s.expect(s.resend(first) == code.Replied, "an outcome has been dropped early")
+				s.expect(unanswered.outcome == nil, "the deadline of a reply has come early")
+
+				s.setClocks(0, s.firstClocks(2)...)
+				s.expectServed(c, witness.Task{}, clockRecovery/2)
+				stop()
+				s.move(c, 0)
+				// Its handlers' time can't go back, and may be an hour ahead. Its timers must still keep pace.
+				s.expectServed(c, witness.Task{Ending: witness.AfterTimer, Timer: 2 * time.Second}, 2500*time.Millisecond)
+				s.Leap(grid.MaxReplyWait)
+			})
+		})
+	}
+}
+
+func TestOneWrongClockIsOutvotedWithThreeReplicasDown(t *testing.T) {
+	story(t, calm(1, 7), func(s *simulation) {
+		s.deploy(1)
+		members := s.groups[0].members
+		s.setClocks(-time.Hour, clocksOf(members[4:]...)...) // what the dead last said must not count
+		s.pass(believed)
+		for _, m := range members[4:] {
+			m.kill()
+		}
+		for _, step := range []time.Duration{-time.Hour, time.Hour} {
+			s.setClocks(step, &members[0].hardware)
+			s.pass(believed)
+			s.expectServed(s.services[0], witness.Task{}, time.Second)
+		}
+	})
+}
+
+func TestAForgottenCallDoesNotRunAgainWhenAllClocksGoBack(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		s.deploy(1)
+		first := s.ask(s.services[0], witness.Task{})
+		s.outcomeOf(first)
+		s.Leap(time.Hour)
+		s.expectEvent("session expired")
+		s.move(s.services[0], 1)
+		s.setClocks(-time.Hour, s.firstClocks(3)...)
+		s.pass(believed)
+		s.expect(s.resend(first) == code.Expired, "a resend was not told that its outcome is gone")
+	})
+}
+
+// If the client's clock is as wrong as the group's, the call runs with a stamp from the future. Forgetting its
+// session would shut out all fresh calls until that time has come.
+func TestAStampFromTheFutureIsKeptUntilItIsTrulyOld(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		s.deploy(1)
+		c := s.services[0]
+		s.setClocks(2*time.Hour, s.firstClocks(3)...)
+		s.pass(believed)
+		from := s.newSession(c)
+		from.skew = 2 * time.Hour
+		early := s.perform(from, witness.Task{})
+		s.expect(s.outcomeOf(early).status == grid.Replied, "the call has not run")
+		s.Leap(time.Hour)
+		s.expectEvent("session kept for its stamp")
+		s.setClocks(0, s.firstClocks(3)...)
+		s.expectServed(c, witness.Task{}, clockRecovery/2)
+
+		s.Leap(time.Hour)
+		s.expect(s.resend(early) == code.Expired, "a resend was not told that its outcome is gone")
+		s.expectServed(c, witness.Task{}, time.Second)
+	})
+}
+
+// Two groups' steady times have nothing to do with each other, and a service's own must go on across a move.
+func TestADeadlineKeepsItsLengthAcrossAMove(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		s.deploy(1)
+		c := s.services[0]
+		for _, m := range s.groups[1].members {
+			m.kill()
+		}
+		s.Leap(time.Hour)
+		s.restart(s.groups[1].members)
+		s.await(patience, s.unreadyReplicas)
+		unanswered := s.ask(c, witness.Task{Ending: witness.Never})
+		for _, destination := range []grid.GroupID{1, 0, 1} {
+			s.pass(time.Second)
+			s.expect(unanswered.outcome == nil, "the deadline has come early")
+			s.Leap(grid.MaxReplyWait / 3)
+			s.move(c, destination)
+		}
+		s.await(10*time.Second, s.clients.pending)
+	})
+}
