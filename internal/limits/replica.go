@@ -6,8 +6,8 @@ type Replica struct {
 
 	// EntryBytes is the size at which a batch of inputs is closed.
 	EntryBytes Bytes `default:"1MiB" draw:"1B.."`
-	// MaxQueuedBytes is how much may wait for an entry. Further inputs are dropped, to be sent again. Clients get
-	// half.
+	// MaxQueuedBytes is how much may wait for an entry. Further inputs are turned away, to be sent again. Clients
+	// get half.
 	MaxQueuedBytes Bytes `default:"16MiB" draw:"2B.."`
 	// MaxUncommitted is how many entries may wait for their commit.
 	MaxUncommitted Entries `default:"4" draw:"1..16"`
@@ -84,9 +84,8 @@ type Replica struct {
 	MinPause Duration `default:"1ms" draw:"1us..10ms"`
 	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.
 	AckDelay Duration `default:"8ms" draw:"1us..30ms"`
-	// ResendAfter is the time without an acknowledgement after which slices are sent again.
-	ResendAfter Duration `default:"250ms" draw:"1ms..1s"`
-	// ProbeAfter is the silence of a group that owes an answer after which it is asked who leads.
+	// ProbeAfter is the time without an acknowledgement after which a group's leader is polled, and if that is silent,
+	// its other replicas are asked who leads.
 	ProbeAfter Duration `default:"120ms" draw:"1ms..500ms"`
 	// HeardLately is how long after its leader's last word a group counts as reachable for a freeze. It must span a
 	// round trip and the time to the next entry.

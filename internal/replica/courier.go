@@ -11,6 +11,11 @@ import (
 
 // A courier carries the group's streams while this replica leads. All that it knows is a hint or a copy:
 // the machines at both ends decide, in their logs, what has been delivered.
+//
+// Slices are sent again only when they are known to be lost: when the peer has a new leader, or says that
+// some are missing. It can tell from any later frame, since each carries the number of the next slice. If the
+// last frames or their acknowledgement are lost, no later frame would come, so a sender whose acknowledgement
+// is overdue polls at every tick. A poll carries no slices, so it needs neither room in the window nor a back-off.
 type courier struct {
 	l     *leader
 	r     *Replica
@@ -25,6 +30,7 @@ type courier struct {
 	ackTimer  bool
 	unlogged  []*link // with an acknowledgement that isn't in the log yet
 	acksSince time.Duration
+	missing   bool // some link may have missed slices
 }
 
 // A link is the two streams shared with one group.
@@ -42,12 +48,13 @@ type link struct {
 	sent     uint64
 	flying   int           // bytes sent and not acknowledged
 	waitedAt time.Duration // since when we have waited for the next acknowledgement
-	resends  int
+	pass     uint64        // counts the times that we have gone back to send slices again
 
 	queued   uint64 // the peer's slices that are in our log, or about to be
 	received uint64 // and applied
 	told     uint64 // what we last acknowledged
-	askedFor uint64 // after a gap
+	peerPass uint64 // of its last frame
+	missed   bool   // some of its slices were lost or had no room, and we have yet to ask for them
 
 	dirty, unlogged, urgent bool
 }
@@ -78,7 +85,7 @@ func (c *courier) update(updates []stream.Update) {
 		k.received, k.queued = u.Received, max(k.queued, u.Received)
 		if u.Urgent {
 			k.urgent = true
-			c.send(k, 0)
+			c.send(k)
 		} else if len(u.Slices) > 0 && !k.dirty {
 			k.dirty, c.dirty = true, append(c.dirty, k)
 		}
@@ -109,7 +116,7 @@ func (c *courier) sendDirty() {
 	c.sendAt = now + c.pause
 	for _, k := range c.dirty {
 		k.dirty = false
-		c.send(k, 0)
+		c.send(k)
 	}
 	c.dirty = c.dirty[:0]
 }
@@ -128,7 +135,7 @@ func (c *courier) sendAcks() {
 	}
 	for _, k := range c.all {
 		if k.received > k.told && !k.dirty {
-			c.send(k, 0)
+			c.send(k)
 		}
 	}
 }
@@ -140,7 +147,7 @@ func (c *courier) drop(k *link, acked uint64) {
 			k.flying -= len(k.slices[0].Data)
 		}
 		k.slices[0], k.ackedAt = stream.Slice{}, c.r.world.Elapsed()
-		k.slices, k.waitedAt, k.resends = k.slices[1:], c.r.world.Elapsed(), 0
+		k.slices, k.waitedAt = k.slices[1:], c.r.world.Elapsed()
 	}
 	k.sent = max(k.sent, k.acked)
 }
@@ -150,6 +157,7 @@ func (k *link) rewind(from uint64) {
 	for ; k.sent > k.acked && k.sent >= from; k.sent-- {
 		k.flying -= len(k.slices[k.sent-k.acked-1].Data)
 	}
+	k.pass++
 }
 
 // unsent returns the slices that may go now. The registry commits on the word Prepared, so a leader whose
@@ -162,78 +170,124 @@ func (c *courier) unsent(k *link) []stream.Slice {
 	return k.slices[k.sent-k.acked:]
 }
 
-// send sends what a link has. A frame is our term, our acknowledgement, a number from which we want the
-// peer's slices again or 0, whether it is urgent, and then slices from a number on.
-func (c *courier) send(k *link, want uint64) {
-	for k.leader.Known && (want != 0 || k.received > k.told || len(c.unsent(k)) > 0) {
-		slices, size := c.unsent(k), 0
-		for i, slice := range slices {
-			size += len(slice.Data) + 4
-			if c.r.limits.FrameBytes.Reached(size) {
-				slices = slices[:i+1]
-				break
-			}
-		}
-		frame := wire.Uint(append(make([]byte, 0, 48+size), byte(grid.FrameSlices)), c.r.known.Term)
-		frame = wire.Uint(wire.Bool(wire.Uint(wire.Uint(frame, k.received), want), k.urgent), k.sent+1)
-		if k.sent == k.acked {
-			k.waitedAt = c.r.world.Elapsed()
-		}
-		for _, slice := range slices {
-			frame = wire.Bytes(frame, slice.Data)
-			k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
-		}
-		k.told, want, k.urgent = k.received, 0, false
-		c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
+// send sends the slices that may go, and any acknowledgement that is owed.
+func (c *courier) send(k *link) {
+	for k.leader.Known && (k.received > k.told || len(c.unsent(k)) > 0) {
+		c.sendFrame(k, stream.Header{})
 	}
+}
+
+// sendWith is send, with a first frame that goes even if it is empty.
+func (c *courier) sendWith(k *link, h stream.Header) {
+	if k.leader.Known {
+		c.sendFrame(k, h)
+		c.send(k)
+	}
+}
+
+func (c *courier) sendFrame(k *link, h stream.Header) {
+	slices, size := c.unsent(k), 0
+	for i, slice := range slices {
+		size += len(slice.Data) + 4
+		if c.r.limits.FrameBytes.Reached(size) {
+			slices = slices[:i+1]
+			break
+		}
+	}
+	h.Term, h.Acked, h.Pass, h.First, h.Urgent = c.r.known.Term, k.received, k.pass, k.sent+1, k.urgent
+	frame := h.Append(append(make([]byte, 0, 64+size), byte(grid.FrameSlices)))
+	if k.sent == k.acked {
+		k.waitedAt = c.r.world.Elapsed()
+	}
+	for _, slice := range slices {
+		frame = wire.Bytes(frame, slice.Data)
+		k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
+	}
+	k.told, k.urgent = k.received, false
+	c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
 }
 
 func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	r := wire.Read(content)
-	term, acked, want, urgent, number := r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Uint()
+	h := stream.ReadHeader(&r)
 	if r.Err() != nil || !c.begun {
-		return // when we have begun, we ask for it all again
+		return // the sender will poll
 	}
 	k := c.link(from.Group)
-	var ask uint64
-	if c.learn(k, from, grid.Leadership{Term: term, Index: from.Index, Known: true}) {
-		ask = k.queued + 1
+	newLeader := c.learn(k, from, grid.Leadership{Term: h.Term, Index: from.Index, Known: true})
+	c.takeAck(k, h.Acked)
+	// Each frame that follows a loss makes the peer ask. Only its first request is for the present pass.
+	if h.Want > k.acked && h.WantPass == k.pass {
+		c.r.cfg.Event("slice resent")
+		k.rewind(h.Want)
 	}
-	if acked > k.acked {
-		c.drop(k, acked)
-		if !k.unlogged {
-			k.unlogged, c.unlogged = true, append(c.unlogged, k)
-			if len(c.unlogged) == 1 {
-				c.acksSince = c.r.world.Elapsed()
-			}
+	k.peerPass = h.Pass
+	if h.First > k.queued+1 && (h.Poll || r.More()) {
+		k.missed, c.missing = true, true
+	}
+	repeated := h.First <= k.received && r.More() // the sender lacks our acknowledgement
+	c.takeSlices(k, h, &r)
+	// A poll is answered with a request if there is any room, so that busier links can't starve this one.
+	switch full := c.r.limits.MaxQueuedBytes.Reached(c.l.queuedBytes); {
+	case k.missed && c.l.caughtUp() && (c.l.hasSpareRoom() || h.Poll && !full):
+		c.askAgain(k)
+	case h.Poll || repeated || newLeader:
+		c.sendWith(k, stream.Header{})
+	case !k.dirty && len(c.unsent(k)) > 0:
+		c.send(k)
+	}
+}
+
+func (c *courier) takeAck(k *link, acked uint64) {
+	if acked <= k.acked {
+		return
+	}
+	c.drop(k, acked)
+	if !k.unlogged {
+		k.unlogged, c.unlogged = true, append(c.unlogged, k)
+		if len(c.unlogged) == 1 {
+			c.acksSince = c.r.world.Elapsed()
 		}
 	}
-	if want != 0 {
-		k.rewind(want)
-	}
-	for ; r.More(); number++ {
+}
+
+// takeSlices queues for the log those of a frame's slices that come next.
+func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
+	for number := h.First; r.More() && number <= k.queued+1; number++ {
 		switch data := r.Bytes(); {
-		case r.Err() != nil:
-		case number <= k.received:
-			k.told = 0 // our acknowledgement was lost
-		case number == k.queued+1:
-			if c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }) {
-				k.queued++
-				c.l.urgent = c.l.urgent || urgent
-			}
-		case number > k.queued && k.askedFor != k.queued+1 && !c.r.limits.MaxQueuedBytes.Reached(c.l.queuedBytes):
-			k.askedFor, ask = k.queued+1, k.queued+1
+		case r.Err() != nil || number <= k.queued:
+		case c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }):
+			k.queued, k.missed = number, false
+			c.l.urgent = c.l.urgent || h.Urgent
+		default:
+			c.r.cfg.Event("no room for a slice")
+			k.missed, c.missing = true, true
 		}
 	}
-	if ask != 0 || k.told == 0 || !k.dirty && len(c.unsent(k)) > 0 {
-		c.send(k, ask)
+}
+
+// askForMissed asks for the slices that were missed, as soon as they can be taken.
+func (c *courier) askForMissed() {
+	if !c.missing || !c.l.caughtUp() || !c.l.hasSpareRoom() {
+		return
 	}
+	c.missing = false
+	for _, k := range c.all {
+		if k.missed {
+			c.askAgain(k)
+		}
+	}
+}
+
+func (c *courier) askAgain(k *link) {
+	k.missed = false
+	c.sendWith(k, stream.Header{Want: k.queued + 1, WantPass: k.peerPass})
 }
 
 func (c *courier) onHint(from grid.NodeID, content []byte) {
 	hint, err := grid.DecodeLeadership(content)
 	if k := c.links[from.Group]; err == nil && k != nil && int(hint.Index) < c.r.cfg.Replicas && c.learn(k, from, hint) {
-		c.send(k, k.queued+1)
+		c.sendWith(k, stream.Header{})
 	}
 }
 
@@ -243,7 +297,6 @@ func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
 	news := k.leader.Learn(hint)
 	if news {
 		k.rewind(0)
-		k.resends = 0
 	}
 	if hint == k.leader && from.Index == hint.Index {
 		k.heardAt = c.r.world.Elapsed()
@@ -253,7 +306,7 @@ func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
 
 func (c *courier) onLost(peer grid.NodeID) {
 	if k := c.links[peer.Group]; k != nil && k.leader.Index == peer.Index {
-		k.heardAt, k.waitedAt, k.resends = -time.Hour, c.r.world.Elapsed()-c.r.limits.ResendAfter.Get(), 0
+		k.heardAt, k.waitedAt = -time.Hour, -time.Hour
 	}
 }
 
@@ -268,19 +321,16 @@ func (c *courier) tick() {
 	for _, k := range c.all {
 		waiting, patience := k.sent > k.acked, &c.r.limits.ProbeAfter
 		silent := patience.Exceeded(now - k.heardAt - c.ackDelay())
-		overdue := patience.Exceeded(now-k.waitedAt-c.ackDelay()) || k.resends > 0
-		if !k.leader.Known || waiting && silent && overdue || now < k.doubt.until {
+		overdue := waiting && patience.Exceeded(now-k.waitedAt-c.ackDelay())
+		if !k.leader.Known || silent && overdue || now < k.doubt.until {
 			c.probe(k)
 			c.doubtSelf(k)
 		}
-		if waiting && c.r.limits.ResendAfter.Exceeded((now-k.waitedAt)>>min(k.resends, 2)) {
-			// Only the last slice: if others are missing too, the peer sees the gap and says so.
-			c.r.cfg.Event("slice resent")
-			k.rewind(k.sent)
-			k.resends, k.waitedAt = k.resends+1, now
-			c.send(k, 0)
+		if overdue {
+			c.sendWith(k, stream.Header{Poll: true})
+		} else if !k.dirty && len(c.unsent(k)) > 0 {
+			c.send(k) // they were held back from the registry
 		}
-		k.askedFor = 0
 	}
 }
 

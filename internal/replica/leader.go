@@ -7,6 +7,7 @@ import (
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/stream"
+	"meridian/internal/wire"
 )
 
 // When a leader makes an entry. Consensus, fsync and packets are paid per entry, on every replica, and cost
@@ -17,6 +18,7 @@ import (
 type leader struct {
 	r       *Replica
 	since   time.Duration
+	first   uint64 // the log's last index when the term began
 	courier courier
 	facts   facts
 	scribes scribes
@@ -40,7 +42,7 @@ type leader struct {
 }
 
 func newLeader(r *Replica) *leader {
-	l := &leader{r: r, since: r.world.Elapsed(), wake: grid.Never}
+	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never}
 	l.courier = courier{l: l, r: r}
 	l.facts = newFacts(r)
 	return l
@@ -61,6 +63,7 @@ func (l *leader) onOutput(out *machine.Output) {
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
 	l.courier.update(out.Streams)
+	l.courier.askForMissed()
 	for _, f := range out.Frames {
 		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
 	}
@@ -84,11 +87,35 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 	return true
 }
 
-func (l *leader) onCalls(calls []byte) {
+// caughtUp reports whether the machine has applied the entries of earlier terms. Until then it isn't known
+// which slices the log holds.
+func (l *leader) caughtUp() bool { return l.r.state.applied >= l.first }
+
+// hasSpareRoom reports whether the queue has enough room to be worth asking a peer for a window of slices.
+func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQueuedBytes.Get()*3/4 }
+
+func (l *leader) onCalls(gateway uint16, calls []byte) {
 	// Clients get half of the room at most, so that they can't crowd out the streams.
-	if !l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedBytes) {
+	if l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedBytes) {
+		l.refuseCalls(gateway, calls)
+	} else {
 		l.add(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
 	}
+}
+
+// refuseCalls tells a gateway that calls had no room. It then sends them again as fast as others are answered,
+// where it would take seconds to notice that they had been dropped.
+func (l *leader) refuseCalls(gateway uint16, calls []byte) {
+	l.r.cfg.Event("no room for clients' calls")
+	frame := []byte{byte(grid.FrameAnswers)}
+	for r := wire.Read(calls); r.More(); {
+		var c grid.ClientCall
+		if c.Decode(r.Bytes()) == nil {
+			refusal := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: grid.Busy, Attempt: c.Attempt}
+			frame = refusal.Append(frame)
+		}
+	}
+	l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: gateway}, grid.Urgent, frame)
 }
 
 func (l *leader) onSubmit(gateway uint16, content []byte) {
@@ -134,6 +161,7 @@ func (l *leader) propose() bool {
 	l.facts.proposed()
 	l.courier.acksProposed()
 	l.dequeue(batch)
+	l.courier.askForMissed()
 	l.proposedAt, l.urgent = now, false
 	if l.timed == 0 {
 		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy

@@ -205,7 +205,7 @@ func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte
 	case kind == grid.FrameSlices && !fromPeer:
 		l.courier.onSlices(from, content)
 	case kind == grid.FrameCalls && fromGateway:
-		l.onCalls(content)
+		l.onCalls(from.Index, content)
 	case kind == grid.FrameSubmit && fromGateway:
 		l.onSubmit(from.Index, content)
 	}

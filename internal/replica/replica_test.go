@@ -10,6 +10,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/sim/simworld"
+	"meridian/internal/stream"
 	"meridian/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func fuzzFrames(f *testing.F, kind grid.FrameKind, from grid.GroupID, seeds ...[
 
 func FuzzSlices(f *testing.F) {
 	header := func(acked, want, number uint64) []byte {
-		return wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(nil, 2), acked), want), true), number)
+		return (&stream.Header{Term: 2, Acked: acked, Want: want, WantPass: 1, First: number, Urgent: true}).Append(nil)
 	}
 	slice := wire.Bytes(nil, (&grid.Message{Kind: grid.KindCall, To: 1, Epoch: 1, From: 2, Number: 1}).Append(nil))
 	fuzzFrames(f, grid.FrameSlices, 1, wire.Bytes(wire.Bytes(header(0, 0, 1), slice), slice), wire.Bytes(header(9, 5, 7), slice))

@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/stream"
 	"meridian/internal/wire"
 )
 
@@ -182,12 +183,10 @@ func (s *simulation) sight(move uint64, phase string) bool {
 	return true
 }
 
-// slicesOf skips the header of a grid.FrameSlices: a term, an acknowledgement, a wish, its urgency and a first number.
+// slicesOf returns the slices in a grid.FrameSlices.
 func slicesOf(frame []byte) (slices [][]byte) {
 	r := wire.Read(frame[1:])
-	for range 5 {
-		r.Uint()
-	}
+	stream.ReadHeader(&r)
 	for r.More() {
 		slices = append(slices, r.Bytes())
 	}

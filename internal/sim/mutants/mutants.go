@@ -67,6 +67,11 @@ var mutants = []mutant{
 		"	if number != e.received+1 {\n		return false\n",
 		"	if number != e.received+1 {\n		return number == e.received\n",
 	}}},
+	{"a-full-window-is-never-polled", []edit{{
+		"internal/replica/courier.go",
+		"		if overdue {\n",
+		"		if overdue && k.flying < c.r.limits.FlightBytes.Get() {\n",
+	}}},
 	{"journal-misses-deletes", []edit{{
 		"internal/host/departure.go",
 		"		if key[0] != tagHead {\n			changes.Pairs",
