@@ -289,3 +289,20 @@ func TestATokenIsNotSentInTheClearOffLoopback(t *testing.T) {
 		t.Fatal("no error")
 	}
 }
+
+func TestALongAttemptIsFollowedByNoPause(t *testing.T) {
+	d := newDesk(t, Config{})
+	d.call("a")
+	first, l := d.next("a 0/1/0"), d.session.client.links[0]
+	l.lock()
+	c := l.attempts[first.Tag]
+	c.sentAt -= attemptTimeout
+	l.unlock()
+	first.answer(outcome.Timeout)
+	d.next("a 0/1/0")
+	l.lock()
+	defer l.unlock()
+	if c.flow.pause != 0 {
+		t.Errorf("the flow paused for %v", c.flow.pause)
+	}
+}

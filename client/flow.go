@@ -55,11 +55,12 @@ type call struct {
 	deadline   time.Duration
 
 	number    uint64
-	firstSent int64        // in milliseconds since 1970
-	tag       uint64       // of the attempt that is in flight; 0 if none is
-	doubted   bool         // some earlier attempt may have run, or may yet
-	overdue   bool         // counted in its flow's
-	refusal   outcome.Code // of the latest attempt; 0 if there was none
+	firstSent int64         // in milliseconds since 1970
+	sentAt    time.Duration // of the latest attempt
+	tag       uint64        // of the attempt that is in flight; 0 if none is
+	doubted   bool          // some earlier attempt may have run, or may yet
+	overdue   bool          // counted in its flow's
+	refusal   outcome.Code  // of the latest attempt; 0 if there was none
 }
 
 func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
@@ -167,7 +168,7 @@ func (l *link) resend(f *flow) {
 func (l *link) send(c *call) {
 	f := c.flow
 	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
-	c.tag, l.attempts[l.tag] = l.tag, c
+	c.tag, c.sentAt, l.attempts[l.tag] = l.tag, l.now, c
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
 	timeout := attemptTimeout
 	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
@@ -187,21 +188,21 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	switch code := o.Code; {
 	case code == outcome.Timeout:
 		c.doubted = true
-		l.retryLater(f)
+		l.tryAgain(c)
 	case code.Kind() != outcome.Refusal:
 		f.pause, f.closed = 0, f.closed || !code.Ran()
 		l.report(c, o)
 		l.remove(c)
 	case c.doubted || c.prev != nil && isGap(code):
 		c.refusal = code
-		l.retryLater(f)
+		l.tryAgain(c)
 	case isGap(code):
 		// The calls before it have ended, so the service has lost the session, or its last number.
 		c.refusal = code
 		l.unnumber(c)
 	case code.Retryable():
 		c.refusal = code
-		l.retryLater(f)
+		l.tryAgain(c)
 	default:
 		l.refuse(c, o)
 	}
@@ -243,8 +244,14 @@ func (l *link) unnumber(hole *call) {
 	}
 }
 
-func (l *link) retryLater(f *flow) {
-	if f.retryAt == 0 {
+// tryAgain resends a call whose attempt has ended without an outcome. An attempt that was as long as any pause
+// needs none after it, and a pause would hold up all the calls behind this one.
+func (l *link) tryAgain(c *call) {
+	switch f := c.flow; {
+	case f.retryAt != 0:
+	case l.now-c.sentAt >= longestPause && c.deadline > l.now+longestPause:
+		l.send(c)
+	default:
 		f.pause = min(max(2*f.pause, shortestPause), longestPause)
 		f.retryAt = l.now + f.pause
 		l.retrying = append(l.retrying, f)

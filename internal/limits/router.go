@@ -24,8 +24,6 @@ type Router struct {
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
 	// MaxOpen is how many attempts are remembered for a call that is kept going by one resend after another.
 	MaxOpen Count `default:"64" draw:"1.."`
-	// GapSearch bounds the search for a call with a lower number. Missing one costs the client a resend.
-	GapSearch Count `default:"1024" draw:"1.."`
 	// ClosingSlack is how much longer than Client.MaxGapWait a refused call waits for its other attempts to be turned
 	// away too.
 	ClosingSlack Duration `default:"1s" draw:"1ms.."`

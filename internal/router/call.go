@@ -43,12 +43,6 @@ func (r *Router) Call(calls []Call, done func(Outcome)) {
 	})
 }
 
-type identity struct {
-	service *service
-	session grid.SessionID
-	number  uint64
-}
-
 type waiter struct {
 	done     func(Outcome)
 	tag      uint64
@@ -65,7 +59,8 @@ const (
 
 // A call is one identity under way.
 type call struct {
-	identity
+	*flow
+	number    uint64
 	received  uint64
 	firstSent grid.Time
 	payload   []byte // the method and then the body; a copy, so that a slow call pins no one's batch
@@ -87,12 +82,11 @@ type call struct {
 
 func (r *Router) accept(in *Call, done func(Outcome)) {
 	s := r.service(in.Address)
-	id := identity{s, in.Session, in.Number}
-	c := r.calls[id]
+	f := r.flow(flowID{s, in.Session})
+	c := f.call(in.Number)
 	if c == nil {
-		c = r.newCall(id, in)
-		r.calls[id] = c
-		r.enqueue(s, c)
+		c = r.newCall(f, in)
+		r.enqueue(s, c, f.insert(c))
 	} else if c.state == closing {
 		c.state = queued
 	}
@@ -104,14 +98,14 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 }
 
-func (r *Router) newCall(id identity, in *Call) *call {
+func (r *Router) newCall(f *flow, in *Call) *call {
 	var c *call
 	if n := len(r.spare); n > 0 {
 		c, r.spare = r.spare[n-1], r.spare[:n-1]
 	} else {
 		c = new(call)
 	}
-	c.identity, c.received, c.firstSent = id, in.Received, in.FirstSent
+	c.flow, c.number, c.received, c.firstSent = f, in.Number, in.Received, in.FirstSent
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
 	c.arrived, c.sentAt = r.now, r.now
@@ -178,7 +172,7 @@ func (r *Router) takeAnswer(a *grid.Answer) {
 	if s == nil {
 		return
 	}
-	if c := r.calls[identity{s, a.Session, a.Number}]; c != nil {
+	if c := r.flows[flowID{s, a.Session}].call(a.Number); c != nil {
 		r.settle(c, a)
 	}
 	r.learnRoute(s, a.Route)
@@ -238,12 +232,9 @@ func (r *Router) retryLater(c *call, why outcome.Code) {
 
 // gap tells a gap that this router will fill, having lost a frame, from one that the client has left.
 func (r *Router) gap(c *call, why outcome.Code) {
-	other := c.service.first
-	for i := 0; other != nil && !r.limits.GapSearch.Reached(i); i, other = i+1, other.next {
-		if other.session == c.session && other.number < c.number && other.state != closing {
-			r.retryLater(c, outcome.Gap)
-			return
-		}
+	if before := c.flow.before(c); before != nil && before.state != closing {
+		r.retryLater(c, outcome.Gap)
+		return
 	}
 	r.refuse(c, why)
 }
@@ -294,8 +285,8 @@ func (r *Router) expire(c *call) (next time.Duration, live bool) {
 
 func (r *Router) finish(c *call, o Outcome) {
 	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
-	delete(r.calls, c.identity)
 	c.service.remove(c)
+	r.leaveFlow(c)
 	for _, w := range c.waiters {
 		o.Tag = w.tag
 		w.done(o)

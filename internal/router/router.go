@@ -6,7 +6,8 @@
 // record of a session keeps a call from running twice. Three rules hold throughout:
 //
 //   - A route's epoch only rises.
-//   - A service's calls are sent, and resent, in the order in which they came.
+//   - A service's calls are sent, and resent, in the order in which they came, except that a session's
+//     are always in the order of their numbers.
 //   - A refusal is reported only if every attempt has been turned away by name.
 //
 // All methods may be called from any goroutine. Callbacks run on the router's lane, and must not block.
@@ -53,14 +54,15 @@ type Router struct {
 	ordered []*group // the same, in the order of first use
 	filled  []*group // those with calls in their buffers
 
-	byAddress map[string]*service
-	byID      map[grid.ServiceID]*service
-	active    []*service // all that have calls, and until the next tick some that no longer do
-	calls     map[identity]*call
-	spare     []*call
-	attempt   grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
-	lookups   lookups
-	history   history
+	byAddress  map[string]*service
+	byID       map[grid.ServiceID]*service
+	active     []*service // all that have calls, and until the next tick some that no longer do
+	flows      map[flowID]*flow
+	spareFlows []*flow
+	spare      []*call
+	attempt    grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
+	lookups    lookups
+	history    history
 
 	exchanges map[uint64]*exchange
 	waiting   []*exchange // the same in order, and until the next tick some that are done
@@ -78,7 +80,7 @@ func New(cfg Config, w world.World) *Router {
 		groups:    map[grid.GroupID]*group{},
 		byAddress: map[string]*service{},
 		byID:      map[grid.ServiceID]*service{},
-		calls:     map[identity]*call{},
+		flows:     map[flowID]*flow{},
 		attempt:   grid.AttemptID(w.Random()),
 		exchanges: map[uint64]*exchange{},
 	}

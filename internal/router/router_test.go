@@ -311,8 +311,16 @@ func FuzzReceive(f *testing.F) {
 		s.receive(node(0, 0), frame)
 		s.receive(node(1, 0), frame)
 		s.pass(scriptTimeout + time.Second)
-		if len(s.outcomes) != 2 || len(s.calls) != 0 {
+		if len(s.outcomes) != 2 || len(s.flows) != 0 {
 			t.Fatalf("two calls had the outcomes %v", s.outcomes)
 		}
 	})
+}
+
+func TestACallThatIsSentAgainGoesBeforeHigherNumbers(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 4, 6, 2, 5, 3)
+	s.wantAttempts("0/0@1[4 6 2 5 3]")
+	s.lead(node(0, 1), 1, 2)
+	s.wantAttempts("0/1@1[2 3 4 5 6]")
 }

@@ -45,13 +45,21 @@ func (r *Router) service(address []byte) *service {
 
 func (s *service) reachable() bool { return s.group != nil && s.group.usable() }
 
-func (r *Router) enqueue(s *service, c *call) {
-	if c.prev = s.last; s.last == nil {
-		s.first, s.due = c, never
-	} else {
-		s.last.next = c
+// enqueue puts a call in its service's queue, before another or, if that is nil, at the end.
+func (r *Router) enqueue(s *service, c, next *call) {
+	if s.first == nil {
+		s.due = never
 	}
-	s.last = c
+	if c.next = next; next == nil {
+		c.prev, s.last = s.last, c
+	} else {
+		c.prev, next.prev = next.prev, c
+	}
+	if c.prev == nil {
+		s.first = c
+	} else {
+		c.prev.next = c
+	}
 	if !s.listed {
 		s.listed = true
 		r.active = append(r.active, s)
