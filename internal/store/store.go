@@ -136,6 +136,11 @@ func (s *Store) open(o Options) (err error) {
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
+	// Pebble reads every table's properties in the background anyway. Waiting for that finds a ruined table now,
+	// and not at a moment that depends on its goroutines, which a simulation could not replay.
+	if _, err := s.db.SSTables(pebble.WithProperties()); err != nil {
+		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
+	}
 	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
 	id, _, restoring, err := s.readProgress(restoreKey)
 	if restoring {
