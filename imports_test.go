@@ -16,16 +16,17 @@ var floors = []string{
 	"node localgrid history",
 	"gateway console provision archive witness workload client",
 	"admin transport replica",
-	"router balance health token pki pipeline consensus transfer process guestbuild",
+	"stall router balance health token pki pipeline consensus transfer process guestbuild",
 	"host registry topology outcome",
 	"machine",
 	"stream sandbox store wal world",
+	"timeline",
 	"grid limits",
 	"wire api sdk",
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world.
-var pure = strings.Fields("host registry machine stream consensus transfer replica router balance health")
+var pure = strings.Fields("host registry machine stream consensus transfer replica router balance health timeline stall")
 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 

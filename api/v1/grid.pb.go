@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto2\xbe\x10\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto2\xcc\x11\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -37,7 +37,9 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\x05Order\x12\x19.meridian.v1.OrderRequest\x1a\x1a.meridian.v1.OrderResponse\x12D\n" +
 	"\bMoveBack\x12\x1c.meridian.v1.MoveBackRequest\x1a\x1a.meridian.v1.OrderResponse\x12J\n" +
 	"\tListMoves\x12\x1d.meridian.v1.ListMovesRequest\x1a\x1e.meridian.v1.ListMovesResponse\x12>\n" +
-	"\x05Waits\x12\x19.meridian.v1.WaitsRequest\x1a\x1a.meridian.v1.WaitsResponse\x12A\n" +
+	"\x05Waits\x12\x19.meridian.v1.WaitsRequest\x1a\x1a.meridian.v1.WaitsResponse\x12J\n" +
+	"\tSlowCalls\x12\x1d.meridian.v1.SlowCallsRequest\x1a\x1e.meridian.v1.SlowCallsResponse\x12@\n" +
+	"\aExplain\x12\x1b.meridian.v1.ExplainRequest\x1a\x18.meridian.v1.Explanation\x12A\n" +
 	"\x06Cancel\x12\x1a.meridian.v1.CancelRequest\x1a\x1b.meridian.v1.CancelResponse\x12>\n" +
 	"\x05Steer\x12\x19.meridian.v1.SteerRequest\x1a\x1a.meridian.v1.SteerResponse\x12;\n" +
 	"\x04Plan\x12\x18.meridian.v1.PlanRequest\x1a\x19.meridian.v1.PlanResponse\x128\n" +
@@ -74,52 +76,56 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*MoveBackRequest)(nil),      // 9: meridian.v1.MoveBackRequest
 	(*ListMovesRequest)(nil),     // 10: meridian.v1.ListMovesRequest
 	(*WaitsRequest)(nil),         // 11: meridian.v1.WaitsRequest
-	(*CancelRequest)(nil),        // 12: meridian.v1.CancelRequest
-	(*SteerRequest)(nil),         // 13: meridian.v1.SteerRequest
-	(*PlanRequest)(nil),          // 14: meridian.v1.PlanRequest
-	(*PinRequest)(nil),           // 15: meridian.v1.PinRequest
-	(*GetAutopilotRequest)(nil),  // 16: meridian.v1.GetAutopilotRequest
-	(*SetAutopilotRequest)(nil),  // 17: meridian.v1.SetAutopilotRequest
-	(*StatusRequest)(nil),        // 18: meridian.v1.StatusRequest
-	(*TopRequest)(nil),           // 19: meridian.v1.TopRequest
-	(*DirectoryRequest)(nil),     // 20: meridian.v1.DirectoryRequest
-	(*AddGroupRequest)(nil),      // 21: meridian.v1.AddGroupRequest
-	(*DrainRequest)(nil),         // 22: meridian.v1.DrainRequest
-	(*RetireGroupRequest)(nil),   // 23: meridian.v1.RetireGroupRequest
-	(*SetReplicaRequest)(nil),    // 24: meridian.v1.SetReplicaRequest
-	(*TrustDisksRequest)(nil),    // 25: meridian.v1.TrustDisksRequest
-	(*IssueTokenRequest)(nil),    // 26: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),   // 27: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),    // 28: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),         // 29: meridian.v1.AuditRequest
-	(*CallResponse)(nil),         // 30: meridian.v1.CallResponse
-	(*WhereResponse)(nil),        // 31: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),       // 32: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),      // 33: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),       // 34: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil), // 35: meridian.v1.ListServicesResponse
-	(*ExportResponse)(nil),       // 36: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),       // 37: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),        // 38: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),    // 39: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),        // 40: meridian.v1.WaitsResponse
-	(*CancelResponse)(nil),       // 41: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),        // 42: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),         // 43: meridian.v1.PlanResponse
-	(*PinResponse)(nil),          // 44: meridian.v1.PinResponse
-	(*Autopilot)(nil),            // 45: meridian.v1.Autopilot
-	(*StatusResponse)(nil),       // 46: meridian.v1.StatusResponse
-	(*TopResponse)(nil),          // 47: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),    // 48: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),     // 49: meridian.v1.AddGroupResponse
-	(*DrainResponse)(nil),        // 50: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),  // 51: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),   // 52: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),   // 53: meridian.v1.TrustDisksResponse
-	(*IssueTokenResponse)(nil),   // 54: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),  // 55: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),   // 56: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),        // 57: meridian.v1.AuditResponse
+	(*SlowCallsRequest)(nil),     // 12: meridian.v1.SlowCallsRequest
+	(*ExplainRequest)(nil),       // 13: meridian.v1.ExplainRequest
+	(*CancelRequest)(nil),        // 14: meridian.v1.CancelRequest
+	(*SteerRequest)(nil),         // 15: meridian.v1.SteerRequest
+	(*PlanRequest)(nil),          // 16: meridian.v1.PlanRequest
+	(*PinRequest)(nil),           // 17: meridian.v1.PinRequest
+	(*GetAutopilotRequest)(nil),  // 18: meridian.v1.GetAutopilotRequest
+	(*SetAutopilotRequest)(nil),  // 19: meridian.v1.SetAutopilotRequest
+	(*StatusRequest)(nil),        // 20: meridian.v1.StatusRequest
+	(*TopRequest)(nil),           // 21: meridian.v1.TopRequest
+	(*DirectoryRequest)(nil),     // 22: meridian.v1.DirectoryRequest
+	(*AddGroupRequest)(nil),      // 23: meridian.v1.AddGroupRequest
+	(*DrainRequest)(nil),         // 24: meridian.v1.DrainRequest
+	(*RetireGroupRequest)(nil),   // 25: meridian.v1.RetireGroupRequest
+	(*SetReplicaRequest)(nil),    // 26: meridian.v1.SetReplicaRequest
+	(*TrustDisksRequest)(nil),    // 27: meridian.v1.TrustDisksRequest
+	(*IssueTokenRequest)(nil),    // 28: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),   // 29: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),    // 30: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),         // 31: meridian.v1.AuditRequest
+	(*CallResponse)(nil),         // 32: meridian.v1.CallResponse
+	(*WhereResponse)(nil),        // 33: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),       // 34: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),      // 35: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),       // 36: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil), // 37: meridian.v1.ListServicesResponse
+	(*ExportResponse)(nil),       // 38: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),       // 39: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),        // 40: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),    // 41: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),        // 42: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),    // 43: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),          // 44: meridian.v1.Explanation
+	(*CancelResponse)(nil),       // 45: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),        // 46: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),         // 47: meridian.v1.PlanResponse
+	(*PinResponse)(nil),          // 48: meridian.v1.PinResponse
+	(*Autopilot)(nil),            // 49: meridian.v1.Autopilot
+	(*StatusResponse)(nil),       // 50: meridian.v1.StatusResponse
+	(*TopResponse)(nil),          // 51: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),    // 52: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),     // 53: meridian.v1.AddGroupResponse
+	(*DrainResponse)(nil),        // 54: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),  // 55: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),   // 56: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),   // 57: meridian.v1.TrustDisksResponse
+	(*IssueTokenResponse)(nil),   // 58: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),  // 59: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),   // 60: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),        // 61: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -134,56 +140,60 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	9,  // 9: meridian.v1.Grid.MoveBack:input_type -> meridian.v1.MoveBackRequest
 	10, // 10: meridian.v1.Grid.ListMoves:input_type -> meridian.v1.ListMovesRequest
 	11, // 11: meridian.v1.Grid.Waits:input_type -> meridian.v1.WaitsRequest
-	12, // 12: meridian.v1.Grid.Cancel:input_type -> meridian.v1.CancelRequest
-	13, // 13: meridian.v1.Grid.Steer:input_type -> meridian.v1.SteerRequest
-	14, // 14: meridian.v1.Grid.Plan:input_type -> meridian.v1.PlanRequest
-	15, // 15: meridian.v1.Grid.Pin:input_type -> meridian.v1.PinRequest
-	16, // 16: meridian.v1.Grid.GetAutopilot:input_type -> meridian.v1.GetAutopilotRequest
-	17, // 17: meridian.v1.Grid.SetAutopilot:input_type -> meridian.v1.SetAutopilotRequest
-	18, // 18: meridian.v1.Grid.Status:input_type -> meridian.v1.StatusRequest
-	19, // 19: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
-	20, // 20: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
-	21, // 21: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
-	22, // 22: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
-	23, // 23: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
-	24, // 24: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
-	25, // 25: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
-	26, // 26: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	27, // 27: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	28, // 28: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	29, // 29: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	30, // 30: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	31, // 31: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	32, // 32: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	33, // 33: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	34, // 34: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	35, // 35: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	36, // 36: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	37, // 37: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	38, // 38: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	38, // 39: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	39, // 40: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	40, // 41: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	41, // 42: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	42, // 43: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	43, // 44: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	44, // 45: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	45, // 46: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	45, // 47: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	46, // 48: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	47, // 49: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	48, // 50: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	49, // 51: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	50, // 52: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	51, // 53: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	52, // 54: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	53, // 55: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	54, // 56: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	55, // 57: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	56, // 58: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	57, // 59: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	30, // [30:60] is the sub-list for method output_type
-	0,  // [0:30] is the sub-list for method input_type
+	12, // 12: meridian.v1.Grid.SlowCalls:input_type -> meridian.v1.SlowCallsRequest
+	13, // 13: meridian.v1.Grid.Explain:input_type -> meridian.v1.ExplainRequest
+	14, // 14: meridian.v1.Grid.Cancel:input_type -> meridian.v1.CancelRequest
+	15, // 15: meridian.v1.Grid.Steer:input_type -> meridian.v1.SteerRequest
+	16, // 16: meridian.v1.Grid.Plan:input_type -> meridian.v1.PlanRequest
+	17, // 17: meridian.v1.Grid.Pin:input_type -> meridian.v1.PinRequest
+	18, // 18: meridian.v1.Grid.GetAutopilot:input_type -> meridian.v1.GetAutopilotRequest
+	19, // 19: meridian.v1.Grid.SetAutopilot:input_type -> meridian.v1.SetAutopilotRequest
+	20, // 20: meridian.v1.Grid.Status:input_type -> meridian.v1.StatusRequest
+	21, // 21: meridian.v1.Grid.Top:input_type -> meridian.v1.TopRequest
+	22, // 22: meridian.v1.Grid.Directory:input_type -> meridian.v1.DirectoryRequest
+	23, // 23: meridian.v1.Grid.AddGroup:input_type -> meridian.v1.AddGroupRequest
+	24, // 24: meridian.v1.Grid.Drain:input_type -> meridian.v1.DrainRequest
+	25, // 25: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
+	26, // 26: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
+	27, // 27: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
+	28, // 28: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	29, // 29: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	30, // 30: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	31, // 31: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	32, // 32: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	33, // 33: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	34, // 34: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	35, // 35: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	36, // 36: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	37, // 37: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	38, // 38: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	39, // 39: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	40, // 40: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	40, // 41: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	41, // 42: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	42, // 43: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	43, // 44: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	44, // 45: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	45, // 46: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	46, // 47: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	47, // 48: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	48, // 49: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	49, // 50: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	49, // 51: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	50, // 52: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	51, // 53: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	52, // 54: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	53, // 55: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	54, // 56: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	55, // 57: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	56, // 58: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	57, // 59: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	58, // 60: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	59, // 61: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	60, // 62: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	61, // 63: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	32, // [32:64] is the sub-list for method output_type
+	0,  // [0:32] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -198,6 +208,7 @@ func file_api_v1_grid_proto_init() {
 	file_api_v1_groups_proto_init()
 	file_api_v1_moves_proto_init()
 	file_api_v1_services_proto_init()
+	file_api_v1_stalls_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

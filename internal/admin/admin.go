@@ -26,6 +26,7 @@ import (
 	"meridian/internal/registry/request"
 	"meridian/internal/router"
 	"meridian/internal/sandbox"
+	"meridian/internal/timeline"
 	"meridian/internal/token"
 )
 
@@ -37,6 +38,8 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridListServicesProcedure: token.View,
 	apiv1connect.GridListMovesProcedure:    token.View,
 	apiv1connect.GridWaitsProcedure:        token.View,
+	apiv1connect.GridExplainProcedure:      token.View,
+	apiv1connect.GridSlowCallsProcedure:    token.View,
 	apiv1connect.GridPlanProcedure:         token.View,
 	apiv1connect.GridGetAutopilotProcedure: token.View,
 	apiv1connect.GridStatusProcedure:       token.View,
@@ -87,6 +90,7 @@ type Config struct {
 	Groups   []grid.GroupID
 	Replicas int // in every group
 	Log      *slog.Logger
+	Timeline *timeline.Recorder // the gateway's own
 }
 
 // A Server has the methods of apiv1connect.GridHandler, but for Call.

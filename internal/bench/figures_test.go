@@ -63,7 +63,7 @@ func play(t testing.TB, plan *workload.Plan, wait func(callee string, due time.D
 		g.traffic = &traffic{checker: history.NewChecker(plan, share, 0), recorder: newRecorder(plan, share, false)}
 		for f, source := new(history.Flight), plan.Sources(share, 1)[0]; source.Next(&f.Burst); {
 			g.traffic.offered.Add(int64(len(f.Calls)))
-			g.traffic.recorder.record(f, f.Due+wait(plan.Services[f.Calls[0].Callee].Class, f.Due), history.Tally{Answered: len(f.Calls)})
+			g.traffic.recorder.record(f, f.Due+wait(plan.Services[f.Calls[0].Callee].Class, f.Due), 0, history.Tally{Answered: len(f.Calls)})
 		}
 		path := filepath.Join(t.TempDir(), "part")
 		if err := g.part(new(orderer), GeneratorUsage{}).Write(path); err != nil {
@@ -209,7 +209,7 @@ func TestReportHasTheAgreedFields(t *testing.T) {
 	for _, field := range []string{
 		"verdict", "violations", "faults", "offered", "answered", "rejected", "per_s", "p50_ms", "p99_ms", "max_ms",
 		"ordered", "done", "aborted", "refused", "bytes", "slowest_order_s", "stall_p99_ms", "stall_max_ms", "control_p99_ms",
-		"unmeasured", "slowed", "traffic", "freeze_max_ms", "bystander_p99_ratio", "relief_s", "cpu_us_per_call", "peak_rss_mib", "peak_disk_mib",
+		"unmeasured", "slowed", "worst_waits", "traffic", "freeze_max_ms", "bystander_p99_ratio", "relief_s", "cpu_us_per_call", "peak_rss_mib", "peak_disk_mib",
 	} {
 		if !bytes.Contains(text, []byte(`"`+field+`":`)) {
 			t.Errorf("%s is missing", field)
@@ -276,7 +276,7 @@ func BenchmarkGenerator(b *testing.B) {
 	for b.Loop() {
 		source.Next(&f.Burst)
 		checker.Send(f)
-		recorder.record(f, f.Due+ms, checker.Rejected(f, ""))
+		recorder.record(f, f.Due+ms, 0, checker.Rejected(f, ""))
 		calls += len(f.Calls)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(calls), "ns/call")

@@ -155,6 +155,7 @@ func (g *Generator) run(ctx context.Context, start time.Time, beside func(contex
 
 	part := g.part(orderer, used)
 	part.Probes = prober.list()
+	g.explain(ctx, part)
 	return part, ctx.Err()
 }
 

@@ -83,7 +83,7 @@ func sum(plan *workload.Plan, parts []*Part) (*Part, error) {
 		Share: lead.Share, Control: lead.Control, Autopilot: lead.Autopilot, Rounds: lead.Rounds, Sample: lead.Sample,
 		Moves: slices.Clone(lead.Moves), Probes: lead.Probes, Refused: lead.Refused, NotOrdered: lead.NotOrdered,
 		History: new(history.Digest), Stalls: map[uint64]time.Duration{}, Bystanders: map[uint64]Bystanders{},
-		Stayers: Stayers{From: lead.Stayers.From},
+		StallCalls: map[uint64]*SlowCall{}, Stayers: Stayers{From: lead.Stayers.From},
 	}
 	seen := map[int]bool{}
 	for _, p := range parts {
@@ -117,8 +117,11 @@ func (p *Part) add(other *Part) {
 	p.Seconds = mergeEach(p.Seconds, other.Seconds, (*Second).merge)
 	p.Blocks = mergeEach(p.Blocks, other.Blocks, (*Second).merge)
 	for id, stall := range other.Stalls {
-		p.Stalls[id] = max(p.Stalls[id], stall)
+		if stall > p.Stalls[id] {
+			p.Stalls[id], p.StallCalls[id] = stall, other.StallCalls[id]
+		}
 	}
+	p.Worst = worstApart(slices.DeleteFunc(slices.Concat(p.Worst, other.Worst), func(c *SlowCall) bool { return c == nil }))
 	for id, b := range other.Bystanders {
 		sum := p.Bystanders[id]
 		sum.Before.merge(b.Before)
@@ -139,7 +142,7 @@ func mergeEach[T any](sums, others []T, merge func(*T, T)) []T {
 
 // report works out the figures of a whole run.
 func report(plan *workload.Plan, total *Part) *Report {
-	r := &Report{Violations: []string{}, Notes: []string{}, Workload: plan.Fingerprint(), Seed: plan.Seed, Probes: total.Probes}
+	r := &Report{Violations: []string{}, Notes: []string{}, Workload: plan.Fingerprint(), Seed: plan.Seed, Probes: total.Probes, Worst: total.Worst}
 	r.addCalls(plan, total)
 	r.addTraffic(total.Blocks)
 	r.addMoves(plan, total)
@@ -219,9 +222,10 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 		if m.Freeze != nil {
 			freezes = append(freezes, *m.Freeze)
 		}
-		m.Probed, m.Stall = probed(*m, total.Probes), nil
+		m.Probed, m.Stall, m.StallCause, m.StallCall = probed(*m, total.Probes), nil, nil, nil
 		if stall := Millis(total.Stalls[m.ID]); stall > 0 && measured(plan, *m) {
 			m.Stall, stalls = &stall, append(stalls, stall)
+			m.StallCall, m.StallCause = total.StallCalls[m.ID], new(total.StallCalls[m.ID].cause())
 			if m.Ended.D() >= plan.Duration.D() {
 				outlasted++
 			} else if m.Ended.D()+afterMove > plan.Duration.D() {
@@ -326,6 +330,7 @@ func (r *Report) AddControl(control *Report) error {
 	var stalls []Millis
 	for i := range r.Moves.Each {
 		m := &r.Moves.Each[i]
+		m.ControlCall = control.Moves.Each[i].StallCall
 		if m.Control = control.Moves.Each[i].Stall; m.Control != nil {
 			stalls = append(stalls, *m.Control)
 		}
@@ -334,7 +339,7 @@ func (r *Report) AddControl(control *Report) error {
 	if r.Moves.StallP99 != nil && r.Moves.ControlP99 != nil {
 		r.Moves.AboveControl = new(*r.Moves.StallP99 - *r.Moves.ControlP99)
 	}
-	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series}
+	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series, control.Worst}
 	for _, note := range control.Notes {
 		if !slices.Contains(r.Notes, note) {
 			r.note("in the control, %s", note)

@@ -44,7 +44,9 @@ type Part struct {
 	Sample    float64         `json:"sample"` // the share of the bursts in Bystanders and Stayers
 
 	Moves      []Move                   `json:"moves"`
-	Stalls     map[uint64]time.Duration `json:"stalls"`     // by move
+	Stalls     map[uint64]time.Duration `json:"stalls"`      // by move
+	StallCalls map[uint64]*SlowCall     `json:"stall_calls"` // the calls that had those waits
+	Worst      []*SlowCall              `json:"worst"`
 	Bystanders map[uint64]Bystanders    `json:"bystanders"` // by order
 	Stayers    Stayers                  `json:"stayers"`
 	Probes     []Probe                  `json:"probes"`
@@ -85,6 +87,7 @@ func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 		service, _ := g.Plan.Find(m.Address)
 		p.Stalls[m.ID] = t.recorder.longest(service, m.Ordered.D(), m.Ended.D()+afterMove)
 	}
+	p.findSlowCalls(g.Plan, t.recorder)
 	orders := ordersOf(p.Moves)
 	p.Bystanders = t.recorder.bystanders(g.Plan, orders)
 	if len(orders) > 0 {

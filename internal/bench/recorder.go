@@ -14,10 +14,13 @@ import (
 // Bounds on what a recorder keeps, in cells of four bytes.
 const (
 	maxPeaks    = 32 << 20
-	maxTrace    = 48 << 20
+	maxTrace    = 60 << 20
 	traceChunk  = 16 << 10
 	finestSlot  = 10 * time.Millisecond
-	traceHeader = 4 // cells: when it was due in its second, its wait, its caller, and how many callees follow
+	traceHeader = 5 // cells: when it was due in its second, its wait, its caller, how many callees follow, and its lateness
+
+	// notSampled is set beside the number of callees of a burst that is traced only so that it can be explained.
+	notSampled = 1 << 31
 )
 
 // A recorder keeps the waits of one generator, by when they fell due.
@@ -25,6 +28,7 @@ const (
 // Most figures depend on which services moved and when, and that is known only afterwards. So it keeps
 // enough to answer any such question: each movable service's longest wait in each slot of time, which is
 // exact, and a trace of who took part in each burst, which in a very large run is a random sample.
+// Beside the sample it traces each burst that is the slowest of its second so far, or a movable service's.
 type recorder struct {
 	slot    time.Duration
 	column  []int32 // of each service in peaks, or -1
@@ -35,6 +39,7 @@ type recorder struct {
 	seconds []Second
 	blocks  []Second     // by block of traffic
 	peaks   []uint32     // microseconds, by slot and then column
+	tops    []uint32     // the same by second, with a last column for all services
 	trace   [][][]uint32 // chunks, by second
 	lately  Second       // by when the outcome came, for the live view
 	last    time.Duration
@@ -75,6 +80,7 @@ func newRecorder(plan *workload.Plan, share workload.Share, anyMayMove bool) *re
 		r.slot *= 2
 	}
 	r.peaks = make([]uint32, (int(plan.Duration.D()/r.slot)+1)*r.columns)
+	r.tops = make([]uint32, seconds*(r.columns+1))
 	if r.columns > 0 {
 		cells := 0.0
 		for _, t := range plan.Traffic {
@@ -85,16 +91,23 @@ func newRecorder(plan *workload.Plan, share workload.Share, anyMayMove bool) *re
 	return r
 }
 
-// record notes that f had its outcome at the given time of the run.
-func (r *recorder) record(f *history.Flight, now time.Duration, t history.Tally) {
+// record notes that f had its outcome at the given time of the run, having been sent late by some time.
+func (r *recorder) record(f *history.Flight, now, late time.Duration, t history.Tally) {
 	wait := now - f.Due
 	micros := uint32(min(wait.Microseconds()+1, math.MaxUint32)) // rounded up: never 0, which means no call
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	row := r.peaks[int(f.Due/r.slot)*r.columns:]
+	tops, top := r.tops[int(f.Due/time.Second)*(r.columns+1):], false
+	raiseTop := func(column int) {
+		if micros > tops[column] {
+			tops[column], top = micros, true
+		}
+	}
 	raise := func(service int) {
 		if service != workload.Client && r.column[service] >= 0 {
 			row[r.column[service]] = max(row[r.column[service]], micros)
+			raiseTop(int(r.column[service]))
 		}
 	}
 	raise(f.Caller)
@@ -103,24 +116,27 @@ func (r *recorder) record(f *history.Flight, now time.Duration, t history.Tally)
 	}
 	r.ends.record(f.Due, now, t)
 	if f.Probe {
+		r.addTrace(f, micros, late, notSampled)
 		return
 	}
 	r.seconds[f.Due/time.Second].add(wait, t)
 	r.blocks[f.Block].add(wait, t)
 	r.lately.add(wait, t)
 	r.last = max(r.last, now)
-	if float64(f.ID>>11)/(1<<53) < r.sample {
-		r.addTrace(f, micros)
+	if raiseTop(r.columns); float64(f.ID>>11)/(1<<53) < r.sample {
+		r.addTrace(f, micros, late, 0)
+	} else if top {
+		r.addTrace(f, micros, late, notSampled)
 	}
 }
 
-func (r *recorder) addTrace(f *history.Flight, micros uint32) {
+func (r *recorder) addTrace(f *history.Flight, micros uint32, late time.Duration, flags uint32) {
 	chunks, cells := &r.trace[f.Due/time.Second], traceHeader+len(f.Calls)
 	if n := len(*chunks); n == 0 || len((*chunks)[n-1])+cells > traceChunk {
 		*chunks = append(*chunks, make([]uint32, 0, min(traceChunk, 256<<min(n, 8))))
 	}
 	chunk := &(*chunks)[len(*chunks)-1]
-	*chunk = append(*chunk, uint32(f.Due%time.Second), micros, uint32(f.Caller), uint32(len(f.Calls)<<8|f.Depth))
+	*chunk = append(*chunk, uint32(f.Due%time.Second), micros, uint32(f.Caller), uint32(len(f.Calls)<<8|f.Depth)|flags, uint32(late.Microseconds()))
 	for i := range f.Calls {
 		*chunk = append(*chunk, uint32(f.Calls[i].Callee))
 	}
@@ -150,9 +166,10 @@ func (r *recorder) longest(service int, from, to time.Duration) time.Duration {
 
 // A traced is one burst of the trace.
 type traced struct {
-	due, wait     time.Duration
-	caller, depth int
-	callees       []uint32
+	due, wait, late time.Duration
+	sampled         bool
+	caller, depth   int
+	callees         []uint32
 }
 
 // touching counts the calls that are to or from a service in the set.
@@ -169,8 +186,49 @@ func (b traced) touching(set []bool) (calls int) {
 	return calls
 }
 
-// between yields the traced bursts that fell due from one time until another.
+// find returns the burst whose wait longest has returned, unless the trace has left it out.
+func (r *recorder) find(service int, from, to, wait time.Duration) (traced, bool) {
+	column := int(r.column[service])
+	for slot := int(max(from, 0) / r.slot); wait > 0 && slot <= int(to/r.slot) && slot*r.columns < len(r.peaks); slot++ {
+		if time.Duration(r.peaks[slot*r.columns+column])*time.Microsecond != wait {
+			continue
+		}
+		for b := range r.traced(time.Duration(slot)*r.slot, time.Duration(slot+1)*r.slot) {
+			if b.wait == wait && (b.caller == service || slices.Contains(b.callees, uint32(service))) {
+				return b, true
+			}
+		}
+	}
+	return traced{}, false
+}
+
+// worstOfEachSecond leaves probes out, as the figures of all calls do.
+func (r *recorder) worstOfEachSecond() (worst []traced) {
+	for second := range r.trace {
+		wait := time.Duration(r.tops[second*(r.columns+1)+r.columns]) * time.Microsecond
+		for b := range r.traced(time.Duration(second)*time.Second, time.Duration(second+1)*time.Second) {
+			if b.wait == wait {
+				worst = append(worst, b)
+				break
+			}
+		}
+	}
+	return worst
+}
+
+// between yields the sampled bursts that fell due from one time until another.
 func (r *recorder) between(from, to time.Duration) iter.Seq[traced] {
+	return func(yield func(traced) bool) {
+		for b := range r.traced(from, to) {
+			if b.sampled && !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+// traced is between, with the bursts that are not in the sample.
+func (r *recorder) traced(from, to time.Duration) iter.Seq[traced] {
 	return func(yield func(traced) bool) {
 		for second := int(max(from, 0) / time.Second); second <= int(to/time.Second) && second < len(r.trace); second++ {
 			for _, cells := range r.trace[second] {
@@ -178,7 +236,8 @@ func (r *recorder) between(from, to time.Duration) iter.Seq[traced] {
 					b := traced{
 						due:  time.Duration(second)*time.Second + time.Duration(cells[0]),
 						wait: time.Duration(cells[1]) * time.Microsecond, caller: int(int32(cells[2])),
-						depth: int(cells[3] & 0xff), callees: cells[traceHeader:][:cells[3]>>8],
+						depth: int(cells[3] & 0xff), callees: cells[traceHeader:][:cells[3]&^notSampled>>8],
+						late: time.Duration(cells[4]) * time.Microsecond, sampled: cells[3]&notSampled == 0,
 					}
 					if cells = cells[traceHeader+len(b.callees):]; from <= b.due && b.due < to && !yield(b) {
 						return

@@ -33,6 +33,7 @@ type Report struct {
 	CPUByRole map[string]float64 `json:"cpu_us_per_call_by_role,omitempty"`
 	Generator GeneratorReport    `json:"generator"`
 	Series    Series             `json:"series"`
+	Worst     []*SlowCall        `json:"worst_waits"` // no two overlap in time
 	Orders    []OrderReport      `json:"orders"`
 	Probes    []Probe            `json:"probes"`
 	FaultLog  []FaultReport      `json:"fault_log"`
@@ -107,6 +108,10 @@ type Move struct {
 	Probed      bool     `json:"probed"`
 	Stall       *Millis  `json:"stall_ms"`
 	Control     *Millis  `json:"control_ms"`
+	// Where the call that set the stall spent most of its wait, and all of that call's account.
+	StallCause  *string   `json:"stall_cause"`
+	StallCall   *SlowCall `json:"stall_call,omitempty"`
+	ControlCall *SlowCall `json:"control_call,omitempty"`
 }
 
 // An OrderReport is the figures of one order.
@@ -169,12 +174,13 @@ type FaultReport struct {
 // Control is what the same traffic met with no moves or faults. Its ratio and relief are those of the
 // same services in the same windows, and so show how much of the run's is noise.
 type Control struct {
-	Calls          Calls    `json:"calls"`
-	Traffic        []Block  `json:"traffic"`
-	BystanderRatio *float64 `json:"bystander_p99_ratio"`
-	Relief         *Seconds `json:"relief_s"`
-	CPUPerCall     *float64 `json:"cpu_us_per_call"`
-	Series         Series   `json:"series"`
+	Calls          Calls       `json:"calls"`
+	Traffic        []Block     `json:"traffic"`
+	BystanderRatio *float64    `json:"bystander_p99_ratio"`
+	Relief         *Seconds    `json:"relief_s"`
+	CPUPerCall     *float64    `json:"cpu_us_per_call"`
+	Series         Series      `json:"series"`
+	Worst          []*SlowCall `json:"worst_waits"`
 }
 
 // Passed reports whether every promise held.

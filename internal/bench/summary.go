@@ -67,9 +67,21 @@ func (r *Report) summariseDetails(line func(label, format string, args ...any)) 
 	}
 	worst := slices.DeleteFunc(slices.Clone(r.Moves.Each), func(m Move) bool { return m.Stall == nil })
 	slices.SortFunc(worst, func(a, b Move) int { return cmp.Compare(*b.Stall, *a.Stall) })
-	for _, m := range worst[:min(len(worst), 3)] {
+	for i, m := range worst[:min(len(worst), 3)] {
 		line("long stall", "%s (%s): %s; freeze %s, control %s", m.Address, sizeText(m.Bytes), durationText(*m.Stall),
 			optional(m.Freeze, durationText), optional(m.Control, durationText))
+		if i == 0 || *m.Stall != *worst[i-1].Stall { // one burst can set the stalls of several moves
+			m.StallCall.summarise(line)
+		}
+	}
+	causes := map[string]int{}
+	for _, m := range worst {
+		causes[m.StallCall.cause()]++
+	}
+	listReasons(line, "stalled by", causes)
+	summariseWorst(line, "worst wait", r.Worst)
+	if r.Control != nil {
+		summariseWorst(line, "in control", r.Control.Worst)
 	}
 	aborts := map[string]int64{}
 	for _, m := range r.Moves.Each {
@@ -85,6 +97,13 @@ func (r *Report) summariseDetails(line func(label, format string, args ...any)) 
 	}
 	for _, violation := range r.Violations {
 		line("VIOLATION", "%s", violation)
+	}
+}
+
+func summariseWorst(line func(label, format string, args ...any), label string, calls []*SlowCall) {
+	for _, c := range calls {
+		line(label, "%s: %s", c.Address, durationText(c.Wait))
+		c.summarise(line)
 	}
 }
 

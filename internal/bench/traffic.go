@@ -70,6 +70,7 @@ type traffic struct {
 
 type flight struct {
 	history.Flight
+	late time.Duration             // in being sent
 	land func(client.Reply, error) // made once, so that sending allocates nothing
 }
 
@@ -119,6 +120,7 @@ func (t *traffic) probe(service int, due time.Duration) {
 
 func (t *traffic) send(session *client.Session, f *flight) {
 	method, body := t.checker.Send(&f.Flight)
+	f.late = t.now() - f.Due
 	session.Go(t.plan.Services[f.Door()].Address, method, body, f.land)
 }
 
@@ -133,7 +135,7 @@ func (t *traffic) land(f *flight, reply client.Reply, err error) {
 	default:
 		tally = t.checker.Rejected(&f.Flight, err.Error())
 	}
-	t.recorder.record(&f.Flight, now, tally)
+	t.recorder.record(&f.Flight, now, f.late, tally)
 	t.landed.Add(int64(len(f.Calls)))
 	t.spare.Put(f)
 }

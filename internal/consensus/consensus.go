@@ -17,6 +17,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/limits"
+	"meridian/internal/timeline"
 	"meridian/internal/wal"
 	"meridian/internal/world"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	// Failed is called when the log can't be written or read.
 	Failed func(error)
 	Event  func(name string)
+	// Timeline, if set, records flushes and elections.
+	Timeline *timeline.Recorder
 }
 
 // A Node is one replica's part in its group's consensus. It only collects what it is given: nothing is
@@ -289,11 +292,13 @@ func (n *Node) flush() bool {
 	}
 	n.flushing, n.flushedAt = true, n.World.Elapsed()
 	heals := n.trust.healing
+	span := timeline.Span{Kind: timeline.Flushed, Start: n.Timeline.Now(), Entry: n.Log.Last()}
 	n.Disk.Do(func() {
 		if err := batch.Flush(); err != nil {
 			n.Failed(err)
 			return
 		}
+		n.Timeline.Add(span)
 		n.Lane.Do(func() {
 			n.flushing, n.trust.healing = false, n.trust.healing && !heals
 			n.flushTime += (n.World.Elapsed() - n.flushedAt - n.flushTime) / 8
@@ -323,6 +328,7 @@ func (n *Node) changeRole(state *raft.SoftState) {
 	}
 	if began {
 		n.Event("elected")
+		n.Timeline.Add(timeline.Span{Kind: timeline.Elected, Start: n.Timeline.Now().Add(n.vote.ledAt - n.World.Elapsed())})
 		n.takeOffice()
 	}
 }

@@ -21,7 +21,7 @@ import (
 // The roles that the API's documentation promises, written out apart from the table that enforces them.
 var promisedRoles = map[token.Role]string{
 	token.Call:   "Call Where",
-	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits Directory",
+	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory",
 	token.Deploy: "Deploy Upgrade Delete Export Import",
 	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks " +
 		"IssueToken RevokeToken ListTokens Audit",

@@ -32,6 +32,7 @@ import (
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 	"meridian/internal/router"
+	"meridian/internal/timeline"
 	"meridian/internal/token"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	// Metrics are served with the gateway's own.
 	Metrics []prometheus.Collector
 	Log     *slog.Logger
+	// Timeline is the process's own. Without it no call can be explained.
+	Timeline *timeline.Recorder
 }
 
 const (
@@ -94,6 +97,7 @@ func New(cfg Config) (*Gateway, error) {
 	g := &Gateway{cfg: cfg}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
+		Timeline: cfg.Timeline,
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {

@@ -49,6 +49,7 @@ func (w *crew) stalled(group grid.GroupID) bool {
 // call sends a call whose handler has succeeded.
 func (w *crew) call(s *service, p pendingCall, method, body []byte) {
 	s.lastCall++
+	w.observeCall(s)
 	c, _ := s.callees.get(calleeID(p.callee))
 	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Method: method, Body: body}
 	c.last = s.lastCall
@@ -132,6 +133,7 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 		return 0
 	}
 	s.pending.remove(s, callNumber(m.Number))
+	w.observeOutcome(s, m)
 	c, _ := s.callees.get(calleeID(p.callee))
 	w.owe(s, p, c, -1)
 	if p.handler == 0 {

@@ -48,6 +48,7 @@ type crew struct {
 	posted, steps int64  // messages that are waiting, about; and that the last round took
 	stepFuel      int64  // lately
 	rejects       uint64
+	observed      observations
 }
 
 // A debt is a change in what a callee owes the group.

@@ -62,11 +62,15 @@ func (h *Host) Answer(q *control.Question) *control.Report {
 	switch q := q.Kind.(type) {
 	case *control.Question_Resolve:
 		rows := &control.Rows{Version: h.version}
+		ids := slices.Clone(q.Resolve.Services)
 		for _, address := range q.Resolve.Addresses {
-			if id, ok := h.ids[address]; ok {
+			ids = append(ids, uint32(h.ids[address]))
+		}
+		for _, id := range ids {
+			if h.knows(grid.ServiceID(id)) {
 				r := &h.rows[id]
 				rows.Rows = append(rows.Rows, &control.Row{
-					Service: uint32(id), Address: address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted,
+					Service: id, Address: r.address, Owner: uint32(r.Owner), Epoch: uint32(r.Epoch), Deleted: r.deleted,
 				})
 			}
 		}

@@ -127,6 +127,7 @@ func (h *Host) onRow(change *control.Row) {
 	if h.knows(id) && route.Epoch < h.rows[id].Epoch {
 		return
 	}
+	h.observeRow(id, route)
 	r := h.setRow(id, route, change.Address, change.Deleted)
 	h.saveRow(id, r)
 	switch mine := r.Owner == h.env.Group; {

@@ -46,6 +46,7 @@ type service struct {
 	storedHead store.Sum
 	unsaved    bool
 	meter      meter
+	sampled    sampledCall
 }
 
 // A head is a service's own counters.

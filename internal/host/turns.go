@@ -117,6 +117,7 @@ func (w *crew) work() {
 			used := w.step(s)
 			s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
 			s.meter.fuel += used
+			w.observeStep(s, used)
 		}
 		s.debt = max(s.debt, 0)
 		switch {

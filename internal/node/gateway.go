@@ -35,8 +35,9 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 
 	w := process.New(n.transport, &n.clock)
 	defer w.Stop()
+	w.Timeline, config.Timeline = n.timeline, n.timeline
 	config.Router = router.New(router.Config{
-		Gateway: n.self.Node.Index, Groups: len(config.Groups), Replicas: config.Replicas,
+		Gateway: n.self.Node.Index, Groups: len(config.Groups), Replicas: config.Replicas, Timeline: n.timeline,
 	}, w)
 	n.life.Store(&life{w, config.Router})
 	g, err := gateway.New(config)

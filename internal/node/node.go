@@ -21,6 +21,7 @@ import (
 	"meridian/internal/pki"
 	"meridian/internal/process"
 	"meridian/internal/sandbox"
+	"meridian/internal/timeline"
 	"meridian/internal/topology"
 	"meridian/internal/transport"
 	"meridian/internal/world"
@@ -35,6 +36,7 @@ type node struct {
 	directory *directory
 	transport *transport.Transport
 	follower  *follower
+	timeline  *timeline.Recorder
 	clock     process.Clock
 	life      atomic.Pointer[life] // nil between lives
 }
@@ -69,6 +71,8 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	defer n.transport.Close()
 	background.Go(func() { n.follower.run(ctx) })
 	background.Go(func() { n.followCuts(ctx, cuts) })
+	n.timeline = process.NewTimeline()
+	background.Go(func() { process.Watch(ctx, n.timeline) })
 	tuneRuntime(ctx, config)
 	engine, err := sandbox.NewEngine(n.folder.Path(n.config.Cache))
 	if err != nil {

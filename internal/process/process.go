@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/timeline"
 	"meridian/internal/world"
 )
 
@@ -29,6 +30,9 @@ type Network interface {
 
 // A World serves one life of a node, until Stop.
 type World struct {
+	// Timeline, if it is set before the first lane is made, records the lanes' long functions.
+	Timeline *timeline.Recorder
+
 	network   Network
 	clock     *Clock
 	born      time.Time
@@ -69,6 +73,7 @@ func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 // NewLane implements world.World.
 func (w *World) NewLane(_ string, work world.Work) world.Lane {
 	l := &lane{world: w, inline: work == world.Brief}
+	l.busy = map[world.Work]timeline.Kind{world.Brief: timeline.ControlBusy, world.Compute: timeline.MachineBusy}[work]
 	l.changed.L = &l.mu
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -110,6 +115,7 @@ func (w *World) Stop() {
 type lane struct {
 	world  *World
 	inline bool
+	busy   timeline.Kind // as which its long functions are recorded, or 0
 
 	mu      sync.Mutex
 	changed sync.Cond // there is work for the lane's goroutine, or a stopped lane has come to rest
@@ -140,11 +146,11 @@ func (l *lane) do(f func(), here bool) {
 		l.running = true
 		l.mu.Unlock()
 		if here {
-			f()
+			l.call(f)
 			l.drain(maxCapture)
 		} else {
 			go func() {
-				f()
+				l.call(f)
 				l.drain(0)
 			}()
 		}
@@ -196,7 +202,7 @@ func (l *lane) run(next int, limit time.Duration) {
 			}
 			f := l.taken[next]
 			l.taken[next] = nil
-			f()
+			l.call(f)
 		}
 		if next = 0; !l.take() {
 			return

@@ -37,6 +37,7 @@ type applier struct {
 
 	checkpoints
 	transcripts
+	times       applyTimes
 	busy        time.Duration
 	sampledAt   time.Duration
 	loaded      bool // for more than half of the last second
@@ -63,6 +64,7 @@ func newApplier(r *Replica) *applier {
 		r: r, lane: r.world.NewLane("machine", world.Compute), compiler: r.world.NewLane("compile", world.Background),
 		compiling: map[[sha256.Size]byte]bool{}, sampledAt: r.world.Elapsed(),
 	}
+	a.times.recorder = r.cfg.Timeline
 	a.writer = r.world.NewLane("checkpoint", world.Background)
 	return a
 }
@@ -147,6 +149,7 @@ func (a *applier) run() {
 		}
 		unreported = !a.apply(entry)
 	}
+	a.recordWait()
 	if unreported && a.machine != nil {
 		a.report(nil, nil)
 	}
@@ -160,11 +163,13 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	began := a.r.world.Elapsed()
 	a.chooseHands()
 	output, err := a.applyWithTranscript(entry)
-	a.busy += a.r.world.Elapsed() - began
+	took := a.r.world.Elapsed() - began
+	a.busy += took
 	if err != nil {
 		a.abandon(err)
 		return false
 	}
+	a.recordEntry(took)
 	index := a.machine.Index()
 	a.r.traces.add(index, a.machine.Trace())
 	a.announce()

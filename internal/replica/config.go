@@ -9,6 +9,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/sandbox"
+	"meridian/internal/timeline"
 )
 
 // Config is all that a replica is told at its start. It learns the rest from its disk and its log.
@@ -31,6 +32,8 @@ type Config struct {
 	Limits *limits.Set // nil for the defaults
 	Tuning
 
+	// Timeline, if set, records where the replica's time goes.
+	Timeline *timeline.Recorder
 	// Applied, if set, is told each entry's index and the trace after it, on which replicas must agree.
 	// It is told the same of a state that has been fetched from a peer.
 	Applied func(index, trace uint64)

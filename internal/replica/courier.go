@@ -6,6 +6,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/machine"
 	"meridian/internal/stream"
+	"meridian/internal/timeline"
 	"meridian/internal/wire"
 )
 
@@ -81,6 +82,7 @@ func (c *courier) update(updates []stream.Update) {
 	for _, u := range updates {
 		k := c.link(u.Peer)
 		k.slices = append(k.slices, u.Slices...)
+		c.recordProduced(k, len(u.Slices))
 		c.drop(k, u.Acked)
 		k.received, k.queued = u.Received, max(k.queued, u.Received)
 		if u.Urgent {
@@ -203,6 +205,9 @@ func (c *courier) sendFrame(k *link, h stream.Header) {
 		frame = wire.Bytes(frame, slice.Data)
 		k.sent, k.flying = k.sent+1, k.flying+len(slice.Data)
 	}
+	if len(slices) > 0 {
+		c.recordSlices(timeline.Sent, k, k.sent)
+	}
 	k.told, k.urgent = k.received, false
 	c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
 }
@@ -258,6 +263,7 @@ func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 		case r.Err() != nil || number <= k.queued:
 		case c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }):
 			k.queued, k.missed = number, false
+			c.recordSlices(timeline.Received, k, number)
 			c.l.urgent = c.l.urgent || h.Urgent
 		default:
 			c.r.cfg.Event("no room for a slice")

@@ -92,6 +92,8 @@ func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 			h.Streams = r.leader.courier.backlogs()
 		}
 		done(&control.Report{Health: h})
+	case q.GetTimeline() != nil:
+		r.readTimeline(q.GetTimeline(), done)
 	case !r.node.Trusted():
 		done(catchingUp())
 	default:

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/stream"
+	"meridian/internal/timeline"
 	"meridian/internal/wire"
 )
 
@@ -22,6 +23,7 @@ type leader struct {
 	courier courier
 	facts   facts
 	scribes scribes
+	times   proposalTimes
 
 	batches     []machine.Inputs // each for one entry
 	queuedBytes int
@@ -84,6 +86,9 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 	before := len(*last)
 	*last = encode(*last)
 	l.queuedBytes += len(*last) - before
+	if before == 0 && len(*last) > 0 {
+		l.recordBatch()
+	}
 	return true
 }
 
@@ -135,7 +140,8 @@ func (l *leader) propose() bool {
 		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
 		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
-	if !l.knowsTime() || !l.hasRoom(last, commit) {
+	l.recordProgress(last, commit)
+	if !l.knowsTime() || l.obstacle(last, commit) != 0 {
 		return false
 	}
 	at, due := l.due(now, last)
@@ -160,6 +166,7 @@ func (l *leader) propose() bool {
 	}
 	l.facts.proposed()
 	l.courier.acksProposed()
+	l.recordProposal(last+1, len(batch))
 	l.dequeue(batch)
 	l.courier.askForMissed()
 	l.proposedAt, l.urgent = now, false
@@ -169,11 +176,18 @@ func (l *leader) propose() bool {
 	return true
 }
 
-// hasRoom reports whether the log and the machines are near enough to the last entry for another.
-func (l *leader) hasRoom(last, commit uint64) bool {
-	return !l.r.limits.MaxUncommitted.Reached(last-commit) &&
-		!l.r.limits.MaxUnapplied.Reached(commit-min(commit, l.r.state.applied)) &&
-		!l.r.limits.MaxFollowerLag.Exceeded(commit-min(commit, l.facts.majorityApplied))
+// obstacle says what another entry has to wait for, or returns 0 if the log and the machines are near enough
+// to the last one.
+func (l *leader) obstacle(last, commit uint64) timeline.Kind {
+	switch {
+	case l.r.limits.MaxUncommitted.Reached(last - commit):
+		return timeline.AwaitCommit
+	case l.r.limits.MaxUnapplied.Reached(commit - min(commit, l.r.state.applied)):
+		return timeline.AwaitApply
+	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, l.facts.majorityApplied)):
+		return timeline.AwaitFollowers
+	}
+	return 0
 }
 
 // dequeue drops the first batch, which has been proposed. If it is the only one, its buffer is kept.

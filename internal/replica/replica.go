@@ -123,6 +123,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		r.node, err = consensus.New(consensus.Config{
 			Self: cfg.Self, Replicas: cfg.Replicas, OldDisks: cfg.OldDisks, Limits: &cfg.Limits.Consensus, Log: r.log, World: w,
 			Lane: r.control, Disk: w.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: cfg.Event,
+			Timeline: cfg.Timeline,
 		})
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/outcome"
+	"meridian/internal/timeline"
 )
 
 // A Call is a client's call, with the identity that makes it safe to resend. Its fields must keep to the
@@ -36,6 +37,7 @@ type Outcome struct {
 // Call sends calls in the order given, and calls done once for each. The caller must leave the slice,
 // and the bytes that it points to, as they are. A call whose identity is already under way joins that one.
 func (r *Router) Call(calls []Call, done func(Outcome)) {
+	r.cfg.Timeline.Serve()
 	r.do(func() {
 		for i := range calls {
 			r.accept(&calls[i], done)
@@ -119,6 +121,9 @@ func (r *Router) send(c *call) {
 		r.counts.resends.Add(1)
 	}
 	r.counts.attempts.Add(1)
+	if t, late := r.cfg.Timeline, r.now-c.arrived; late > time.Millisecond && c == s.first {
+		t.Add(timeline.Span{Kind: timeline.Resent, Start: t.Now().Add(-late), Service: s.id})
+	}
 	c.state, c.sent, c.sentAt = flying, true, r.now
 	s.due = min(s.due, r.now+c.backoff)
 
@@ -285,6 +290,7 @@ func (r *Router) expire(c *call) (next time.Duration, live bool) {
 
 func (r *Router) finish(c *call, o Outcome) {
 	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
+	r.cfg.Timeline.Call(0, c.service.id, r.now-c.arrived)
 	c.service.remove(c)
 	r.leaveFlow(c)
 	for _, w := range c.waiters {

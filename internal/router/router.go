@@ -21,6 +21,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/limits"
+	"meridian/internal/timeline"
 	"meridian/internal/wire"
 	"meridian/internal/world"
 )
@@ -33,7 +34,9 @@ type Config struct {
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
 	// attempt might then still run, so a call that has been sent is never reported as refused.
 	Repeats bool
-	Limits  *limits.Set // nil for the defaults
+	// Timeline, if set, records slow calls and late attempts.
+	Timeline *timeline.Recorder
+	Limits   *limits.Set // nil for the defaults
 }
 
 // ErrTimeout means that no response came in time. What was submitted may still take effect.
@@ -98,6 +101,9 @@ func New(cfg Config, w world.World) *Router {
 // Now returns the gateway's wall clock, without its brief steps. It may still be wrong and may jump,
 // so it is no measure of durations.
 func (r *Router) Now() time.Time { return time.Unix(0, int64(r.wall.Now())) }
+
+// Self names the gateway that the router serves.
+func (r *Router) Self() grid.NodeID { return grid.NodeID{Group: grid.Gateways, Index: r.cfg.Gateway} }
 
 // Receive implements world.Node. A frame that is malformed is dropped, as if lost.
 func (r *Router) Receive(from grid.NodeID, frame []byte) {

@@ -57,6 +57,10 @@ const (
 	GridListMovesProcedure = "/meridian.v1.Grid/ListMoves"
 	// GridWaitsProcedure is the fully-qualified name of the Grid's Waits RPC.
 	GridWaitsProcedure = "/meridian.v1.Grid/Waits"
+	// GridSlowCallsProcedure is the fully-qualified name of the Grid's SlowCalls RPC.
+	GridSlowCallsProcedure = "/meridian.v1.Grid/SlowCalls"
+	// GridExplainProcedure is the fully-qualified name of the Grid's Explain RPC.
+	GridExplainProcedure = "/meridian.v1.Grid/Explain"
 	// GridCancelProcedure is the fully-qualified name of the Grid's Cancel RPC.
 	GridCancelProcedure = "/meridian.v1.Grid/Cancel"
 	// GridSteerProcedure is the fully-qualified name of the Grid's Steer RPC.
@@ -121,6 +125,10 @@ type GridClient interface {
 	ListMoves(context.Context, *connect.Request[v1.ListMovesRequest]) (*connect.Response[v1.ListMovesResponse], error)
 	// Waits says how long clients' calls to a service have lately waited at this gateway. Role: view.
 	Waits(context.Context, *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error)
+	// SlowCalls finds the slowest recent calls to and from a service, and says where their time went. Role: view.
+	SlowCalls(context.Context, *connect.Request[v1.SlowCallsRequest]) (*connect.Response[v1.SlowCallsResponse], error)
+	// Explain says where the time of a call went that the client describes. Role: view.
+	Explain(context.Context, *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.Explanation], error)
 	// Cancel aborts moves that have not been committed. Role: operate.
 	Cancel(context.Context, *connect.Request[v1.CancelRequest]) (*connect.Response[v1.CancelResponse], error)
 	// Steer pauses or resumes moves, or changes their copy rate. Role: operate.
@@ -241,6 +249,18 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			httpClient,
 			baseURL+GridWaitsProcedure,
 			connect.WithSchema(gridMethods.ByName("Waits")),
+			connect.WithClientOptions(opts...),
+		),
+		slowCalls: connect.NewClient[v1.SlowCallsRequest, v1.SlowCallsResponse](
+			httpClient,
+			baseURL+GridSlowCallsProcedure,
+			connect.WithSchema(gridMethods.ByName("SlowCalls")),
+			connect.WithClientOptions(opts...),
+		),
+		explain: connect.NewClient[v1.ExplainRequest, v1.Explanation](
+			httpClient,
+			baseURL+GridExplainProcedure,
+			connect.WithSchema(gridMethods.ByName("Explain")),
 			connect.WithClientOptions(opts...),
 		),
 		cancel: connect.NewClient[v1.CancelRequest, v1.CancelResponse](
@@ -368,6 +388,8 @@ type gridClient struct {
 	moveBack     *connect.Client[v1.MoveBackRequest, v1.OrderResponse]
 	listMoves    *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
 	waits        *connect.Client[v1.WaitsRequest, v1.WaitsResponse]
+	slowCalls    *connect.Client[v1.SlowCallsRequest, v1.SlowCallsResponse]
+	explain      *connect.Client[v1.ExplainRequest, v1.Explanation]
 	cancel       *connect.Client[v1.CancelRequest, v1.CancelResponse]
 	steer        *connect.Client[v1.SteerRequest, v1.SteerResponse]
 	plan         *connect.Client[v1.PlanRequest, v1.PlanResponse]
@@ -446,6 +468,16 @@ func (c *gridClient) ListMoves(ctx context.Context, req *connect.Request[v1.List
 // Waits calls meridian.v1.Grid.Waits.
 func (c *gridClient) Waits(ctx context.Context, req *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error) {
 	return c.waits.CallUnary(ctx, req)
+}
+
+// SlowCalls calls meridian.v1.Grid.SlowCalls.
+func (c *gridClient) SlowCalls(ctx context.Context, req *connect.Request[v1.SlowCallsRequest]) (*connect.Response[v1.SlowCallsResponse], error) {
+	return c.slowCalls.CallUnary(ctx, req)
+}
+
+// Explain calls meridian.v1.Grid.Explain.
+func (c *gridClient) Explain(ctx context.Context, req *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.Explanation], error) {
+	return c.explain.CallUnary(ctx, req)
 }
 
 // Cancel calls meridian.v1.Grid.Cancel.
@@ -564,6 +596,10 @@ type GridHandler interface {
 	ListMoves(context.Context, *connect.Request[v1.ListMovesRequest]) (*connect.Response[v1.ListMovesResponse], error)
 	// Waits says how long clients' calls to a service have lately waited at this gateway. Role: view.
 	Waits(context.Context, *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error)
+	// SlowCalls finds the slowest recent calls to and from a service, and says where their time went. Role: view.
+	SlowCalls(context.Context, *connect.Request[v1.SlowCallsRequest]) (*connect.Response[v1.SlowCallsResponse], error)
+	// Explain says where the time of a call went that the client describes. Role: view.
+	Explain(context.Context, *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.Explanation], error)
 	// Cancel aborts moves that have not been committed. Role: operate.
 	Cancel(context.Context, *connect.Request[v1.CancelRequest]) (*connect.Response[v1.CancelResponse], error)
 	// Steer pauses or resumes moves, or changes their copy rate. Role: operate.
@@ -680,6 +716,18 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		GridWaitsProcedure,
 		svc.Waits,
 		connect.WithSchema(gridMethods.ByName("Waits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridSlowCallsHandler := connect.NewUnaryHandler(
+		GridSlowCallsProcedure,
+		svc.SlowCalls,
+		connect.WithSchema(gridMethods.ByName("SlowCalls")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gridExplainHandler := connect.NewUnaryHandler(
+		GridExplainProcedure,
+		svc.Explain,
+		connect.WithSchema(gridMethods.ByName("Explain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gridCancelHandler := connect.NewUnaryHandler(
@@ -816,6 +864,10 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridListMovesHandler.ServeHTTP(w, r)
 		case GridWaitsProcedure:
 			gridWaitsHandler.ServeHTTP(w, r)
+		case GridSlowCallsProcedure:
+			gridSlowCallsHandler.ServeHTTP(w, r)
+		case GridExplainProcedure:
+			gridExplainHandler.ServeHTTP(w, r)
 		case GridCancelProcedure:
 			gridCancelHandler.ServeHTTP(w, r)
 		case GridSteerProcedure:
@@ -907,6 +959,14 @@ func (UnimplementedGridHandler) ListMoves(context.Context, *connect.Request[v1.L
 
 func (UnimplementedGridHandler) Waits(context.Context, *connect.Request[v1.WaitsRequest]) (*connect.Response[v1.WaitsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Waits is not implemented"))
+}
+
+func (UnimplementedGridHandler) SlowCalls(context.Context, *connect.Request[v1.SlowCallsRequest]) (*connect.Response[v1.SlowCallsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.SlowCalls is not implemented"))
+}
+
+func (UnimplementedGridHandler) Explain(context.Context, *connect.Request[v1.ExplainRequest]) (*connect.Response[v1.Explanation], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Explain is not implemented"))
 }
 
 func (UnimplementedGridHandler) Cancel(context.Context, *connect.Request[v1.CancelRequest]) (*connect.Response[v1.CancelResponse], error) {

@@ -119,7 +119,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -1837,6 +1837,7 @@ type Question struct {
 	//	*Question_Export
 	//	*Question_TrustDisks
 	//	*Question_Registry
+	//	*Question_Timeline
 	Kind          isQuestion_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1933,6 +1934,15 @@ func (x *Question) GetRegistry() []byte {
 	return nil
 }
 
+func (x *Question) GetTimeline() *TimelineQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Timeline); ok {
+			return x.Timeline
+		}
+	}
+	return nil
+}
+
 type isQuestion_Kind interface {
 	isQuestion_Kind()
 }
@@ -1964,6 +1974,10 @@ type Question_Registry struct {
 	Registry []byte `protobuf:"bytes,6,opt,name=registry,proto3,oneof"`
 }
 
+type Question_Timeline struct {
+	Timeline *TimelineQuestion `protobuf:"bytes,50,opt,name=timeline,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -1976,16 +1990,140 @@ func (*Question_TrustDisks) isQuestion_Kind() {}
 
 func (*Question_Registry) isQuestion_Kind() {}
 
+func (*Question_Timeline) isQuestion_Kind() {}
+
+// A TimelineQuestion is a timeline.Query. Any replica answers it, from its own timeline.
+type TimelineQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Services      []uint32               `protobuf:"varint,3,rep,packed,name=services,proto3" json:"services,omitempty"`
+	SlowCalls     bool                   `protobuf:"varint,4,opt,name=slow_calls,json=slowCalls,proto3" json:"slow_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineQuestion) Reset() {
+	*x = TimelineQuestion{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineQuestion) ProtoMessage() {}
+
+func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
+func (*TimelineQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TimelineQuestion) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *TimelineQuestion) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *TimelineQuestion) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *TimelineQuestion) GetSlowCalls() bool {
+	if x != nil {
+		return x.SlowCalls
+	}
+	return false
+}
+
+type Timeline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []byte                 `protobuf:"bytes,1,opt,name=spans,proto3" json:"spans,omitempty"` // for timeline.Decode
+	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`    // by the clock that the spans are on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline) Reset() {
+	*x = Timeline{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline) ProtoMessage() {}
+
+func (x *Timeline) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Timeline) GetSpans() []byte {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Timeline) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 type Addresses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Services      []uint32               `protobuf:"varint,50,rep,packed,name=services,proto3" json:"services,omitempty"` // by their ids, which only a group that runs services answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2135,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,12 +2148,19 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Addresses) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Addresses) GetServices() []uint32 {
+	if x != nil {
+		return x.Services
 	}
 	return nil
 }
@@ -2031,7 +2176,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2188,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2201,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2092,7 +2237,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2249,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2262,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2150,13 +2295,14 @@ type Report struct {
 	Load          *Load                  `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
 	Export        *ExportPage            `protobuf:"bytes,5,opt,name=export,proto3" json:"export,omitempty"`
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
+	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2314,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2327,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Report) GetError() string {
@@ -2226,6 +2372,13 @@ func (x *Report) GetRegistry() []byte {
 	return nil
 }
 
+func (x *Report) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
@@ -2247,7 +2400,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2412,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2425,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Health) GetRole() string {
@@ -2378,7 +2531,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2543,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2556,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -2459,7 +2612,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2624,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2637,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -2606,7 +2759,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2771,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2784,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -2683,7 +2836,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2848,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2861,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -2766,7 +2919,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2931,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2944,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -2966,7 +3119,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"flushNanos\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
 	"\banswered\x18\r \x01(\bR\bansweredB\b\n" +
-	"\x06_reach\"\x98\x02\n" +
+	"\x06_reach\"\xda\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -2974,10 +3127,21 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12!\n" +
 	"\vtrust_disks\x18\x05 \x01(\bH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
-	"\bregistry\x18\x06 \x01(\fH\x00R\bregistryB\x06\n" +
-	"\x04kind\")\n" +
+	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimelineB\x06\n" +
+	"\x04kind\"q\n" +
+	"\x10TimelineQuestion\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x1a\n" +
+	"\bservices\x18\x03 \x03(\rR\bservices\x12\x1d\n" +
+	"\n" +
+	"slow_calls\x18\x04 \x01(\bR\tslowCalls\"2\n" +
+	"\bTimeline\x12\x14\n" +
+	"\x05spans\x18\x01 \x01(\fR\x05spans\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"E\n" +
 	"\tAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"V\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
+	"\bservices\x182 \x03(\rR\bservices\"V\n" +
 	"\fLoadQuestion\x12\x18\n" +
 	"\abusiest\x18\x01 \x01(\rR\abusiest\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
@@ -2985,14 +3149,15 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x0eExportQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"\xfa\x01\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"\xb2\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
 	"\x06health\x18\x03 \x01(\v2\x18.meridian.control.HealthR\x06health\x12*\n" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
-	"\bregistry\x18\x06 \x01(\fR\bregistry\"\x84\x03\n" +
+	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\x84\x03\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -3076,7 +3241,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Progress_Stage)(0),       // 0: meridian.control.Progress.Stage
 	(BlockedService_Cause)(0), // 1: meridian.control.BlockedService.Cause
@@ -3102,16 +3267,18 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Facts)(nil),             // 21: meridian.control.Facts
 	(*Standing)(nil),          // 22: meridian.control.Standing
 	(*Question)(nil),          // 23: meridian.control.Question
-	(*Addresses)(nil),         // 24: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 25: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 26: meridian.control.ExportQuestion
-	(*Report)(nil),            // 27: meridian.control.Report
-	(*Health)(nil),            // 28: meridian.control.Health
-	(*Backlog)(nil),           // 29: meridian.control.Backlog
-	(*Load)(nil),              // 30: meridian.control.Load
-	(*BlockedService)(nil),    // 31: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 32: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 33: meridian.control.ExportPage
+	(*TimelineQuestion)(nil),  // 24: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 25: meridian.control.Timeline
+	(*Addresses)(nil),         // 26: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 27: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 28: meridian.control.ExportQuestion
+	(*Report)(nil),            // 29: meridian.control.Report
+	(*Health)(nil),            // 30: meridian.control.Health
+	(*Backlog)(nil),           // 31: meridian.control.Backlog
+	(*Load)(nil),              // 32: meridian.control.Load
+	(*BlockedService)(nil),    // 33: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 34: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 35: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	3,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -3137,22 +3304,24 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	0,  // 20: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
 	20, // 21: meridian.control.Facts.copying:type_name -> meridian.control.Progress
 	20, // 22: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	24, // 23: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	25, // 24: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	26, // 25: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	3,  // 26: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	28, // 27: meridian.control.Report.health:type_name -> meridian.control.Health
-	30, // 28: meridian.control.Report.load:type_name -> meridian.control.Load
-	33, // 29: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	29, // 30: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	32, // 31: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	31, // 32: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	1,  // 33: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	26, // 23: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	27, // 24: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	28, // 25: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	24, // 26: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	3,  // 27: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	30, // 28: meridian.control.Report.health:type_name -> meridian.control.Health
+	32, // 29: meridian.control.Report.load:type_name -> meridian.control.Load
+	35, // 30: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	25, // 31: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	31, // 32: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	34, // 33: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	33, // 34: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	1,  // 35: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -3187,6 +3356,7 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Export)(nil),
 		(*Question_TrustDisks)(nil),
 		(*Question_Registry)(nil),
+		(*Question_Timeline)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3194,7 +3364,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+	"meridian/internal/timeline"
+)
+
+// What the host notes for its replica's timeline. None of it is replicated, and nothing here acts on it.
+
+// observations are what one crew has noted in one entry.
+type observations struct {
+	heaviest     grid.ServiceID // the service with the longest turn
+	heaviestFuel int64
+	calls        []TimedCall
+	moved        []timeline.Span
+}
+
+// A TimedCall is a sampled call between services that has had its outcome.
+type TimedCall struct {
+	Caller, Callee grid.ServiceID
+	SentIn         uint64        // the index of the entry
+	Wait           time.Duration // by the entries' stamps
+}
+
+// A sampledCall is the one unanswered call of a service that is being timed. When it has its outcome, the
+// service's next call takes its place.
+type sampledCall struct {
+	number uint64
+	sentIn uint64
+	sentAt grid.Time
+}
+
+func (w *crew) observeCall(s *service) {
+	if s.sampled.number == 0 {
+		s.sampled = sampledCall{s.lastCall, w.env.Index, w.env.Now}
+	}
+}
+
+func (w *crew) observeOutcome(s *service, m *grid.Message) {
+	if m.Number != s.sampled.number {
+		return
+	}
+	if w.env.Leading() {
+		w.observed.calls = append(w.observed.calls, TimedCall{s.id, m.From, s.sampled.sentIn, w.env.Now.Sub(s.sampled.sentAt)})
+	}
+	s.sampled = sampledCall{}
+}
+
+func (w *crew) observeStep(s *service, fuel int64) {
+	if o := &w.observed; fuel > o.heaviestFuel {
+		o.heaviest, o.heaviestFuel = s.id, fuel
+	}
+}
+
+// observeRow is called before a row changes.
+func (h *Host) observeRow(id grid.ServiceID, route grid.Route) {
+	if o := &h.desk().observed; h.knows(id) && route.Epoch > h.rows[id].Epoch {
+		o.moved = append(o.moved, timeline.Span{
+			Kind: timeline.Moved, Entry: h.env.Index, Service: id, Peer: h.rows[id].Owner, Number: uint64(route.Epoch),
+		})
+	}
+}
+
+// An Observer is told what an entry did to calls' waits.
+type Observer interface {
+	// Moved takes a timeline.Moved span, without its times.
+	Moved(timeline.Span)
+	Answered(TimedCall)
+	Waiting(timeline.Mailbox)
+}
+
+// Observe reports what has been noted since it was last called, and on a leader which mailboxes are still
+// waiting. It returns the service that had the longest handler, and about how long that ran by its fuel.
+func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
+	var fuel int64
+	for _, w := range h.crews {
+		o := &w.observed
+		for _, span := range o.moved {
+			to.Moved(span)
+		}
+		for _, call := range o.calls {
+			to.Answered(call)
+		}
+		if o.heaviestFuel > fuel {
+			address, fuel = h.rows[o.heaviest].address, o.heaviestFuel
+		}
+		*o = observations{calls: o.calls[:0]}
+	}
+	if h.env.Leading() {
+		h.observeMailboxes(to)
+	}
+	return address, time.Duration(fuel/sandbox.FuelPerMicrosecond) * time.Microsecond
+}
+
+func (h *Host) observeMailboxes(to Observer) {
+	for _, w := range h.crews {
+		for s := range w.turns.all {
+			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.mail.len()}
+			if s.slowed() {
+				box.Why = timeline.Slowed
+			}
+			if box.Waiting > 0 {
+				to.Waiting(box)
+			}
+			if s.lobby.len() > 0 {
+				to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Unadmitted})
+			}
+		}
+	}
+	for _, d := range h.departures {
+		if s := d.service; s.frozen() {
+			to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Frozen, Peer: d.destination})
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/host"
+	"meridian/internal/timeline"
+)
+
+// This file records the replica's part of its node's timeline. Nothing else in the replica reads it.
+
+// proposalTimes is a leader's record of its entries on their way to being committed.
+type proposalTimes struct {
+	opened    []grid.Time // when each waiting batch got its first input
+	committed uint64
+	wait      timeline.Wait
+}
+
+func (l *leader) recordBatch() { l.times.opened = append(l.times.opened, l.r.cfg.Timeline.Now()) }
+
+// recordProposal takes the entry that has just been proposed, and the size of its batch of inputs.
+func (l *leader) recordProposal(index uint64, batchBytes int) {
+	span := timeline.Span{Kind: timeline.Proposed, Entry: index}
+	if t := &l.times; batchBytes > 0 {
+		span.Start, t.opened = t.opened[0], append(t.opened[:0], t.opened[1:]...)
+	}
+	l.r.cfg.Timeline.Add(span)
+	l.r.cfg.Timeline.Serve()
+}
+
+// recordProgress notes a new commit index, and what keeps the leader from proposing.
+func (l *leader) recordProgress(last, commit uint64) {
+	if commit > l.times.committed {
+		l.times.committed = commit
+		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Committed, Entry: commit})
+	}
+	l.times.wait.Set(l.r.cfg.Timeline, l.obstacle(last, commit))
+}
+
+// recordProduced notes that the entry just applied has added the last few slices of a link.
+func (c *courier) recordProduced(k *link, slices int) {
+	if slices > 0 {
+		first := k.acked + uint64(len(k.slices)-slices) + 1
+		c.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Produced, Entry: c.r.state.applied, Peer: k.group, Number: first})
+	}
+}
+
+// recordSlices notes that a stream has come as far as a slice.
+func (c *courier) recordSlices(step timeline.Kind, k *link, number uint64) {
+	c.r.cfg.Timeline.Add(timeline.Span{Kind: step, Peer: k.group, Number: number})
+}
+
+// longApply is the time for one entry above which it is worth naming its longest handler.
+const longApply = 2 * time.Millisecond
+
+// applyTimes is the machine lane's record of the entries that it applies. It is a host.Observer.
+type applyTimes struct {
+	recorder  *timeline.Recorder
+	now       grid.Time // the end of the entry that is being observed
+	wait      timeline.Wait
+	mailboxes timeline.Mailboxes
+	// recent times calls more exactly than the entries' stamps, which leave out committing and applying.
+	recent [1024]appliedAt
+}
+
+type appliedAt struct {
+	index uint64
+	at    grid.Time
+}
+
+// recordEntry takes the entry that has just been applied. Only a leader's is on the path of calls.
+func (a *applier) recordEntry(took time.Duration) {
+	t := &a.times
+	t.now = t.recorder.Now()
+	span := timeline.Span{Kind: timeline.Applied, Start: t.now.Add(-took), End: t.now, Entry: a.machine.Index()}
+	t.recent[span.Entry%uint64(len(t.recent))] = appliedAt{span.Entry, t.now}
+	if a.host != nil {
+		// Fuel is a rough measure of time, so a handler is named if it accounts for a fair part of the entry.
+		if address, ran := a.host.Observe(t); took >= longApply && ran >= took/8 {
+			span.Note = address
+		}
+	}
+	t.mailboxes.EndEntry(t.recorder, t.now)
+	if a.leader != nil {
+		t.recorder.Add(span)
+	}
+}
+
+// recordWait notes what keeps the machine lane from applying the entries that it has.
+func (a *applier) recordWait() {
+	var kind timeline.Kind
+	if a.blocked {
+		kind = timeline.AwaitCopy
+	} else if len(a.queue) > 0 && a.machine != nil && a.overfull() {
+		kind = timeline.AwaitCheckpoint
+	}
+	a.times.wait.Set(a.times.recorder, kind)
+}
+
+func (t *applyTimes) Moved(span timeline.Span) {
+	span.End = t.now
+	t.recorder.Add(span)
+}
+
+func (t *applyTimes) Waiting(box timeline.Mailbox) { t.mailboxes.Note(t.recorder, t.now, box) }
+
+func (t *applyTimes) Answered(c host.TimedCall) {
+	if sent := t.recent[c.SentIn%uint64(len(t.recent))]; sent.index == c.SentIn {
+		c.Wait = t.recorder.Now().Sub(sent.at)
+	}
+	t.recorder.Call(c.Caller, c.Callee, c.Wait)
+}
+
+// readTimeline answers on a lane that no call waits for.
+func (r *Replica) readTimeline(q *control.TimelineQuestion, done func(*control.Report)) {
+	query := timeline.Query{From: grid.Time(q.From), To: grid.Time(q.To), SlowCalls: q.SlowCalls}
+	for _, id := range q.Services {
+		query.Services = append(query.Services, grid.ServiceID(id))
+	}
+	r.chore.Do(func() {
+		done(&control.Report{Timeline: &control.Timeline{Spans: r.cfg.Timeline.Read(query), Now: int64(r.cfg.Timeline.Now())}})
+	})
+}

@@ -1,0 +1,238 @@
+package stall
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/timeline"
+)
+
+// maxForwards bounds how often one message is followed to a service's next owner.
+const maxForwards = 8
+
+// A path is one way in which a call may have gone through the grid.
+type path struct {
+	*replay
+	// late takes a message to have been last in its mailbox. Otherwise it was as early as it could have been.
+	late bool
+	legs []leg
+	// The path has come to the end of this entry, or is lost in this group: the timelines show no next step.
+	group *group
+	entry *entry
+	lost  bool
+}
+
+// A leg lasts from the end of the one before.
+type leg struct {
+	until grid.Time
+	rule  rule
+}
+
+func (p *path) add(until grid.Time, r rule) { p.legs = append(slices.Clip(p.legs), leg{until, r}) }
+
+func (p path) end() grid.Time {
+	if p.lost {
+		return grid.Never
+	}
+	return p.entry.applied
+}
+
+func (p path) endsInTime() bool { return p.end() <= p.call.End }
+
+func (p path) charge() []Share {
+	rest := p.outside(p.group, "between group "+p.group.id.String()+" and the client, or waiting for other services")
+	if p.lost || p.call.FromService {
+		rest = blame(Unexplained, nil, "group "+p.group.id.String()+" has no record of the next step").exceptLeader(p.group, Queue)
+	}
+	return p.chargeBetween(p.call.Start, p.call.End, rest)
+}
+
+func (p path) chargeBetween(start, end grid.Time, rest rule) []Share {
+	l := &ledger{at: start, end: end, times: map[Cause]time.Duration{}}
+	for _, leg := range p.legs {
+		leg.rule(l, leg.until)
+	}
+	rest(l, end)
+	return l.shares()
+}
+
+// follow replays the call from its first entry, along the chain of onward calls that ends last.
+func (r *replay) follow(g *group, first *entry, late bool) path {
+	p := path{replay: r, late: late, group: g, entry: first}
+	door := r.call.Service
+	if r.call.FromService {
+		p.add(first.applied, blame(Unexplained, nil, "before the first entry on record").exceptLeader(g, Queue))
+	} else {
+		p.add(first.opened, r.outside(g, "between the client and group "+g.id.String()))
+		p.through(first)
+		if !p.run(door, 0) {
+			p.deliver(door, p.redirect)
+		}
+	}
+	slowest := p
+	for _, chain := range r.call.Onward {
+		branch := p
+		for _, callee := range chain {
+			branch.deliver(callee, branch.stream)
+		}
+		for _, caller := range slices.Backward(append([]Service{door}, chain...)[:len(chain)]) {
+			branch.deliver(caller, branch.stream)
+		}
+		if branch.end() > slowest.end() {
+			slowest = branch
+		}
+	}
+	return slowest
+}
+
+// deliver takes a message from the path's entry to the one in which a service handles it.
+func (p *path) deliver(to Service, travel func(*group)) {
+	for range maxForwards {
+		if p.lost {
+			return
+		}
+		route := p.group.route(to, p.entry.index)
+		if route.Owner != p.group.id {
+			travel(p.replay.group(route.Owner))
+		}
+		if p.run(to, route.Epoch) {
+			return
+		}
+	}
+}
+
+// redirect takes a client's call to its service's new owner, by way of the gateway.
+func (p *path) redirect(to *group) {
+	p.enter(to, p.entry.applied, func(e *entry) {
+		p.add(e.opened, blame(Gateway, p.gateway, "redirected to group "+to.id.String()).exceptLeader(to, Queue).exceptProcess(p.gateway.spans))
+	})
+}
+
+// stream follows the slice that the path's entry produced for a group into that group's log.
+func (p *path) stream(to *group) {
+	if p.lost {
+		return
+	}
+	from, e := p.group, p.entry
+	produced, ok := from.leader[timeline.Produced].from(e.applied).first(func(s span) bool { return s.Peer == to.id && s.Entry >= e.index })
+	if p.lost = !ok; p.lost {
+		return
+	}
+	if produced.Entry > e.index {
+		p.add(produced.End, blame(Unexplained, nil, "group "+from.id.String()+" sent it in a later entry than expected").exceptLeader(from, Queue))
+	}
+	sending := blame(Stream, produced.node, "waiting to be sent to "+nameOf(to)).exceptAs(to.elections, Election, "").
+		exceptStopped(to.leader).exceptLeader(from, Stream)
+	sent, ok := from.leader[timeline.Sent].from(produced.End).first(func(s span) bool { return s.Peer == to.id && s.Number >= produced.Number })
+	if !ok {
+		sent.End = grid.Never
+	}
+	p.add(sent.End, sending)
+	received, ok := to.leader[timeline.Received].first(func(s span) bool { return s.Peer == from.id && s.Number >= produced.Number })
+	if !ok {
+		received.End = grid.Never
+	}
+	p.add(received.End, blame(Stream, produced.node, "on its way to "+nameOf(to)).exceptLeader(from, Stream).exceptLeader(to, Stream))
+	p.enter(to, received.End, func(*entry) {})
+}
+
+// enter follows an input that reached a group at a time, after telling before which entry took it.
+func (p *path) enter(g *group, at grid.Time, before func(*entry)) {
+	entries := g.proposedFrom(at)
+	if p.group, p.lost = g, len(entries) == 0; !p.lost {
+		before(entries[0])
+		p.through(entries[0])
+	}
+}
+
+func (p *path) through(e *entry) {
+	p.add(e.proposed, p.group.queueing(e))
+	p.add(e.committed, p.group.committing(e))
+	p.add(e.applied, p.group.applying(e.leader))
+	p.entry = e
+}
+
+// waitFor moves the path to a later entry of its group.
+func (p *path) waitFor(e *entry, r rule) {
+	if p.lost = e == nil; p.lost {
+		p.add(grid.Never, r)
+		return
+	}
+	p.add(e.applied, r)
+	p.entry = e
+}
+
+// run follows a message with an epoch's stamp from its arrival in the path's entry until its service handles
+// it. It reports false if the service has left, so that the message goes on.
+func (p *path) run(s Service, stamp grid.Epoch) bool {
+	if p.lost {
+		return true
+	}
+	g := p.group
+	if row, ok := g.moves.first(func(m span) bool { return m.Service == s.ID && m.Number >= uint64(stamp) }); ok && g.route(s, p.entry.index).Epoch < stamp {
+		p.waitFor(g.entryFrom(row.Entry), blame(Freeze, p.entry.leader, "waiting to hear of the move's commit").exceptStopped(g.leader))
+	}
+	if !p.lost && g.route(s, p.entry.index).Owner == g.id {
+		arrived := p.entry.applied
+		if p.waitInMailbox(s.ID); !p.lost {
+			p.waitWhileFrozen(s.ID, arrived)
+		}
+	}
+	return p.lost || g.route(s, p.entry.index).Owner == g.id
+}
+
+// waitInMailbox places a message between the spans of a backlog. Each ends when all that was waiting at its
+// start has run, so a message that came during one runs during the next.
+func (p *path) waitInMailbox(service grid.ServiceID) {
+	g, t := p.group, p.entry.applied
+	slowed := g.leader[timeline.Slowed].of(service)
+	all := append(g.leader[timeline.Backlog].of(service), slowed...)
+	all.sort()
+	current, ok := all.first(func(s span) bool { return s.Start <= t && t < s.End })
+	if _, continued := all.first(func(s span) bool { return s.End == t }); !ok || current.Start == t && !continued && !p.late {
+		return
+	}
+	until := current.End
+	if next, ok := all.first(func(s span) bool { return s.Start == current.End }); ok && p.late {
+		until = until.Add(time.Duration(float64(next.Length()) * float64(t-current.Start) / float64(current.Length())))
+	}
+	p.waitFor(g.appliedFrom(until), blame(Mailbox, current.node, "behind earlier messages").
+		exceptAs(slowed, Mailbox, "slowed by its move").exceptStopped(g.leader))
+}
+
+func (p *path) waitWhileFrozen(service grid.ServiceID, arrived grid.Time) {
+	g, t := p.group, p.entry.applied
+	// A message that came in the entry that froze its service had run by then, unless it was behind others.
+	freeze, ok := g.leader[timeline.Frozen].of(service).first(func(s span) bool { return arrived < s.End && (s.Start < t || s.Start == t && arrived < t) })
+	if ok && t < freeze.End {
+		p.waitFor(g.appliedFrom(freeze.End), blame(Freeze, freeze.node, p.freezeDetail(freeze)))
+	}
+}
+
+// freezeDetail says what held a freeze longest. It follows the seal to the destination, the destination's
+// word to the registry, and the registry's decision back to the source.
+func (p *path) freezeDetail(freeze span) string {
+	source := p.group
+	seal := path{replay: p.replay, group: source, entry: source.appliedFrom(freeze.Start)}
+	if seal.entry == nil || seal.entry.applied != freeze.Start {
+		return "waiting for the move's commit"
+	}
+	for _, next := range []grid.GroupID{freeze.Peer, grid.Registry, source.id} {
+		seal.stream(p.replay.group(next))
+	}
+	shares := seal.chargeBetween(freeze.Start, freeze.End, blame(Unexplained, nil, "").exceptLeader(seal.group, Queue))
+	main := MainStage(shares)
+	if i := slices.IndexFunc(shares, func(s Share) bool { return s.Stage == main }); i >= 0 && main != Unexplained {
+		return fmt.Sprintf("the move's commit waited most for: %s on %s", main, shares[i].Node)
+	}
+	return "waiting for the move's commit"
+}
+
+func nameOf(g *group) string {
+	if g.id == grid.Registry {
+		return "the registry"
+	}
+	return "group " + g.id.String()
+}
