@@ -33,6 +33,8 @@ const (
 	FrameAsk
 	// FrameResponse holds the exchange that answers a FrameSubmit or, as a control.Report, a FrameAsk.
 	FrameResponse
+	// FrameRelay holds a Relay.
+	FrameRelay
 )
 
 // Frames between replicas.

@@ -13,6 +13,11 @@ type Router struct {
 	LongSilence Duration `default:"3s" draw:"1s.."`
 	// ProbeEvery is the time between probes of one group.
 	ProbeEvery Duration `default:"50ms" draw:"5ms..200ms"`
+	// CheckPathEvery is the time between probes of a leader that has work and is answering.
+	CheckPathEvery Duration `default:"500ms" draw:"20ms.."`
+	// RelayAfter is how long a leader may leave probes unanswered before relays are tried. A change of path resends
+	// all of the group's calls, so it should outlast the pauses of a busy leader.
+	RelayAfter Duration `default:"1s" draw:"20ms.."`
 
 	// Calls.
 

@@ -12,6 +12,7 @@ import (
 
 	"meridian/internal/console"
 	"meridian/internal/gateway"
+	"meridian/internal/grid"
 	"meridian/internal/process"
 	"meridian/internal/router"
 	"meridian/internal/sandbox"
@@ -37,7 +38,8 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	defer w.Stop()
 	w.Timeline, config.Timeline = n.timeline, n.timeline
 	config.Router = router.New(router.Config{
-		Gateway: n.self.Node.Index, Groups: len(config.Groups), Replicas: config.Replicas, Timeline: n.timeline,
+		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
+		Groups: len(config.Groups), Replicas: config.Replicas, Timeline: n.timeline,
 	}, w)
 	n.life.Store(&life{w, config.Router})
 	g, err := gateway.New(config)

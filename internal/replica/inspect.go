@@ -59,7 +59,7 @@ func (r *Replica) stalledFor() time.Duration {
 	return now - r.advanced.at
 }
 
-func (r *Replica) onAsk(from grid.NodeID, content []byte) {
+func (r *Replica) onAsk(from sender, content []byte) {
 	id, body, err := grid.DecodeExchange(content)
 	q := new(control.Question)
 	if err != nil || proto.Unmarshal(body, q) != nil {
@@ -70,7 +70,7 @@ func (r *Replica) onAsk(from grid.NodeID, content []byte) {
 		return
 	}
 	r.ask(q, func(report *control.Report) {
-		r.world.Send(from, grid.Urgent, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
+		r.reply(from, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
 	})
 }
 

@@ -67,7 +67,7 @@ func (l *leader) onOutput(out *machine.Output) {
 	l.courier.update(out.Streams)
 	l.courier.askForMissed()
 	for _, f := range out.Frames {
-		l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: f.Gateway}, grid.Urgent, f.Data)
+		l.r.sendToGateway(f.Gateway, f.Data)
 	}
 }
 
@@ -120,7 +120,7 @@ func (l *leader) refuseCalls(gateway uint16, calls []byte) {
 			frame = refusal.Append(frame)
 		}
 	}
-	l.r.world.Send(grid.NodeID{Group: grid.Gateways, Index: gateway}, grid.Urgent, frame)
+	l.r.sendToGateway(gateway, frame)
 }
 
 func (l *leader) onSubmit(gateway uint16, content []byte) {

@@ -49,8 +49,8 @@ type Replica struct {
 
 	// These belong to the control lane.
 	node       *consensus.Node
-	leader     *leader // while this replica leads
-	gateways   [maxGateways]bool
+	leader     *leader            // while this replica leads
+	gateways   map[uint16]gateway // by index
 	state      state
 	known      grid.Leadership
 	steady     steadyClock
@@ -69,8 +69,6 @@ type Replica struct {
 		at    time.Duration
 	}
 }
-
-const maxGateways = 1024
 
 // state is what the control lane knows of the machine lane.
 type state struct {
@@ -102,6 +100,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
 	r.traces.ring = make([]uint64, r.limits.KeptTraces.Get())
+	r.gateways = map[uint16]gateway{}
 	r.steady, r.wall = steadyClock{world: w}, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openDisk(); err != nil {
 		return nil, err
@@ -161,16 +160,23 @@ func (r *Replica) fail(err error) {
 
 // Receive implements world.Node.
 func (r *Replica) Receive(from grid.NodeID, frame []byte) {
-	if len(frame) == 0 || r.stopped.Load() {
-		return
+	switch {
+	case len(frame) == 0 || r.stopped.Load():
+	case grid.FrameKind(frame[0]) == grid.FrameRelay:
+		r.onRelay(from, frame)
+	default:
+		r.receive(sender{NodeID: from}, frame)
 	}
+}
+
+func (r *Replica) receive(from sender, frame []byte) {
 	kind, content := grid.FrameKind(frame[0]), frame[1:]
 	switch fromReplica := from.Group <= grid.Registry && int(from.Index) < r.cfg.Replicas; {
 	case kind >= grid.FrameSlices && !fromReplica:
 	case kind == grid.FrameFetch:
-		r.server.Lane.Do(func() { r.server.Receive(from, content) })
+		r.server.Lane.Do(func() { r.server.Receive(from.NodeID, content) })
 	case kind == grid.FramePage:
-		r.puller.Lane.Do(func() { r.puller.Receive(from, content) })
+		r.puller.Lane.Do(func() { r.puller.Receive(from.NodeID, content) })
 	default:
 		r.control.Do(func() {
 			r.dispatch(from, kind, content)
@@ -179,10 +185,10 @@ func (r *Replica) Receive(from grid.NodeID, frame []byte) {
 	}
 }
 
-func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte) {
+func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 	fromPeer, fromGateway := from.Group == r.cfg.Self.Group, from.Group == grid.Gateways && from.Index < maxGateways
 	if fromGateway {
-		r.gateways[from.Index] = true
+		r.noteGateway(from, kind)
 	}
 	switch l := r.leader; {
 	case kind == grid.FrameConsensus && fromPeer:
@@ -197,14 +203,14 @@ func (r *Replica) dispatch(from grid.NodeID, kind grid.FrameKind, content []byte
 		r.onAsk(from, content)
 	case kind == grid.FrameLeader:
 		if l != nil && from.Group <= grid.Registry {
-			l.courier.onHint(from, content)
+			l.courier.onHint(from.NodeID, content)
 		}
 		r.heardAsFollower(from.Group, true)
 	case kind == grid.FrameProbe || l == nil:
-		r.world.Send(from, grid.Urgent, r.node.Leadership().Frame())
+		r.reply(from, r.node.Leadership().Frame())
 		r.heardAsFollower(from.Group, false)
 	case kind == grid.FrameSlices && !fromPeer:
-		l.courier.onSlices(from, content)
+		l.courier.onSlices(from.NodeID, content)
 	case kind == grid.FrameCalls && fromGateway:
 		l.onCalls(from.Index, content)
 	case kind == grid.FrameSubmit && fromGateway:
@@ -270,11 +276,7 @@ func (r *Replica) takeOffice() {
 	l := newLeader(r)
 	r.leader = l
 	r.applier.lane.Do(func() { r.applier.lead(l) })
-	for index, known := range r.gateways {
-		if known {
-			r.world.Send(grid.NodeID{Group: grid.Gateways, Index: uint16(index)}, grid.Urgent, r.known.Frame())
-		}
-	}
+	r.announceToGateways()
 }
 
 // feed hands committed entries to the machine lane.

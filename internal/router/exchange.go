@@ -16,6 +16,7 @@ type exchange struct {
 	frame    []byte
 	leaderOf *group      // it goes to this group's leader or, if that is nil,
 	node     grid.NodeID // to this replica
+	direct   bool        // it takes no relay
 	deadline time.Duration
 	resendAt time.Duration
 	backoff  time.Duration
@@ -35,9 +36,9 @@ func (r *Router) Ask(of grid.GroupID, q *control.Question, timeout time.Duration
 	r.do(func() { r.ask(&exchange{leaderOf: r.group(of)}, q, timeout, done) })
 }
 
-// AskNode puts a question to one replica.
+// AskNode puts a question to one replica. One about its health takes no relay, so that a cut link shows in the status.
 func (r *Router) AskNode(node grid.NodeID, q *control.Question, timeout time.Duration, done func(*control.Report, error)) {
-	r.do(func() { r.ask(&exchange{node: node}, q, timeout, done) })
+	r.do(func() { r.ask(&exchange{node: node, direct: q.GetHealth()}, q, timeout, done) })
 }
 
 // Leader tells done who seems to lead a group.
@@ -84,7 +85,11 @@ func (r *Router) sendExchange(e *exchange) {
 		e.node = g.leaderNode()
 	}
 	e.resendAt = r.now + e.backoff
-	r.world.Send(e.node, grid.Urgent, e.frame)
+	var by grid.Path
+	if g := r.groups[e.node.Group]; g != nil && !e.direct {
+		by = g.path.Path
+	}
+	r.sendBy(by, e.node, e.frame)
 }
 
 func (r *Router) takeResponse(from grid.GroupID, content []byte) {

@@ -17,6 +17,7 @@ type group struct {
 	suspect     bool
 	suspectedAt time.Duration
 
+	path   path
 	heard  time.Duration // from the leader, or when the group last had no work
 	probed time.Duration
 	wanted bool // some work waits for the group; each tick finds this out afresh
@@ -42,27 +43,22 @@ func (r *Router) group(id grid.GroupID) *group {
 	return g
 }
 
-// probe asks every replica, which also makes each announce itself here if it comes to lead.
-func (r *Router) probe(g *group) {
-	g.probed = r.now
-	frame := []byte{byte(grid.FrameProbe)}
-	for i := range r.cfg.Replicas {
-		r.world.Send(grid.NodeID{Group: g.id, Index: uint16(i)}, grid.Urgent, frame)
-	}
-}
-
 func (r *Router) tendGroup(g *group) {
 	if !g.wanted {
 		g.heard = r.now
 	} else if g.usable() && r.limits.LongSilence.Reached(r.now-g.heard) {
 		r.suspect(g)
-	} else if (!g.usable() || r.limits.Silence.Reached(r.now-g.heard)) && r.limits.ProbeEvery.Reached(r.now-g.probed) {
-		r.probe(g)
+	} else if !g.usable() || r.limits.Silence.Reached(max(r.now-g.heard, r.unconfirmedFor(g))) {
+		if r.limits.ProbeEvery.Reached(r.now - g.probed) {
+			r.probe(g)
+		}
+	} else if r.limits.CheckPathEvery.Reached(r.now - g.probed) {
+		r.checkPath(g)
 	}
 	g.wanted = false
 }
 
-func (r *Router) takeHint(g *group, from uint16, hint grid.Leadership) {
+func (r *Router) takeHint(g *group, from uint16, by grid.Path, hint grid.Leadership) {
 	if hint.Known && int(hint.Index) >= r.cfg.Replicas {
 		return
 	}
@@ -71,8 +67,14 @@ func (r *Router) takeHint(g *group, from uint16, hint grid.Leadership) {
 		// A group that an operator has revived from old disks may be back in a lower term.
 		g.leader = hint
 	}
+	news, rerouted := g.leader.Learn(hint), false
+	if claims && g.leads(from) {
+		rerouted = r.confirmPath(g, by)
+	} else if hint.Known && !claims && !by.Relayed {
+		r.tryRelay(g, from, hint.Index)
+	}
 	switch {
-	case g.leader.Learn(hint), g.suspect && g.leads(from) && claims:
+	case news, rerouted, g.suspect && g.leads(from) && claims:
 		if !wasUsable {
 			r.counts.leaders.Add(1)
 		}
@@ -110,7 +112,7 @@ func (r *Router) sendFrame(g *group) {
 	if len(g.frame) == 0 {
 		return
 	}
-	r.world.Send(g.leaderNode(), grid.Urgent, bytes.Clone(g.frame))
+	r.sendBy(g.path.Path, g.leaderNode(), bytes.Clone(g.frame))
 	if g.frame = g.frame[:0]; cap(g.frame) > 2*r.limits.FrameBytes.Get() {
 		g.frame = nil
 	}

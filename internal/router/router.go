@@ -29,6 +29,7 @@ import (
 // Config describes the grid to a router.
 type Config struct {
 	Gateway  uint16 // this gateway's index
+	Gateways int    // how many there are; the others may serve as relays
 	Groups   int    // that run services; more may turn up in routes later
 	Replicas int    // in every group
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
@@ -107,15 +108,23 @@ func (r *Router) Self() grid.NodeID { return grid.NodeID{Group: grid.Gateways, I
 
 // Receive implements world.Node. A frame that is malformed is dropped, as if lost.
 func (r *Router) Receive(from grid.NodeID, frame []byte) {
-	if len(frame) == 0 || from.Group > grid.Registry {
-		return
+	switch {
+	case len(frame) == 0:
+	case grid.FrameKind(frame[0]) == grid.FrameRelay:
+		r.takeRelay(from, frame)
+	case from.Group <= grid.Registry:
+		r.take(from, grid.Path{}, frame)
 	}
+}
+
+// take takes a replica's frame, which has come by a path.
+func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 	r.do(func() {
 		g := r.group(from.Group)
 		switch content := frame[1:]; grid.FrameKind(frame[0]) {
 		case grid.FrameLeader:
 			if hint, err := grid.DecodeLeadership(content); err == nil {
-				r.takeHint(g, from.Index, hint)
+				r.takeHint(g, from.Index, by, hint)
 			}
 		case grid.FrameAnswers:
 			r.takeAnswers(content)
@@ -140,8 +149,10 @@ func (r *Router) takeAnswers(content []byte) {
 // Lost implements world.Node.
 func (r *Router) Lost(peer grid.NodeID) {
 	r.do(func() {
-		if g := r.groups[peer.Group]; g != nil && g.leads(peer.Index) {
-			r.suspect(g)
+		for _, g := range r.ordered {
+			if g.path.Next(g.leaderNode()) == peer {
+				r.suspect(g)
+			}
 		}
 	})
 }
@@ -187,7 +198,7 @@ func (r *Router) tick() {
 
 func (r *Router) survey() {
 	for _, g := range r.ordered {
-		if !g.usable() {
+		if !g.usable() || g.path.Relayed || g.path.awaited {
 			r.probe(g)
 		}
 	}

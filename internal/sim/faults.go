@@ -45,6 +45,7 @@ func allFaults() []fault {
 	return append(replicaFaults(), []fault{
 		{"group cut off", (*simulation).cutGroupOff},
 		{"cut between groups", (*simulation).cutBetweenGroups},
+		{"cut from a gateway", (*simulation).cutFromGateway},
 		{"clock jump", (*simulation).jumpClock},
 		{"time passes", (*simulation).passTime},
 		{"full disks", (*simulation).fillDisks},
@@ -258,6 +259,26 @@ func (s *simulation) cutBetweenGroups(m *member) func() {
 	return s.sever(func(from, to grid.NodeID) bool {
 		return ways&1 != 0 && from.Group == m.id.Group && to.Group == other.id ||
 			ways&2 != 0 && from.Group == other.id && to.Group == m.id.Group
+	})
+}
+
+// cutFromGateway cuts a gateway's link to a replica, or those to its whole group, either way or both.
+func (s *simulation) cutFromGateway(m *member) func() {
+	return s.cutGateway(pick(s.Rand, s.gateways...), 1+s.Rand.IntN(3), pick(s.Rand, []*member{m}, m.group.members)...)
+}
+
+// The directions in which cutGateway can cut.
+const (
+	fromGateway = 1 << iota
+	toGateway
+)
+
+func (s *simulation) cutGateway(g *gateway, ways int, members ...*member) (mend func()) {
+	among := func(id grid.NodeID) bool {
+		return slices.ContainsFunc(members, func(m *member) bool { return m.id == id })
+	}
+	return s.sever(func(from, to grid.NodeID) bool {
+		return ways&fromGateway != 0 && from == g.id && among(to) || ways&toGateway != 0 && to == g.id && among(from)
 	})
 }
 

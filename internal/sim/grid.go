@@ -63,7 +63,9 @@ type gateway struct {
 func (s *simulation) startGateway(g *gateway) {
 	if g.life == nil || g.life.Ended() {
 		g.life = s.NewLife(g.id, &g.hardware)
-		g.router = router.New(router.Config{Gateway: g.id.Index, Groups: len(s.groups), Replicas: s.setup.replicas, Repeats: true, Limits: s.nodeLimits()}, g.life)
+		g.router = router.New(router.Config{
+			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups), Replicas: s.setup.replicas, Repeats: true, Limits: s.nodeLimits(),
+		}, g.life)
 		g.life.Listen(g.router)
 	}
 }

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"meridian/internal/grid"
+)
+
+const maxGateways = 1024
+
+// A gateway is what a replica knows of one that it has heard from. It belongs to the control lane.
+type gateway struct {
+	// path is the one by which its last calls or command came, and so the one for outcomes. Only the gateway
+	// chooses paths: see router/path.go.
+	path grid.Path
+}
+
+// A sender is the node that a frame is from, and the path by which it came.
+type sender struct {
+	grid.NodeID
+	path grid.Path
+}
+
+// reply sends a frame back by the same path. It may be called from any lane.
+func (r *Replica) reply(to sender, frame []byte) {
+	r.world.Send(to.path.Next(to.NodeID), grid.Urgent, to.path.Wrap(r.cfg.Self, to.NodeID, frame))
+}
+
+func (r *Replica) sendToGateway(index uint16, frame []byte) {
+	r.reply(sender{grid.NodeID{Group: grid.Gateways, Index: index}, r.gateways[index].path}, frame)
+}
+
+// noteGateway records that a frame has come from a gateway.
+func (r *Replica) noteGateway(from sender, kind grid.FrameKind) {
+	g := r.gateways[from.Index]
+	if kind == grid.FrameCalls || kind == grid.FrameSubmit {
+		g.path = from.path
+	}
+	r.gateways[from.Index] = g
+}
+
+// announceToGateways tells them of a new leader.
+func (r *Replica) announceToGateways() {
+	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
+		r.reply(sender{NodeID: grid.NodeID{Group: grid.Gateways, Index: index}}, r.known.Frame())
+	}
+}
+
+// onRelay takes a gateway's frame that has come through a relay, or passes on one that is for another node.
+func (r *Replica) onRelay(via grid.NodeID, frame []byte) {
+	switch relay, valid := grid.OpenRelay(frame[1:], via, r.cfg.Self); {
+	case !valid:
+	case relay.To == r.cfg.Self:
+		r.receive(sender{relay.From, grid.Through(via)}, relay.Inner)
+	default:
+		r.world.Send(relay.To, grid.Urgent, frame)
+	}
+}
