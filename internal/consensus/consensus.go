@@ -76,6 +76,8 @@ type peer struct {
 	heardAt time.Duration
 	bornAt  time.Duration // when we first heard of this life, if it was recovering
 
+	candidate uint64 // the life that last asked for our vote, in a term that was not yet over
+
 	// While we lead:
 	id        uint64 // under which raft tracks it
 	fence     uint64 // the entry whose safety will admit it, if it is recovering

@@ -96,6 +96,9 @@ func (n *Node) onVoteRequest(from int, m *pb.Message) {
 		}
 		return
 	}
+	if m.GetType() == pb.MsgVote && m.GetTerm() >= status.GetTerm() {
+		n.peers[from].candidate = n.peers[from].life
+	}
 	last := n.Log.Last()
 	lastTerm, _ := n.Log.Term(last)
 	upToDate := m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last

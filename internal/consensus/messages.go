@@ -21,6 +21,9 @@ func (n *Node) send(m *pb.Message) {
 			return
 		}
 	}
+	if m.GetType() == pb.MsgVoteResp && p.life != p.candidate {
+		return // the candidate restarted while our vote was being flushed, and its log may now be older
+	}
 	n.shareCommit(to, m)
 	n.transmit(to, m)
 	if m.GetType() == pb.MsgSnap {
@@ -36,7 +39,7 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
 	e := envelope{standing: n.trust.standing, toLife: p.life, message: m}
 	if n.Leading() {
-		e.floor, e.admitted, e.hurry = n.floor, n.admits(to), n.eager
+		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.eager
 	}
 	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, grid.Urgent, e.frame())
 }
@@ -48,16 +51,15 @@ func (n *Node) Receive(from int, content []byte) {
 		return
 	}
 	n.meet(from, e.standing)
-	m := e.message
-	if m == nil {
+	m, p := e.message, &n.peers[from]
+	if m == nil || e.precedes(p.standing) { // admission doesn't vouch for what a life said before it
 		return
 	}
-	if e.toLife != 0 && e.toLife != n.trust.life && m.GetType() != pb.MsgPreVote && m.GetType() != pb.MsgVote {
-		n.transmit(from, nil) // it was meant for a life that knew more than we do
+	if !n.trust.accepts(m.GetType(), e.toLife) {
+		n.transmit(from, nil)
 		return
 	}
 	m.From, m.To = new(voterID(from)), new(n.id())
-	p := &n.peers[from]
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		n.onVoteRequest(from, m)
@@ -84,4 +86,15 @@ func (n *Node) Receive(from int, content []byte) {
 			n.step(m)
 		}
 	}
+}
+
+// accepts reports whether a replica may act on a message that was addressed to toLife.
+func (s standing) accepts(kind pb.MessageType, toLife uint64) bool {
+	switch kind {
+	case pb.MsgPreVote: // it binds nobody, and its answer tells the candidate of our life
+		return true
+	case pb.MsgVote: // all voters that don't count must have been recovering at one moment: when they were asked
+		return s.counts() || toLife == s.life
+	}
+	return toLife == 0 || toLife == s.life // otherwise it was meant for a life that knew more than we do
 }

@@ -31,6 +31,13 @@ import (
 //     Whichever OldDisks of them have forgotten, an honest majority is left. A power cut is a majority
 //     that has restarted. With fewer, a majority may be up and merely out of touch, and it alone decides.
 //
+// Messages may be delayed for any time, so an answer is weighed as of the moment when it was given:
+//
+//   - What a life said while it was recovering never counts for more, though the life is admitted before it arrives.
+//   - A life that doesn't count takes part only in elections and fences that are newer than it. So all such lives
+//     in a quorum were recovering at one moment, and restarts one after another never add up to a power cut.
+//   - A vote is for the life that asked, and is given once.
+//
 // The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
 // argument for a cold start, and adds membership changes that can themselves be forgotten.
 
@@ -40,6 +47,14 @@ type standing struct {
 	recovering bool
 	blank      bool // it knows that its disk was empty or damaged
 	steady     bool // it has counted since its process started: it may lack a state, but has forgotten nothing
+}
+
+// counts reports whether the replica can be believed without any assumption about its disk.
+func (s standing) counts() bool { return !s.recovering || s.steady }
+
+// precedes reports whether s is from before its life was admitted, and known is from after.
+func (s standing) precedes(known standing) bool {
+	return s.life == known.life && s.recovering && !known.recovering
 }
 
 type trust struct {
@@ -61,7 +76,7 @@ type quorum struct{ counted, restarted, blank int }
 
 func (q *quorum) add(s standing) {
 	switch {
-	case !s.recovering || s.steady:
+	case s.counts():
 		q.counted++
 	case !s.blank:
 		q.restarted++
@@ -164,14 +179,17 @@ func (n *Node) takeOffice() {
 	}
 }
 
-// idFor says whether a peer's acknowledgements may commit entries. None may while our own don't count,
-// since raft would add ours to them.
+// idFor returns the id under which raft should track a peer: a voter's or a learner's.
 func (n *Node) idFor(index int) uint64 {
-	if n.peers[index].recovering || n.trust.proven < n.trust.fence {
-		return voterID(index) + learnerIDs
+	if n.trust.commitsWith(n.peers[index].standing) {
+		return voterID(index)
 	}
-	return voterID(index)
+	return voterID(index) + learnerIDs
 }
+
+// commitsWith reports whether a peer's acknowledgements may commit entries. None may while our own don't
+// count, since raft would add ours to them.
+func (t *trust) commitsWith(s standing) bool { return !s.recovering && t.proven >= t.fence }
 
 // track has raft forget all that a peer has acknowledged, and start afresh with it. The change is this
 // leader's own and not in the log: the voters stay the same, so no quorum changes.
@@ -257,7 +275,7 @@ func (n *Node) prove(fence uint64, since time.Duration) {
 		holders.add(t.standing)
 	}
 	for i, p := range n.others {
-		if t.match[i] >= fence {
+		if p.holds(fence, t.match[i]) {
 			holders.add(p.standing)
 		}
 	}
@@ -266,10 +284,15 @@ func (n *Node) prove(fence uint64, since time.Duration) {
 	}
 }
 
-// admits reports whether we, as leader, admit a peer's present life.
-func (n *Node) admits(index int) bool {
-	p, t := &n.peers[index], &n.trust
-	return p.recovering && p.fence != 0 && p.fence <= t.proven && t.match[index] >= p.fence
+// holds reports whether a peer that has acknowledged our log up to match is a holder of a fence. A life that
+// doesn't count holds no fence that is older than its own, so all such holders were recovering at one moment.
+func (p *peer) holds(fence, match uint64) bool {
+	return match >= fence && (p.counts() || p.fence != 0 && p.fence <= fence)
+}
+
+// admissible reports whether a leader admits a peer's present life, which has acknowledged its log up to match.
+func (p *peer) admissible(proven, match uint64) bool {
+	return p.recovering && p.fence != 0 && p.fence <= proven && match >= p.fence
 }
 
 // WaitingFor says in words why this replica isn't serving, or nothing if it is.

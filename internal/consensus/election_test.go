@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"meridian/internal/grid"
+	"meridian/internal/limits"
+	"meridian/internal/sim/simworld"
+	"meridian/internal/wal"
+	"meridian/internal/world"
+)
+
+// These tests hold a real node to the rules of voting that the model relies on.
+
+// A voter is replica 0 of a group of three, just restarted. Replica 1 asks it for votes.
+type voter struct {
+	*Node
+	universe *simworld.Universe
+	granted  []uint64 // the lives to which it has sent a vote
+}
+
+func newVoter(t *testing.T) *voter {
+	log, err := wal.Open(vfs.NewMem(), "log", wal.Options{SegmentBytes: 4 << 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { log.Close() })
+	if err := Found(log, 1); err != nil {
+		t.Fatal(err)
+	}
+	v := &voter{universe: simworld.New(1)}
+	v.universe.Tap = func(_, _ grid.NodeID, frame []byte) {
+		if e, _ := decodeEnvelope(frame[1:]); e.message.GetType() == pb.MsgVoteResp && !e.message.GetReject() {
+			v.granted = append(v.granted, e.toLife)
+		}
+	}
+	life := v.universe.NewLife(grid.NodeID{}, &simworld.Hardware{})
+	v.Node, err = New(Config{
+		Replicas: 3, OldDisks: 1, Limits: &limits.Default().Consensus, Log: log, World: life,
+		Lane: life.NewLane("control", world.Brief), Disk: life.NewLane("log", world.Sync),
+		Changed: func() { v.Drive() }, Failed: func(err error) { t.Error(err) }, Event: func(string) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+func (v *voter) hear(e envelope) {
+	v.Receive(1, e.frame()[1:])
+	v.Drive()
+}
+
+func (v *voter) ask(fromLife, toLife uint64) {
+	request := &pb.Message{Type: pb.MsgVote.Enum(), Term: new(uint64(2)), Index: new(uint64(1)), LogTerm: new(uint64(1))}
+	v.hear(envelope{standing: standing{life: fromLife}, toLife: toLife, message: request})
+}
+
+// expectVotes lets the disk finish, and checks how many votes have been sent in all.
+func (v *voter) expectVotes(t *testing.T, want int) {
+	t.Helper()
+	for deadline := v.universe.Now() + time.Second; v.universe.Step(deadline); {
+	}
+	if len(v.granted) != want {
+		t.Fatalf("votes were sent to the lives %v, and there should be %d", v.granted, want)
+	}
+}
+
+func TestARecoveringReplicaVotesOnlyOnARequestForItsPresentLife(t *testing.T) {
+	v := newVoter(t)
+	v.ask(7, 0)
+	v.ask(7, v.trust.life+2)
+	v.expectVotes(t, 0)
+	v.ask(7, v.trust.life)
+	v.expectVotes(t, 1)
+}
+
+func TestAVoteIsNotRepeated(t *testing.T) {
+	v := newVoter(t)
+	v.ask(7, v.trust.life)
+	v.expectVotes(t, 1)
+	v.ask(9, v.trust.life)
+	v.expectVotes(t, 1)
+}
+
+func TestAVoteIsNotSentToALaterLifeOfTheCandidate(t *testing.T) {
+	v := newVoter(t)
+	v.ask(7, v.trust.life)
+	v.hear(envelope{standing: standing{life: 9, recovering: true}}) // before the vote has been flushed
+	v.expectVotes(t, 0)
+}
