@@ -22,7 +22,7 @@ var floors = []string{
 	"stream sandbox store wal world",
 	"timeline",
 	"grid limits",
-	"wire api sdk",
+	"wire api sdk model",
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world.
