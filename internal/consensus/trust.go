@@ -38,6 +38,8 @@ import (
 //     in a quorum were recovering at one moment, and restarts one after another never add up to a power cut.
 //   - A vote is for the life that asked, and is given once.
 //
+// model_test.go checks these rules in every state of a small group, and shows what goes wrong without each.
+//
 // The rejected design gave each life a fresh Raft id, swapped in by joint consensus. It needs the same
 // argument for a cold start, and adds membership changes that can themselves be forgotten.
 
