@@ -208,12 +208,15 @@ func (x *explainer) explainSlowCall(span timeline.Span, others []timeline.Span, 
 }
 
 func (x *explainer) explain(call stall.Call) *apiv1.Explanation {
-	q := timeline.Query{From: call.Start.Add(-stall.Margin), To: call.End.Add(stall.Margin), Services: []grid.ServiceID{call.Service.ID}}
+	q := timeline.Query{Services: []grid.ServiceID{call.Service.ID}}
 	for _, callee := range slices.Concat(call.Onward...) {
 		q.Services = append(q.Services, callee.ID)
 	}
 	unanswered := map[string]bool{}
-	shares := stall.Explain(call, x.ownTimeline(q), func(group grid.GroupID) []stall.Timeline {
+	shares := stall.Explain(call, func(group grid.GroupID, from, to grid.Time) []stall.Timeline {
+		if q.From, q.To = from, to; group == grid.Gateways {
+			return []stall.Timeline{x.ownTimeline(q)}
+		}
 		timelines := x.timelines(x.replicasOf(group), q)
 		for _, t := range timelines {
 			if _, silent := x.silent.Load(t.Node); silent {

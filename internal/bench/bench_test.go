@@ -83,6 +83,9 @@ faults = [{when = "committed", do = "pause", group = 2, who = "all", for = "1s"}
 		if m.Stall.D() < held-2*probeGap {
 			t.Errorf("holding %s for %v gave a stall of %v", m.Address, held, m.Stall.D())
 		}
+		if m.StallCall == nil || m.StallCall.Wait != *m.Stall || *m.StallCause == "unexplained" {
+			t.Errorf("the stall of %s has no cause: %+v", m.Address, m.StallCall)
+		}
 	}
 	if *r.Moves.AboveControl != *r.Moves.StallP99-*r.Moves.ControlP99 || r.Control.Calls.Offered != r.Calls.Offered {
 		t.Errorf("the control is not that of the run: %+v", r.Control.Calls)

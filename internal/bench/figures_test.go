@@ -119,6 +119,9 @@ func TestFigures(t *testing.T) {
 	near(t, "the relief", r.Relief, 4*time.Second)
 	near(t, "the slowest order", &r.Moves.SlowestOrder, 2*time.Second)
 	near(t, "the median", &r.Calls.P50, 10*ms)
+	if c := r.Moves.Each[0].StallCall; c == nil || !during(c.Due.D(), 16.98, 17) || len(c.Onward) != 2 || r.Worst[0].Wait.D() < 900*ms {
+		t.Errorf("the stall was set by %+v, and the worst wait is %+v", c, r.Worst[0])
+	}
 	if r.Moves.Unmeasured != 1 || r.Moves.Each[1].Stall != nil {
 		t.Errorf("a quiet service without a probe was measured: %+v", r.Moves)
 	}

@@ -17,7 +17,7 @@ func movesCommand() *cobra.Command {
 	var wait bool
 	cmd := &cobra.Command{
 		Use:   "moves [ID]",
-		Short: "List moves, or show one with its timeline and receipt",
+		Short: "List moves, or show one with its timeline, receipt and longest wait",
 		Long: `Moves shows each move's phase, bytes, rate, time left and what it waits for.
 
   queued      it waits for room, or for the destination to compile the code
@@ -49,7 +49,7 @@ func movesCommand() *cobra.Command {
 			if wait && len(list.Moves) > 0 {
 				return awaitMoves(ctx, r, list, len(args) > 0)
 			}
-			return showMoves(r, list, len(args) > 0)
+			return showMoves(ctx, r, list, len(args) > 0)
 		}),
 	}
 	cmd.Flags().Uint64Var(&filter.Order, "order", 0, "only the moves of this order")
@@ -67,12 +67,12 @@ func awaitMoves(ctx context.Context, r *remote, list *apiv1.ListMovesResponse, s
 	if list.Moves, err = follow(ctx, r, &filter); err != nil {
 		return err
 	}
-	return errors.Join(showMoves(r, list, single), failures(&apiv1.OrderResponse{Moves: list.Moves}))
+	return errors.Join(showMoves(ctx, r, list, single), failures(&apiv1.OrderResponse{Moves: list.Moves}))
 }
 
-func showMoves(r *remote, list *apiv1.ListMovesResponse, single bool) error {
+func showMoves(ctx context.Context, r *remote, list *apiv1.ListMovesResponse, single bool) error {
 	if single && len(list.Moves) == 1 {
-		return r.print(list.Moves[0], func(w io.Writer) { writeMove(w, list.Moves[0]) })
+		return showMove(ctx, r, list.Moves[0])
 	}
 	if list.More {
 		defer r.note("There are more: raise --limit, or use --order or --active.")

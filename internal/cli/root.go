@@ -35,7 +35,7 @@ func sections() []section {
 			whereCommand(), servicesCommand(), exportCommand(), importCommand(),
 		}},
 		{"Watch:", []*cobra.Command{
-			statusCommand(), topCommand(), consoleCommand(),
+			statusCommand(), topCommand(), slowCommand(), consoleCommand(),
 		}},
 		{"Move:", []*cobra.Command{
 			moveCommand(), swapCommand(), movesCommand(),

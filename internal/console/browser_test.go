@@ -57,6 +57,7 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 	p.click(`#moves td[title="busy"]`)
 	p.shows("#move .title", "busy")
 	p.shows("#move .receipt", "Digest")
+	p.until(`document.querySelector("#move .slowest")`)
 	p.until(`document.querySelectorAll("#move .wait").length > 0 && document.querySelectorAll("#move .band").length > 0`)
 	if at, err := api.Where(t.Context(), connect.NewRequest(&apiv1.WhereRequest{Address: "busy"})); err != nil || at.Msg.Group != 1 {
 		t.Fatalf("busy is at %v, %v", at, err)

@@ -112,7 +112,7 @@ func (h *Host) observeMailboxes(to Observer) {
 	}
 	for _, d := range h.departures {
 		if s := d.service; s.frozen() {
-			to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Frozen, Peer: d.destination})
+			to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Frozen, Entry: h.env.Index, Peer: d.destination})
 		}
 	}
 }

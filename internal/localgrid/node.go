@@ -207,6 +207,11 @@ func (n *Node) SetClock(offset time.Duration) error {
 	return n.setFault(topology.ClockFile, topology.ClockOffset{Millis: offset.Milliseconds()})
 }
 
+// DelayFlushes makes each flush of the replica's log take longer, as on a slow disk. Zero ends that.
+func (n *Node) DelayFlushes(delay time.Duration) error {
+	return n.setFault(topology.FlushFile, topology.FlushDelay{Millis: delay.Milliseconds()})
+}
+
 // setFault writes one of the fault switch's files, and has the node read it.
 func (n *Node) setFault(file string, setting any) error {
 	if err := topology.WriteJSON(n.folder.Path(file), setting); err != nil {

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/pki"
@@ -29,16 +30,17 @@ import (
 
 // A node is what replicas and gateways have in common. It outlasts the lives of a replica that reopens.
 type node struct {
-	folder    topology.Folder
-	config    *topology.Config
-	self      topology.Member
-	log       *slog.Logger
-	directory *directory
-	transport *transport.Transport
-	follower  *follower
-	timeline  *timeline.Recorder
-	clock     process.Clock
-	life      atomic.Pointer[life] // nil between lives
+	folder     topology.Folder
+	config     *topology.Config
+	self       topology.Member
+	log        *slog.Logger
+	directory  *directory
+	transport  *transport.Transport
+	follower   *follower
+	timeline   *timeline.Recorder
+	clock      process.Clock
+	flushDelay atomic.Int64         // a time.Duration, from the fault switch
+	life       atomic.Pointer[life] // nil between lives
 }
 
 // A life is a world, and what it delivers to.
@@ -71,7 +73,7 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	defer n.transport.Close()
 	background.Go(func() { n.follower.run(ctx) })
 	background.Go(func() { n.followCuts(ctx, cuts) })
-	n.timeline = process.NewTimeline()
+	n.timeline = process.NewTimeline(&n.clock)
 	background.Go(func() { process.Watch(ctx, n.timeline) })
 	tuneRuntime(ctx, config)
 	engine, err := sandbox.NewEngine(n.folder.Path(n.config.Cache))
@@ -121,6 +123,7 @@ func (n *node) connect(replaced func(error)) error {
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
 	n.readCut()
 	n.readClockOffset()
+	n.readFlushDelay()
 	n.transport.Serve(listener)
 	return nil
 }
@@ -158,6 +161,7 @@ func (n *node) followCuts(ctx context.Context, signals <-chan os.Signal) {
 		case <-signals:
 			n.readCut()
 			n.readClockOffset()
+			n.readFlushDelay()
 		case <-ctx.Done():
 			return
 		}
@@ -175,6 +179,17 @@ func (n *node) readCut() {
 		n.log.Warn("can't read the fault switch", "error", err)
 	}
 	n.transport.SetCut(cut)
+}
+
+func (n *node) readFlushDelay() {
+	if !n.config.FaultSwitch {
+		return
+	}
+	var delay topology.FlushDelay
+	if err := topology.ReadJSON(n.folder.Path(topology.FlushFile), &delay); err != nil && !errors.Is(err, os.ErrNotExist) {
+		n.log.Warn("can't read the delay of flushes", "error", err)
+	}
+	n.flushDelay.Store(delay.Millis * int64(time.Millisecond))
 }
 
 func (n *node) readClockOffset() {

@@ -113,6 +113,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	}
 	w := process.New(k.transport, &k.clock)
 	w.Timeline, config.Timeline = k.timeline, k.timeline
+	w.SyncDelay = &k.flushDelay
 	r, err := replica.Open(config, w)
 	if err != nil {
 		w.Stop()

@@ -32,6 +32,8 @@ type Network interface {
 type World struct {
 	// Timeline, if it is set before the first lane is made, records the lanes' long functions.
 	Timeline *timeline.Recorder
+	// SyncDelay, if it is set, holds a time.Duration by which a fault switch delays each function of a Sync lane.
+	SyncDelay *atomic.Int64
 
 	network   Network
 	clock     *Clock
@@ -72,7 +74,7 @@ func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 
 // NewLane implements world.World.
 func (w *World) NewLane(_ string, work world.Work) world.Lane {
-	l := &lane{world: w, inline: work == world.Brief}
+	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync}
 	l.busy = map[world.Work]timeline.Kind{world.Brief: timeline.ControlBusy, world.Compute: timeline.MachineBusy}[work]
 	l.changed.L = &l.mu
 	w.mu.Lock()
@@ -115,6 +117,7 @@ func (w *World) Stop() {
 type lane struct {
 	world  *World
 	inline bool
+	syncs  bool
 	busy   timeline.Kind // as which its long functions are recorded, or 0
 
 	mu      sync.Mutex

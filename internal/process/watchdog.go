@@ -2,12 +2,9 @@ package process
 
 import (
 	"context"
-	"path"
-	"reflect"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strings"
 	"syscall"
 	"time"
 
@@ -26,9 +23,9 @@ const (
 )
 
 // NewTimeline returns a recorder whose clock starts at the wall clock's time, and never jumps.
-func NewTimeline() *timeline.Recorder {
-	born := time.Now()
-	return timeline.New(func() grid.Time { return grid.Time(born.UnixNano()).Add(time.Since(born)) })
+func NewTimeline(clock *Clock) *timeline.Recorder {
+	wall, born := clock.Now(), time.Now()
+	return timeline.New(func() grid.Time { return wall.Add(time.Since(born)) })
 }
 
 // Watch records the times when the process doesn't run, and its garbage collections, until ctx ends.
@@ -99,20 +96,5 @@ func (c *collections) collected() {
 	c.paused, c.assisted, c.marked = paused, assisted, marked
 	if end := c.recorder.Now().Add(-time.Since(c.stats.LastGC)); lost >= noticeable/2 {
 		c.recorder.Add(timeline.Span{Kind: timeline.Collected, Start: end.Add(-lost), End: end})
-	}
-}
-
-// call runs one of a lane's functions, and records it by name if calls may have waited long for it.
-func (l *lane) call(f func()) {
-	r := l.world.Timeline
-	if r == nil || l.busy == 0 {
-		f()
-		return
-	}
-	start := r.Now()
-	f()
-	if end := r.Now(); end.Sub(start) >= noticeable {
-		name := path.Base(runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name())
-		r.Add(timeline.Span{Kind: l.busy, Start: start, End: end, Note: strings.TrimSuffix(name, "-fm")})
 	}
 }

@@ -23,7 +23,7 @@ func (l *leader) recordBatch() { l.times.opened = append(l.times.opened, l.r.cfg
 // recordProposal takes the entry that has just been proposed, and the size of its batch of inputs.
 func (l *leader) recordProposal(index uint64, batchBytes int) {
 	span := timeline.Span{Kind: timeline.Proposed, Entry: index}
-	if t := &l.times; batchBytes > 0 {
+	if t := &l.times; batchBytes > 0 && len(t.opened) > 0 {
 		span.Start, t.opened = t.opened[0], append(t.opened[:0], t.opened[1:]...)
 	}
 	l.r.cfg.Timeline.Add(span)

@@ -1,6 +1,7 @@
 package stall
 
 import (
+	"slices"
 	"sort"
 
 	"meridian/internal/grid"
@@ -120,13 +121,26 @@ func (g *group) applying(leader *node) rule {
 		exceptAs(g.leader[timeline.Collected], GarbageCollection, "").exceptStopped(g.leader)
 }
 
+// unknown charges a time in which the call's place is not known, but which ends or begins in a group.
+func (r *replay) unknown(g *group, detail string) rule {
+	return r.exceptOutages(blame(Unexplained, nil, detail), g)
+}
+
+// exceptOutages takes out only those faults of a group that are long beside the wait. Over a long time a
+// busy leader has many short ones, and nothing shows that they held up a call that may have been elsewhere.
+func (r *replay) exceptOutages(base rule, g *group) rule {
+	long := byKind{}
+	for _, kind := range []timeline.Kind{timeline.ControlBusy, timeline.Starved, timeline.Collected, timeline.Stopped} {
+		long[kind] = slices.DeleteFunc(slices.Clone(g.leader[kind]), func(s span) bool { return s.Length() < r.call.End.Sub(r.call.Start)/10 })
+	}
+	return base.exceptBusy(long[timeline.ControlBusy], Queue).exceptAs(g.elections, Election, "").exceptProcess(long)
+}
+
 // outside charges the time in which a client's call, or its outcome, was not in a group's log.
 func (r *replay) outside(g *group, detail string) rule {
 	id := r.call.Service.ID
-	return blame(Unexplained, nil, detail).
+	return r.exceptOutages(blame(Unexplained, nil, detail).
 		exceptAs(r.gateway.spans[timeline.Resent].of(id), Gateway, "the call was held back, or sent again").
-		exceptAs(g.leader[timeline.Unadmitted].of(id), Mailbox, "not admitted, as the group was overloaded").
-		exceptLeader(g, Queue).
 		exceptBusy(r.gateway.spans[timeline.ControlBusy], Gateway).exceptProcess(r.gateway.spans).
-		exceptStopped(g.leader)
+		exceptAs(g.leader[timeline.Unadmitted].of(id), Mailbox, "not admitted, as the group was overloaded"), g)
 }

@@ -44,17 +44,18 @@ func (p path) endsInTime() bool { return p.end() <= p.call.End }
 func (p path) charge() []Share {
 	rest := p.outside(p.group, "between group "+p.group.id.String()+" and the client, or waiting for other services")
 	if p.lost || p.call.FromService {
-		rest = blame(Unexplained, nil, "group "+p.group.id.String()+" has no record of the next step").exceptLeader(p.group, Queue)
+		rest = p.unknown(p.group, nameOf(p.group)+" has no record of the next step")
 	}
-	return p.chargeBetween(p.call.Start, p.call.End, rest)
+	return p.chargeWith(rest)
 }
 
-func (p path) chargeBetween(start, end grid.Time, rest rule) []Share {
-	l := &ledger{at: start, end: end, times: map[Cause]time.Duration{}}
+// chargeWith charges the legs, and what is left of the wait by another rule.
+func (p path) chargeWith(rest rule) []Share {
+	l := &ledger{at: p.call.Start, end: p.call.End, times: map[Cause]time.Duration{}}
 	for _, leg := range p.legs {
 		leg.rule(l, leg.until)
 	}
-	rest(l, end)
+	rest(l, l.end)
 	return l.shares()
 }
 
@@ -63,7 +64,7 @@ func (r *replay) follow(g *group, first *entry, late bool) path {
 	p := path{replay: r, late: late, group: g, entry: first}
 	door := r.call.Service
 	if r.call.FromService {
-		p.add(first.applied, blame(Unexplained, nil, "before the first entry on record").exceptLeader(g, Queue))
+		p.add(first.applied, r.unknown(g, "before the first entry on record"))
 	} else {
 		p.add(first.opened, r.outside(g, "between the client and group "+g.id.String()))
 		p.through(first)
@@ -105,9 +106,10 @@ func (p *path) deliver(to Service, travel func(*group)) {
 
 // redirect takes a client's call to its service's new owner, by way of the gateway.
 func (p *path) redirect(to *group) {
-	p.enter(to, p.entry.applied, func(e *entry) {
-		p.add(e.opened, blame(Gateway, p.gateway, "redirected to group "+to.id.String()).exceptLeader(to, Queue).exceptProcess(p.gateway.spans))
-	})
+	if entries := to.proposedFrom(p.entry.applied); len(entries) > 0 {
+		p.add(entries[0].opened, blame(Gateway, p.gateway, "redirected to "+nameOf(to)).exceptLeader(to, Queue).exceptProcess(p.gateway.spans))
+	}
+	p.enter(to, p.entry.applied)
 }
 
 // stream follows the slice that the path's entry produced for a group into that group's log.
@@ -121,7 +123,7 @@ func (p *path) stream(to *group) {
 		return
 	}
 	if produced.Entry > e.index {
-		p.add(produced.End, blame(Unexplained, nil, "group "+from.id.String()+" sent it in a later entry than expected").exceptLeader(from, Queue))
+		p.add(produced.End, p.unknown(from, nameOf(from)+" sent it in a later entry than expected"))
 	}
 	sending := blame(Stream, produced.node, "waiting to be sent to "+nameOf(to)).exceptAs(to.elections, Election, "").
 		exceptStopped(to.leader).exceptLeader(from, Stream)
@@ -135,14 +137,13 @@ func (p *path) stream(to *group) {
 		received.End = grid.Never
 	}
 	p.add(received.End, blame(Stream, produced.node, "on its way to "+nameOf(to)).exceptLeader(from, Stream).exceptLeader(to, Stream))
-	p.enter(to, received.End, func(*entry) {})
+	p.enter(to, received.End)
 }
 
-// enter follows an input that reached a group at a time, after telling before which entry took it.
-func (p *path) enter(g *group, at grid.Time, before func(*entry)) {
+// enter follows an input that reached a group at a time, through the entry that took it.
+func (p *path) enter(g *group, at grid.Time) {
 	entries := g.proposedFrom(at)
 	if p.group, p.lost = g, len(entries) == 0; !p.lost {
-		before(entries[0])
 		p.through(entries[0])
 	}
 }
@@ -207,27 +208,30 @@ func (p *path) waitWhileFrozen(service grid.ServiceID, arrived grid.Time) {
 	// A message that came in the entry that froze its service had run by then, unless it was behind others.
 	freeze, ok := g.leader[timeline.Frozen].of(service).first(func(s span) bool { return arrived < s.End && (s.Start < t || s.Start == t && arrived < t) })
 	if ok && t < freeze.End {
-		p.waitFor(g.appliedFrom(freeze.End), blame(Freeze, freeze.node, p.freezeDetail(freeze)))
+		p.waitFor(g.appliedFrom(freeze.End), blame(Freeze, freeze.node, p.freezeDetail(g.id, freeze)))
 	}
 }
 
 // freezeDetail says what held a freeze longest. It follows the seal to the destination, the destination's
 // word to the registry, and the registry's decision back to the source.
-func (p *path) freezeDetail(freeze span) string {
-	source := p.group
-	seal := path{replay: p.replay, group: source, entry: source.appliedFrom(freeze.Start)}
-	if seal.entry == nil || seal.entry.applied != freeze.Start {
-		return "waiting for the move's commit"
+func (r *replay) freezeDetail(source grid.GroupID, freeze span) string {
+	if detail, ok := r.freezes[freeze.Start]; ok {
+		return detail
 	}
-	for _, next := range []grid.GroupID{freeze.Peer, grid.Registry, source.id} {
-		seal.stream(p.replay.group(next))
+	detail := "waiting for the move's commit"
+	seal := path{replay: newReplay(Call{Start: freeze.Start, End: freeze.End}, r.source)}
+	seal.group = seal.replay.group(source)
+	if seal.entry = seal.group.entryFrom(freeze.Entry); seal.entry != nil {
+		for _, next := range []grid.GroupID{freeze.Peer, grid.Registry, source} {
+			seal.stream(seal.replay.group(next))
+		}
+		shares := seal.chargeWith(seal.unknown(seal.group, ""))
+		if main := MainStage(shares); main != Unexplained {
+			detail += fmt.Sprintf(", itself mostly %s on %s", main, shares[slices.IndexFunc(shares, func(s Share) bool { return s.Stage == main })].Node)
+		}
 	}
-	shares := seal.chargeBetween(freeze.Start, freeze.End, blame(Unexplained, nil, "").exceptLeader(seal.group, Queue))
-	main := MainStage(shares)
-	if i := slices.IndexFunc(shares, func(s Share) bool { return s.Stage == main }); i >= 0 && main != Unexplained {
-		return fmt.Sprintf("the move's commit waited most for: %s on %s", main, shares[i].Node)
-	}
-	return "waiting for the move's commit"
+	r.freezes[freeze.Start] = detail
+	return detail
 }
 
 func nameOf(g *group) string {

@@ -69,8 +69,12 @@ type Call struct {
 	Onward [][]Service
 }
 
-// Margin is how far before and after a call the timelines should reach.
+// Margin is how far before and after a call the timelines are read.
 const Margin = 250 * time.Millisecond
+
+// A Source returns the timelines of all members of a group between two times, with an empty one for any that
+// doesn't answer. For grid.Gateways it returns that of the call's gateway.
+type Source func(group grid.GroupID, from, to grid.Time) []Timeline
 
 // A Timeline is one node's spans, on the same clock as the call.
 type Timeline struct {
@@ -81,11 +85,9 @@ type Timeline struct {
 // firstEntries is how many of the entries that followed a client's call are each tried as the one that took it.
 const firstEntries = 8
 
-// Explain divides a call's wait among its causes, the largest first. The shares add up to the wait. It
-// calls fetch at most once for each group, for the timelines of all its replicas: an empty one for any
-// that does not answer.
-func Explain(c Call, gateway Timeline, fetch func(grid.GroupID) []Timeline) []Share {
-	r := &replay{call: c, gateway: newNode(gateway), fetch: fetch, groups: map[grid.GroupID]*group{}}
+// Explain divides a call's wait among its causes, the largest first. The shares add up to the wait.
+func Explain(c Call, source Source) []Share {
+	r := newReplay(c, source)
 	g := r.group(r.group(c.Service.Route.Owner).ownerAt(c.Service, c.Start))
 	var paths []path
 	for _, late := range []bool{false, true} {
@@ -134,13 +136,20 @@ func timeIn(shares []Share, stage Stage) (sum time.Duration) {
 type replay struct {
 	call    Call
 	gateway *node
-	fetch   func(grid.GroupID) []Timeline
+	source  Source
 	groups  map[grid.GroupID]*group
+	freezes map[grid.Time]string // the detail of each, by its start
+}
+
+func newReplay(c Call, source Source) *replay {
+	r := &replay{call: c, source: source, groups: map[grid.GroupID]*group{}, freezes: map[grid.Time]string{}}
+	r.gateway = r.group(grid.Gateways).replicas[0]
+	return r
 }
 
 func (r *replay) group(id grid.GroupID) *group {
 	if r.groups[id] == nil {
-		r.groups[id] = newGroup(id, r.fetch(id))
+		r.groups[id] = newGroup(id, r.source(id, r.call.Start.Add(-Margin), r.call.End.Add(Margin)))
 	}
 	return r.groups[id]
 }

@@ -6,6 +6,7 @@ import "meridian/internal/grid"
 type Mailbox struct {
 	Service grid.ServiceID
 	Why     Kind         // Backlog, Slowed, Unadmitted or Frozen
+	Entry   uint64       // the index of the entry
 	Peer    grid.GroupID // a frozen service's destination
 	Handled uint64       // the messages that the service has ever handled
 	Waiting int
@@ -52,7 +53,7 @@ func (m *Mailboxes) Note(r *Recorder, now grid.Time, box Mailbox) {
 		}
 		return
 	}
-	*b = backlog{Span{Kind: box.Why, Start: now, End: now, Service: box.Service, Peer: box.Peer}, box.Handled + uint64(box.Waiting)}
+	*b = backlog{Span{Kind: box.Why, Start: now, End: now, Entry: box.Entry, Service: box.Service, Peer: box.Peer}, box.Handled + uint64(box.Waiting)}
 }
 
 // EndEntry records the spans of the mailboxes that were not noted at this time, and so have stopped waiting.

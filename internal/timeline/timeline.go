@@ -67,7 +67,7 @@ const (
 	Slowed
 	// Unadmitted lasts while clients' calls to Service are kept back because the group is overloaded.
 	Unadmitted
-	// Frozen lasts while Service is frozen for its move to Peer.
+	// Frozen lasts while Service is frozen, from an Entry on, for its move to Peer.
 	Frozen
 	// Resent lasts from the arrival at a gateway of the oldest call to Service until a late attempt.
 	Resent

@@ -32,6 +32,7 @@ const (
 	LockFile     = "lock"
 	CutFile      = "cut.json"   // the links that a local grid has cut
 	ClockFile    = "clock.json" // how wrong a local grid has made the node's clock
+	FlushFile    = "flush.json" // how much a local grid has slowed the node's disk
 	LogFile      = "node.log"   // where a local grid keeps the node's output
 )
 
@@ -62,7 +63,7 @@ type Config struct {
 
 	Data  string `json:"data,omitempty"`  // a replica's log and state
 	Cache string `json:"cache,omitempty"` // compiled modules; the nodes of one machine may share it
-	// FaultSwitch makes the node heed CutFile and ClockFile, at its start and on SIGUSR1. Only local grids set it.
+	// FaultSwitch makes the node heed CutFile, ClockFile and FlushFile, at its start and on SIGUSR1. Only local grids set it.
 	FaultSwitch bool   `json:"fault_switch,omitempty"`
 	Tuning      Tuning `json:"tuning"`
 
@@ -115,6 +116,11 @@ type Cut struct {
 
 // Covers reports whether the members of a group are cut off.
 func (c *Cut) Covers(g grid.GroupID) bool { return c.All || slices.Contains(c.Groups, g) }
+
+// A FlushDelay is added to each flush of a replica's log.
+type FlushDelay struct {
+	Millis int64 `json:"delay_ms"`
+}
 
 // A ClockOffset is how far ahead of the machine's clock a node's wall clock runs. It may be negative.
 type ClockOffset struct {

@@ -1,0 +1,43 @@
+// Where the time of a move's slowest call went.
+
+import { ask } from "./api.js";
+import { h } from "./dom.js";
+import { ms, percent, time } from "./format.js";
+
+// A move's calls count until this long after its end.
+const afterMoveMs = 5000;
+// Each question goes to every replica, so it is repeated less often than the move is refreshed.
+const askEveryMs = 3000;
+const rows = 4;
+
+// fetchSlowest returns the grid's account of the slowest call around a move that ended at a time, if it
+// has. The longest so far is kept, as nodes forget after a while.
+export async function fetchSlowest(m, endedAt, known) {
+  const now = Date.now();
+  if (known && (known.final || now - known.askedAt < askEveryMs)) return known;
+  const { calls: [call] = [], rememberedFrom } = await ask("SlowCalls", { move: m.id, limit: 1 });
+  return {
+    askedAt: now,
+    final: now > endedAt + afterMoveMs,
+    forgotten: Boolean(rememberedFrom),
+    call: ms(call?.wait) > ms(known?.call?.wait) ? call : known?.call,
+  };
+}
+
+const tone = (stage) => `stage-${stage.replaceAll(" ", "-")}`;
+
+export function slowestCall(slowest) {
+  if (!slowest) return undefined;
+  const { call, forgotten } = slowest;
+  if (!call) return h("p.slowest.quiet", {}, forgotten ? "The nodes no longer remember the calls of that time." : "No slow call to or from the service is on record.");
+  const wait = ms(call.wait), stages = new Map();
+  for (const s of call.shares) stages.set(s.stage, (stages.get(s.stage) ?? 0) + ms(s.time));
+  return h("div.slowest", {},
+    h("p", {}, h("b", {}, `Slowest call: ${time(wait)}, mostly ${call.cause}`),
+      h("span.quiet", {}, `from ${call.caller ?? "a client"} to ${call.address}`)),
+    h("div.shares", { role: "img", "aria-label": "The wait by stage" }, [...stages].map(([stage, spent]) =>
+      h(`i.${tone(stage)}`, { style: `flex:${spent / wait}`, title: `${stage}: ${time(spent)}` }))),
+    h("ul", {}, call.shares.slice(0, rows).filter((s) => ms(s.time) >= wait / 30).map((s) => h(`li.${tone(s.stage)}`, {},
+      h("span.n", {}, time(ms(s.time))), h("span.n.quiet", {}, percent(ms(s.time) / wait)),
+      h("span", {}, s.stage, s.node && ` on ${s.node}`), h("span.quiet", { title: s.detail }, s.detail)))));
+}

@@ -1,0 +1,114 @@
+package stall
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"meridian/internal/grid"
+	"meridian/internal/timeline"
+)
+
+// The timelines here are made up, so the right answer is known. Times are in milliseconds.
+
+func at(ms int) grid.Time { return grid.Time(time.Duration(ms) * time.Millisecond) }
+
+func during(kind timeline.Kind, from, to int) timeline.Span {
+	return timeline.Span{Kind: kind, Start: at(from), End: at(to)}
+}
+
+// logged returns the spans of an entry that is flushed from its proposal until its commit, and applied in 1 ms.
+func logged(index uint64, opened, proposed, committed, applied int) []timeline.Span {
+	spans := []timeline.Span{
+		during(timeline.Proposed, opened, proposed), during(timeline.Flushed, proposed, committed),
+		during(timeline.Committed, committed, committed), during(timeline.Applied, applied-1, applied),
+	}
+	for i := range spans {
+		spans[i].Entry = index
+	}
+	return spans
+}
+
+// alone is a grid of one group with one replica.
+func alone(spans ...[]timeline.Span) Source {
+	t := Timeline{Spans: []timeline.Span{during(timeline.Elected, 0, 0)}}
+	for _, some := range spans {
+		t.Spans = append(t.Spans, some...)
+	}
+	return func(group grid.GroupID, _, _ grid.Time) []Timeline {
+		if group != 0 {
+			return []Timeline{{Node: grid.NodeID{Group: group}}}
+		}
+		return []Timeline{t}
+	}
+}
+
+func TestExplain(t *testing.T) {
+	type spans = []timeline.Span
+	slowed := timeline.Span{Kind: timeline.Slowed, Service: 1, Start: at(105), End: at(200)}
+	for name, c := range map[string]struct {
+		source Source
+		want   map[Stage]int // of a call from 100 to 200
+	}{
+		"nothing on record": {alone(), map[Stage]int{Unexplained: 100}},
+		"a path that ends early": {
+			alone(logged(1, 100, 102, 104, 105)), map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Unexplained: 95},
+		},
+		"short stops while the call was elsewhere": {
+			alone(logged(1, 100, 102, 104, 105), spans{during(timeline.Stopped, 120, 125), during(timeline.Stopped, 150, 155)}),
+			map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Unexplained: 95},
+		},
+		"the call just missed the last quick entry": {
+			alone(logged(1, 98, 101, 102, 103), logged(2, 101, 104, 199, 200)), map[Stage]int{Unexplained: 1, Queue: 3, Flush: 95, Apply: 1},
+		},
+		"a slow entry that ends too late is not blamed": {
+			alone(logged(1, 100, 102, 104, 105), logged(2, 103, 106, 299, 300)), map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Unexplained: 95},
+		},
+		"a collection while waiting for a checkpoint": {
+			alone(logged(1, 100, 102, 104, 200), spans{during(timeline.AwaitCheckpoint, 104, 199), during(timeline.Collected, 110, 140)}),
+			map[Stage]int{Queue: 2, Flush: 2, Apply: 66, GarbageCollection: 30},
+		},
+		"a full window of uncommitted entries": {
+			alone(logged(1, 90, 91, 190, 191), logged(2, 95, 190, 199, 200), spans{during(timeline.AwaitCommit, 91, 190)}),
+			map[Stage]int{Flush: 99, Apply: 1},
+		},
+		"a service that its move has slowed": {
+			alone(logged(1, 100, 102, 104, 105), logged(2, 196, 196, 199, 200), spans{slowed}), map[Stage]int{Queue: 2, Flush: 2, Apply: 1, Mailbox: 95},
+		},
+	} {
+		got := map[Stage]int{}
+		for _, s := range Explain(Call{Start: at(100), End: at(200), Service: Service{ID: 1}}, c.source) {
+			got[s.Stage] += int(s.Time.Milliseconds())
+		}
+		if !maps.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// A node's answer is input, and may be anything.
+func TestSharesAddUpWhateverTheTimelinesSay(t *testing.T) {
+	span := rapid.Custom(func(t *rapid.T) timeline.Span {
+		small := func(most int) int { return rapid.IntRange(0, most).Draw(t, "") }
+		start := small(60)
+		s := during(timeline.Kind(1+small(int(timeline.MachineBusy))), start, start+small(20))
+		s.Entry, s.Number, s.Service, s.Peer = uint64(small(4)), uint64(small(3)), grid.ServiceID(small(2)), grid.GroupID(small(1))
+		return s
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		spans := append(rapid.SliceOfN(span, 100, 400).Draw(t, "spans"), during(timeline.Elected, 0, 0))
+		call := Call{
+			Start: at(10), End: at(70), Service: Service{ID: 1}, FromService: rapid.Bool().Draw(t, "from a service"),
+			Onward: [][]Service{{{ID: 2, Route: grid.Route{Owner: 1, Epoch: 2}}}, {}},
+		}
+		var sum time.Duration
+		for _, s := range Explain(call, func(grid.GroupID, grid.Time, grid.Time) []Timeline { return []Timeline{{Spans: spans}} }) {
+			sum += s.Time
+		}
+		if sum != call.End.Sub(call.Start) {
+			t.Fatalf("the shares add up to %v", sum)
+		}
+	})
+}
