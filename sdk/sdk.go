@@ -42,13 +42,16 @@ type Outcome struct {
 	Context []byte // what was passed to Call
 }
 
-// Status tells the three outcomes apart.
+// Status tells the outcomes apart.
 type Status uint8
 
 const (
 	Replied  Status = iota // the call ran, and replied
 	Rejected               // the call had no effect, and never will
 	NoReply                // the call ran, and gave no reply before its deadline
+	// Lost is given only when an operator retires a dead group, and the outcome was lost with it. The call may
+	// have run or been rejected, and will not run from now on.
+	Lost
 )
 
 // A Ticket names a call whose reply was deferred. It may be stored.

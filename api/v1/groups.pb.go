@@ -1414,8 +1414,11 @@ func (x *DrainResponse) GetWaitingFor() []string {
 }
 
 type RetireGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The group is down for good, and owns no service. It need not have been drained. Calls between services that
+	// were on their way through it are rejected or, if that can't be known to be true, end as lost.
+	Dead          bool `protobuf:"varint,40,opt,name=dead,proto3" json:"dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1458,13 @@ func (x *RetireGroupRequest) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *RetireGroupRequest) GetDead() bool {
+	if x != nil {
+		return x.Dead
+	}
+	return false
 }
 
 type RetireGroupResponse struct {
@@ -1777,9 +1787,10 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x12\n" +
 	"\x04safe\x18\x03 \x01(\bR\x04safe\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
-	"waitingFor\"*\n" +
+	"waitingFor\">\n" +
 	"\x12RetireGroupRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"\x15\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04dead\x18( \x01(\bR\x04dead\"\x15\n" +
 	"\x13RetireGroupResponse\"C\n" +
 	"\x11SetReplicaRequest\x12.\n" +
 	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\"\x14\n" +

@@ -2,7 +2,7 @@
 //
 //	deposit   ACCOUNT AMOUNT               opens the account if need be; replies with its balance
 //	balance   ACCOUNT
-//	transfer  ACCOUNT AMOUNT BANK ACCOUNT  replies "sent", or "refunded: " and why
+//	transfer  ACCOUNT AMOUNT BANK ACCOUNT  replies "sent", or "refunded: " or "unknown: " and why
 //	total                                  replies with the sum of all balances
 //
 // A transfer needs no locks, retries or identifiers. The debit and the call are
@@ -99,6 +99,8 @@ func settle(c *sdk.Context, o sdk.Outcome) error {
 		old, _ := load(c, account)
 		store(c, account, old+amount)
 		reply = "refunded: " + string(o.Body)
+	} else if o.Status == sdk.Lost {
+		reply = "unknown: " + string(o.Body) // only the other bank's books can tell
 	}
 	// It may be too late to reply. Returning that error would undo the refund.
 	_ = c.ReplyTo(sdk.Ticket(ticket), []byte(reply))

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/process"
 	"meridian/internal/registry/request"
 )
 
@@ -73,16 +75,67 @@ func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainReques
 	return respond(response, err)
 }
 
-// RetireGroup refuses unless Drain would call it safe.
+// RetireGroup refuses unless Drain would call it safe or, for a dead group, unless that is down.
 func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.RetireGroupRequest]) (*connect.Response[apiv1.RetireGroupResponse], error) {
-	_, reasons, err := s.keepsGroup(ctx, r.Msg.Group)
-	if err != nil {
+	check := s.checkDrained
+	if r.Msg.Dead {
+		check = s.checkDead
+	}
+	if err := check(ctx, r.Msg.Group); err != nil {
 		return nil, err
 	}
-	if len(reasons) > 0 {
-		return nil, errorf(connect.CodeFailedPrecondition, "group %d is still needed: it waits for %s; run meridian drain %[1]d", r.Msg.Group, strings.Join(reasons, ", and for "))
-	}
 	return command[apiv1.RetireGroupResponse](ctx, s, &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}})
+}
+
+func (s *Server) checkDrained(ctx context.Context, id uint32) error {
+	_, reasons, err := s.keepsGroup(ctx, id)
+	if err != nil || len(reasons) == 0 {
+		return err
+	}
+	return errorf(connect.CodeFailedPrecondition, "group %d is still needed: it waits for %s; run meridian drain %[1]d", id, strings.Join(reasons, ", and for "))
+}
+
+// checkDead refuses a group that could be drained instead, which loses nothing. It also wants each live group
+// to have the table in which this one owns no service. Should this one come back at the last moment, it could
+// otherwise acknowledge an outcome that was sent by a stale route, and be unable to pass it on.
+func (s *Server) checkDead(ctx context.Context, id uint32) error {
+	survey, err := s.survey(ctx, false, queryTimeout)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(survey.Groups, func(g *apiv1.Group) bool { return g.Group == id })
+	switch {
+	case i < 0:
+		return nil // the registry says why
+	case survey.Groups[i].Services > 0:
+		return errorf(connect.CodeFailedPrecondition, "group %d still owns %d services: bring it back, or delete them", id, survey.Groups[i].Services)
+	case !s.staysDown(ctx, survey.Groups[i]):
+		return errorf(connect.CodeFailedPrecondition, "group %d is not down: run meridian drain %[1]d, and retire it without --dead", id)
+	}
+	behind := inParallel(survey.Groups, func(g *apiv1.Group) bool {
+		if g.Group == id || !slices.Contains(survey.Behind, g.Group) {
+			return false
+		}
+		load := s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
+		return load != nil && load.Version < survey.Version
+	})
+	if i := slices.Index(behind, true); i >= 0 {
+		return errorf(connect.CodeFailedPrecondition, "group %d has yet to hear of the latest table: try again, or see meridian status", survey.Groups[i].Group)
+	}
+	return nil
+}
+
+// deadAfter is how long a group is watched before it may be retired as dead. One look is not enough: a gateway
+// may need 2 s to learn the addresses of a group that has just been added.
+const deadAfter = 5 * time.Second
+
+func (s *Server) staysDown(ctx context.Context, g *apiv1.Group) bool {
+	for began := time.Now(); time.Since(began) < deadAfter; {
+		if s.observe(ctx, g).HasQuorum() || !process.Sleep(ctx, electionPoll) {
+			return false
+		}
+	}
+	return true
 }
 
 // keepsGroup returns what has to happen before a group can go without taking a call with it.
@@ -100,6 +153,9 @@ func (s *Server) keepsGroup(ctx context.Context, id uint32) (services uint32, re
 		return 0, nil, nil // the registry says why
 	}
 	group := survey.Groups[i]
+	if group.Services == 0 && !s.observe(ctx, group).HasQuorum() {
+		return 0, []string{fmt.Sprintf("it to answer (if it is gone for good: meridian retire %d --dead)", id)}, nil
+	}
 	if reasons = registryNeeds(survey, group); len(reasons) > 0 {
 		return group.Services, reasons, nil
 	}

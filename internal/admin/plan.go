@@ -13,6 +13,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/balance"
+	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/registry/request"
 )
@@ -37,6 +38,11 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 	q := &request.SurveyQuery{Services: services, Now: s.cfg.Router.Now().UnixNano()}
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Survey{Survey: q}}, survey, timeout); err != nil {
 		return nil, err
+	}
+	for _, g := range survey.Groups {
+		if g.Retired {
+			s.cfg.Router.Retire(grid.GroupID(g.Group))
+		}
 	}
 	survey.Groups = slices.DeleteFunc(survey.Groups, (*apiv1.Group).GetRetired)
 	s.groups.Store(&survey.Groups)

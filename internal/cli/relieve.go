@@ -132,11 +132,19 @@ func (o *ordering) drainSome(ctx context.Context, r *remote, moves []*apiv1.Plac
 }
 
 func retireCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:               "retire GROUP",
-		Short:             "Take a drained group out of the grid, for good",
-		Long:              "Retire is refused until \"meridian drain\" says that it is safe. Afterwards the group's machines may be switched off.",
-		Example:           "  meridian drain 2 && meridian retire 2",
+	var dead bool
+	cmd := &cobra.Command{
+		Use:   "retire GROUP",
+		Short: "Take a drained group, or a dead one, out of the grid for good",
+		Long: `Retire is refused until "meridian drain" says that it is safe. Afterwards the group's
+replicas stop by themselves, and refuse to start again.
+
+A group that is down can't be drained. If it owns no service and won't come back, --dead
+retires it anyway. It may still have held calls between services that had moved off it.
+Each of those is then rejected if it has not run, and otherwise ends with the status
+"lost". None runs twice. If the group can be brought back, do that instead.`,
+		Example: `  meridian drain 2 && meridian retire 2
+  meridian retire 2 --dead`,
 		Args:              arguments("GROUP"),
 		ValidArgsFunction: completeFirst(completeGroups),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
@@ -144,13 +152,15 @@ func retireCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			answer, err := ask(ctx, r, r.api.RetireGroup, &apiv1.RetireGroupRequest{Group: group})
+			answer, err := ask(ctx, r, r.api.RetireGroup, &apiv1.RetireGroupRequest{Group: group, Dead: dead})
 			if err != nil {
 				return err
 			}
-			return r.say(answer, "Group %d is retired. Its replicas may be stopped.", group)
+			return r.say(answer, "Group %d is retired. Take its machines out of service, and out of Prometheus's targets.", group)
 		}),
 	}
+	cmd.Flags().BoolVar(&dead, "dead", false, "the group is down for good, and owns no service")
+	return cmd
 }
 
 func pinCommand() *cobra.Command {

@@ -64,6 +64,7 @@ const (
 	Replied  Status = iota // the body is the reply
 	Rejected               // the call had no effect and never will; the body says why
 	NoReply                // the call ran, and the service let the deadline for its reply pass
+	Lost                   // only between services: the outcome was lost with a dead group, so the call may have had its effect
 )
 
 // Answers to one attempt at a client's call. They leave no record, and name the attempt.

@@ -13,6 +13,7 @@ const (
 	KindForget          // caller to callee: yes, no call of mine will name it
 	KindClientCall      // a ClientCall; it never travels on a stream
 	KindControl         // a control.Message
+	KindInquiry         // caller to callee: settle the calls whose numbers are in Body; Number is my latest call to you
 )
 
 // A Message goes from one service to another.
@@ -73,7 +74,7 @@ func (m *Message) Decode(b []byte) error {
 		m.Method = r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())
-	case KindMayForget, KindForget:
+	case KindMayForget, KindForget, KindInquiry:
 	default:
 		r.Fail()
 	}

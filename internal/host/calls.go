@@ -84,6 +84,8 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
 		return w.onOutcome(s, &m)
+	case grid.KindInquiry:
+		w.onInquiry(s, &m)
 	case grid.KindMayForget:
 		if _, unanswered := s.callees.get(calleeID(m.From)); !unanswered {
 			w.send(&grid.Message{Kind: grid.KindForget, To: m.From, From: s.id, Number: m.Number})
@@ -98,22 +100,22 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 }
 
 func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
-	if m.After != 0 {
-		if c, _ := s.callers.get(callerID(m.From)); c.lastRun < m.After {
-			w.env.Note("early call")
-			s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
-			return 0
-		}
+	c, _ := s.callers.get(callerID(m.From))
+	switch {
+	case c.skippedCalls() && m.Number <= c.lastRun:
+		w.env.Note("late call dropped")
+		return 0
+	case c.lastRun < m.After:
+		w.env.Note("early call")
+		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
+		return 0
 	}
-	askAt := s.clock.Add(w.limits.ForgetAfter.Get())
-	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: askAt})
-	s.sweepBy(askAt)
-	if len(s.early) > 0 {
-		if next, ok := s.early[earlyKey{m.From, m.Number}]; ok {
-			delete(s.early, earlyKey{m.From, m.Number})
-			s.mail.pushFront(next)
-		}
+	if c.lastRun = m.Number; !c.skippedCalls() {
+		c.askAt = s.clock.Add(w.limits.ForgetAfter.Get())
 	}
+	s.callers.put(s, callerID(m.From), c)
+	s.sweepBy(c.askAt)
+	s.releaseEarly(earlyKey{m.From, m.Number})
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
 	used, _ := w.run(s, call, &asker{service: m.From, number: m.Number})
 	return used
@@ -125,6 +127,14 @@ func (s *service) keepEarly(key earlyKey, message []byte) {
 	}
 	s.early[key] = message
 	s.countMail(len(message))
+}
+
+// releaseEarly puts the call that waits for this one, if any does, first in the mailbox.
+func (s *service) releaseEarly(key earlyKey) {
+	if next, ok := s.early[key]; ok {
+		delete(s.early, key)
+		s.mail.pushFront(next)
+	}
 }
 
 func (w *crew) onOutcome(s *service, m *grid.Message) int64 {

@@ -34,6 +34,9 @@ func arrivedSpace(move grid.MoveID) store.SpaceID { return scatter(2<<48 | store
 func deletedSpace(s *service) store.SpaceID {
 	return (3<<48 | store.SpaceID(s.id)).In(s.space.Part())
 }
+func recreatedSpace(id grid.ServiceID, epoch grid.Epoch) store.SpaceID {
+	return scatter(9<<48 | store.SpaceID(uint16(epoch))<<32 | store.SpaceID(id))
+}
 
 // scatter picks a service's part of the store, and with it its crew. The first is kept for the spaces above.
 func scatter(sp store.SpaceID) store.SpaceID {
@@ -97,6 +100,8 @@ func (h *Host) obey(m *control.Message) {
 	switch m := m.Kind.(type) {
 	case *control.Message_Rows:
 		h.onRows(m.Rows)
+	case *control.Message_Retire:
+		h.onRetire(m.Retire)
 	case *control.Message_Module:
 		h.onModule(m.Module)
 	case *control.Message_Begin:

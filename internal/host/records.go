@@ -186,7 +186,7 @@ type (
 	callerID grid.ServiceID
 	caller   struct {
 		lastRun uint64
-		askAt   grid.Time // when to ask whether it may be forgotten
+		askAt   grid.Time // when to ask whether it may be forgotten; see skippedCalls for Never
 	}
 )
 

@@ -135,6 +135,8 @@ func (h *Host) onRow(change *control.Row) {
 		h.depart(r.service)
 	case mine && r.service == nil && r.Epoch == 1:
 		h.create(id, change)
+	case mine && r.service == nil && r.deleted && change.Move == 0:
+		h.recreateDeleted(id, r.Epoch)
 	case mine && r.service == nil:
 		h.takeOver(grid.MoveID(change.Move))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/topology"
 )
 
 const (
@@ -52,10 +53,20 @@ func (n *Node) Health(ctx context.Context) (*control.Health, error) {
 	return health, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, health)
 }
 
-// WaitReady returns when the node is ready, and fails if it ends first.
+// retired reports whether the node has learned that its group has left the grid. It then ends, and stays down.
+func (n *Node) retired() bool {
+	_, err := os.Stat(n.folder.Path(topology.RetiredFile))
+	return err == nil
+}
+
+// WaitReady returns when the node is ready or retired, and fails if it ends first.
 func (n *Node) WaitReady(ctx context.Context) error {
 	for {
-		if !n.Running() {
+		running := n.Running()
+		if n.retired() {
+			return nil
+		}
+		if !running {
 			return fmt.Errorf("not running; %s ends:\n%s", n.LogPath(), n.lastWords())
 		}
 		_, why := n.get(ctx, "/readyz")
@@ -107,7 +118,7 @@ func waitFirst(ctx context.Context, nodes []*Node) error {
 			return fmt.Errorf("node %v: %w", n.ID, err)
 		}
 		for _, other := range nodes {
-			if !other.Running() {
+			if !other.Running() && !other.retired() {
 				n = other
 			}
 		}

@@ -14,7 +14,10 @@ import (
 	"meridian/internal/topology"
 )
 
-var errReplaced = errors.New("this node has been replaced")
+var (
+	errReplaced = errors.New("this node has been replaced")
+	errRetired  = errors.New("this node's group has been retired: it must not be started again")
+)
 
 // A directory knows the newest member for each node: from the configuration, from the certificates of
 // those who connect, from a group's word about itself, and from the registry.
@@ -108,7 +111,10 @@ func (d *directory) Learn(heard ...topology.Member) error {
 }
 
 // Unreachable implements transport.Directory.
-func (d *directory) Unreachable(grid.NodeID) {
+func (d *directory) Unreachable(grid.NodeID) { d.doubt() }
+
+// doubt has the registry asked soon.
+func (d *directory) doubt() {
 	select {
 	case d.doubts <- struct{}{}:
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -26,13 +27,14 @@ const (
 )
 
 // A follower keeps a directory up with the registry's. Nothing waits for it: it matters only for a group
-// that has been added, and for a replacement that hasn't introduced itself.
+// that has been added or retired, and for a replacement that hasn't introduced itself.
 type follower struct {
 	directory *directory
 	network   process.Network
 	replicas  int
 	id        uint64 // of all its questions; an answer that comes late is as good as any
 	answers   chan []byte
+	retired   func() // called if this node's group turns out to be retired
 }
 
 func newFollower(d *directory, network process.Network, replicas int) *follower {
@@ -57,6 +59,7 @@ func (f *follower) take(from grid.NodeID, frame []byte) bool {
 
 func (f *follower) run(ctx context.Context) {
 	source, gap := rand.IntN(f.replicas), minDirectoryGap
+	f.directory.doubt() // ask at once: the group may have been retired while this node was down
 	for last := time.Now(); ; last = time.Now() {
 		doubted := false
 		select {
@@ -85,7 +88,10 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	f.network.Send(grid.NodeID{Group: grid.Registry, Index: replica}, grid.Urgent, grid.AppendExchange(nil, grid.FrameAsk, f.id, question))
 	select {
 	case answer := <-f.answers:
-		members, ok := decodeDirectory(answer)
+		members, retired, ok := decodeDirectory(answer)
+		if slices.Contains(retired, f.directory.self.ID().Group) {
+			f.retired()
+		}
 		if err := f.directory.Learn(members...); err != nil {
 			f.directory.log.Error("can't save the registry's directory", "error", err)
 		}
@@ -97,13 +103,13 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 }
 
 // decodeDirectory leaves out any member that could not be saved, or reached.
-func decodeDirectory(answer []byte) (members []topology.Member, ok bool) {
+func decodeDirectory(answer []byte) (members []topology.Member, retired []grid.GroupID, ok bool) {
 	report, listed := new(control.Report), new(apiv1.DirectoryResponse)
 	if proto.Unmarshal(answer, report) != nil || report.Error != "" {
-		return nil, false
+		return nil, nil, false
 	}
 	if _, err := request.Decode(report.Registry, listed); err != nil {
-		return nil, false
+		return nil, nil, false
 	}
 	for _, r := range listed.Replicas {
 		if group, err := grid.ParseGroup(r.Group); err == nil && r.Index <= math.MaxUint16 && r.Address != "" {
@@ -111,5 +117,10 @@ func decodeDirectory(answer []byte) (members []topology.Member, ok bool) {
 			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1)})
 		}
 	}
-	return members, true
+	for _, g := range listed.Groups {
+		if g.Retired && g.Group < grid.MaxGroups {
+			retired = append(retired, grid.GroupID(g.Group))
+		}
+	}
+	return members, retired, true
 }

@@ -27,7 +27,7 @@ func FuzzDirectory(f *testing.F) {
 		if len(frame) == 0 || !follower.take(grid.NodeID{Group: grid.Registry}, frame) {
 			return // the transport delivers no empty frame
 		}
-		members, _ := decodeDirectory(<-follower.answers)
+		members, _, _ := decodeDirectory(<-follower.answers)
 
 		folder := topology.Folder(t.TempDir())
 		open := func() *directory {

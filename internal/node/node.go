@@ -61,6 +61,9 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 		return err
 	}
 	defer lock.Close()
+	if exists(folder.Path(topology.RetiredFile)) {
+		return errRetired
+	}
 
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -88,7 +91,7 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	} else {
 		err = n.runReplica(ctx, engine)
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) {
+	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errRetired) {
 		return cause
 	}
 	if err == nil {
@@ -97,8 +100,8 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	return err
 }
 
-// connect puts the node on the network. It calls replaced if it turns out to have a successor.
-func (n *node) connect(replaced func(error)) error {
+// connect puts the node on the network. It calls stop if it turns out to have a successor, or a retired group.
+func (n *node) connect(stop func(error)) error {
 	authority, authorityErr := os.ReadFile(n.folder.Path(topology.AuthorityFile))
 	key, keyErr := os.ReadFile(n.folder.Path(topology.KeyFile))
 	if err := errors.Join(authorityErr, keyErr); err != nil {
@@ -119,8 +122,9 @@ func (n *node) connect(replaced func(error)) error {
 		return err
 	}
 	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Node: n, Log: n.log})
-	n.directory.changed, n.directory.replaced = n.transport.Refresh, replaced
+	n.directory.changed, n.directory.replaced = n.transport.Refresh, stop
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
+	n.follower.retired = func() { stop(errors.Join(errRetired, topology.WriteFile(n.folder.Path(topology.RetiredFile), nil))) }
 	n.readCut()
 	n.readClockOffset()
 	n.readFlushDelay()

@@ -57,7 +57,7 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 	case *request.Command_Drain:
 		return nil, r.drain(c, kind.Drain)
 	case *request.Command_RetireGroup:
-		return nil, r.retire(c, kind.RetireGroup.Group)
+		return nil, r.retire(c, kind.RetireGroup)
 	case *request.Command_SetReplica:
 		return nil, r.setReplica(c, kind.SetReplica.Replica)
 	case *request.Command_IssueToken:

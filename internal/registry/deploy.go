@@ -225,7 +225,7 @@ func (r *Registry) compiled(group uint32, hash []byte) bool {
 
 // lacking returns those of the groups that have not compiled a module.
 func (r *Registry) lacking(hash []byte, groups []uint32) []uint32 {
-	return slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return r.compiled(group, hash) })
+	return slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool { return r.compiled(group, hash) || r.group(group).Retired })
 }
 
 // some names the first few of n things.

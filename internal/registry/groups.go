@@ -226,30 +226,6 @@ func (r *Registry) deletedOn(group uint32) (deleted []*record.Service) {
 	return deleted
 }
 
-// retire checks what the registry can know. That no call is left in the group's custody is for the
-// gateway to check, which can ask the groups.
-func (r *Registry) retire(c *request.Command, id uint32) error {
-	if r.group(id).GetRetired() {
-		return nil
-	}
-	g, err := r.member(id)
-	if err != nil {
-		return err
-	}
-	if !g.Draining || g.Services > 0 || len(r.deletedOn(id)) > 0 {
-		return conflict("group %d has not been drained: run meridian drain %d", id, id)
-	}
-	for _, m := range r.moves.Values() {
-		if m.View.Source == id || m.View.Destination == id {
-			return conflict("group %d is part of move %d", id, m.View.Id)
-		}
-	}
-	g.Retired, g.Modules = true, nil
-	r.state.DirectoryVersion++
-	r.audit(c, 0, "retire-group", "%d", id)
-	return nil
-}
-
 func (r *Registry) directory() *apiv1.DirectoryResponse {
 	d := &apiv1.DirectoryResponse{Replicas: r.state.Replicas, Version: r.state.DirectoryVersion}
 	for _, g := range r.state.Groups {

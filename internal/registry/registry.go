@@ -5,7 +5,7 @@
 // Its invariants:
 //
 //   - Each version of the table names exactly one owner for each service. Only commit, in move.go, gives a
-//     service another.
+//     service another; but a deleted one also gets another if its owner is retired while dead (retire.go).
 //   - A service is in at most one move, and is neither upgraded nor deleted meanwhile.
 //   - A move is committed or aborted, never both, and each end that has heard of it hears which.
 //   - A group has compiled a service's module before it owns the service or is sent its state.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -72,6 +73,9 @@ func (c *courier) link(group grid.GroupID) *link {
 func (c *courier) begin(streams []stream.Update) {
 	c.begun, c.links, c.all, c.dirty, c.unlogged = true, [grid.Registry + 1]*link{}, nil, nil, nil
 	for _, u := range streams {
+		if u.Closed {
+			continue
+		}
 		k := c.link(u.Peer)
 		k.slices, k.acked, k.sent, k.queued, k.received = u.Slices, u.Acked, u.Acked, u.Received, u.Received
 	}
@@ -80,6 +84,10 @@ func (c *courier) begin(streams []stream.Update) {
 // update takes what an entry did to the streams.
 func (c *courier) update(updates []stream.Update) {
 	for _, u := range updates {
+		if u.Closed {
+			c.forget(u.Peer)
+			continue
+		}
 		k := c.link(u.Peer)
 		k.slices = append(k.slices, u.Slices...)
 		c.recordProduced(k, len(u.Slices))
@@ -97,6 +105,13 @@ func (c *courier) update(updates []stream.Update) {
 		}
 	}
 	c.sendDirty()
+}
+
+// forget drops the link to a group that has left the grid, with all that waited for it.
+func (c *courier) forget(group grid.GroupID) {
+	gone := func(k *link) bool { return k.group == group }
+	c.links[group], c.all = nil, slices.DeleteFunc(c.all, gone)
+	c.dirty, c.unlogged = slices.DeleteFunc(c.dirty, gone), slices.DeleteFunc(c.unlogged, gone)
 }
 
 func (c *courier) sendDirty() {

@@ -16,6 +16,7 @@ type group struct {
 	// resending on their word would loop.
 	suspect     bool
 	suspectedAt time.Duration
+	retired     bool // it has left the grid: it stays suspect, and is neither asked nor heard
 
 	path   path
 	heard  time.Duration // from the leader, or when the group last had no work
@@ -41,6 +42,16 @@ func (r *Router) group(id grid.GroupID) *group {
 		r.probe(g)
 	}
 	return g
+}
+
+// Retire makes the router ignore a group for good. Should its replicas come back, they would answer from an old
+// table. Services that were last known there are looked up again.
+func (r *Router) Retire(id grid.GroupID) {
+	r.do(func() {
+		g := r.group(id)
+		g.retired = true
+		r.suspect(g)
+	})
 }
 
 func (r *Router) tendGroup(g *group) {

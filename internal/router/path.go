@@ -43,6 +43,9 @@ var probeFrame = []byte{byte(grid.FrameProbe)}
 
 // probe asks every replica, which also makes each announce itself here if it comes to lead.
 func (r *Router) probe(g *group) {
+	if g.retired {
+		return
+	}
 	r.noteProbe(g)
 	r.probeBy(grid.Path{}, g)
 	if g.path.Relayed {

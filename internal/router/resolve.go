@@ -121,7 +121,7 @@ func (r *Router) search(addresses []string, found func(*control.Row), done func(
 				done(s.missing, true)
 				return
 			}
-			hosts := slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry })
+			hosts := slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry || g.retired })
 			r.consult(s, hosts, func(certain bool) { done(s.missing, certain) })
 		})
 	})

@@ -121,6 +121,9 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 	r.do(func() {
 		g := r.group(from.Group)
+		if g.retired {
+			return
+		}
 		switch content := frame[1:]; grid.FrameKind(frame[0]) {
 		case grid.FrameLeader:
 			if hint, err := grid.DecodeLeadership(content); err == nil {

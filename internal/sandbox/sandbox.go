@@ -29,6 +29,7 @@ const (
 	Replied  Status = iota // it ran, and the body is its reply
 	Rejected               // it had no effect, and the body is the reason
 	NoReply                // it ran, and gave no reply before its deadline
+	Lost                   // its outcome was lost with a dead group
 )
 
 // A Message is the input of one handler.

@@ -186,6 +186,10 @@ func (a *audit) checkOutcome(o *outcome) {
 		if o.ending < witness.AfterCalls || known && (!ran || a.answered[o.callee][o.callID]) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
+	case grid.Lost:
+		if !a.excusable(string(o.body)) || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
+			a.broken(1, "%v was told that its outcome was lost, which isn't so", o)
+		}
 	default:
 		if !o.mayExpire {
 			a.broken(1, "%v was told after only %v that its outcome can't be known (status %d)", o, o.waited, o.status)

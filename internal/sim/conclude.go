@@ -89,7 +89,7 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 
 // excusable reports whether the run has given the platform this reason to stop a handler.
 func (s *simulation) excusable(reason string) bool {
-	return s.diskShort && strings.Contains(reason, "disk")
+	return s.diskShort && strings.Contains(reason, "disk") || s.reached["event: dead group retired"] > 0 && strings.Contains(reason, "retired")
 }
 
 func (s *simulation) unreadyReplicas() string {

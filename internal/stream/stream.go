@@ -30,6 +30,7 @@ type Update struct {
 	Acked    uint64  // the peer has taken this many of ours
 	Received uint64  // we have taken this many of the peer's
 	Urgent   bool    // the slices should not wait for more to share their frame
+	Closed   bool    // the peer has left the grid, and both streams have ended
 }
 
 type ends struct {
@@ -40,6 +41,7 @@ type ends struct {
 	bytes    int     // in open and unacked
 	acked    uint64
 	received uint64
+	closed   bool
 	touched  bool
 	urgent   bool
 }
@@ -75,6 +77,9 @@ func (s *Set) Begin(now grid.Time) { s.now = now }
 // Send copies message onto the stream to a group. It never refuses: room is checked where a call begins.
 func (s *Set) Send(to grid.GroupID, message []byte) {
 	e := s.touch(to)
+	if e.closed {
+		return
+	}
 	if s.limits.SliceBytes.Reached(len(e.open)) || s.limits.SliceBytes.Reached(len(message)) {
 		s.closeSlice(e)
 	}
@@ -114,7 +119,7 @@ func (s *Set) closeSlice(e *ends) {
 // Take reports whether the slice with this number is the next from a group, and if so counts it as taken.
 func (s *Set) Take(from grid.GroupID, number uint64) bool {
 	e := s.touch(from)
-	if number != e.received+1 {
+	if e.closed || number != e.received+1 {
 		return false
 	}
 	e.received++
@@ -132,6 +137,16 @@ func (s *Set) Ack(from grid.GroupID, number uint64) {
 	}
 }
 
+// Close ends both streams shared with a group, for good, and returns the slices that it has not acknowledged.
+// They then count as acknowledged, so that nobody waits for them. Nothing more is sent to the group, or taken.
+func (s *Set) Close(peer grid.GroupID) []Slice {
+	e := s.touch(peer)
+	s.closeSlice(e)
+	unacked := e.unacked
+	*e = ends{peer: peer, acked: e.acked + uint64(len(unacked)), received: e.received, closed: true, touched: true}
+	return unacked
+}
+
 // End finishes an entry, and returns what it did.
 func (s *Set) End() []Update {
 	updates := make([]Update, len(s.touched))
@@ -145,7 +160,7 @@ func (s *Set) End() []Update {
 }
 
 func (e *ends) update(newest int) Update {
-	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received, Urgent: e.urgent}
+	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received, Urgent: e.urgent, Closed: e.closed}
 }
 
 // All describes every stream, between entries, with every slice that has not been acknowledged.
@@ -198,7 +213,7 @@ func (s *Set) Save() (parts [][]byte) {
 	all := s.All()
 	parts = append(parts, wire.Uint(nil, len(all)))
 	for _, u := range all {
-		parts = append(parts, wire.Uint(wire.Uint(wire.Uint(wire.Uint(nil, u.Peer), u.Acked), u.Received), len(u.Slices)))
+		parts = append(parts, wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(nil, u.Peer), u.Acked), u.Received), u.Closed), len(u.Slices)))
 		for _, slice := range u.Slices {
 			parts = append(parts, wire.Uint(wire.Uint(nil, slice.At), len(slice.Data)), slice.Data)
 		}
@@ -214,7 +229,7 @@ func (s *Set) Load(r *wire.Reader) {
 			r.Fail()
 			return
 		}
-		e := &ends{peer: grid.GroupID(peer), acked: r.Uint(), received: r.Uint()}
+		e := &ends{peer: grid.GroupID(peer), acked: r.Uint(), received: r.Uint(), closed: r.Bool()}
 		for range r.Count() {
 			slice := Slice{At: grid.Time(r.Uint()), Data: slices.Clone(r.Bytes())}
 			e.unacked = append(e.unacked, slice)

@@ -29,11 +29,13 @@ const (
 	PeersFile = "peers.json"
 	// AdmittedFile says that the group has accepted this replacement in place of its predecessor.
 	AdmittedFile = "admitted"
-	LockFile     = "lock"
-	CutFile      = "cut.json"   // the links that a local grid has cut
-	ClockFile    = "clock.json" // how wrong a local grid has made the node's clock
-	FlushFile    = "flush.json" // how much a local grid has slowed the node's disk
-	LogFile      = "node.log"   // where a local grid keeps the node's output
+	// RetiredFile says that the replica's group has left the grid, so that it never starts again.
+	RetiredFile = "retired"
+	LockFile    = "lock"
+	CutFile     = "cut.json"   // the links that a local grid has cut
+	ClockFile   = "clock.json" // how wrong a local grid has made the node's clock
+	FlushFile   = "flush.json" // how much a local grid has slowed the node's disk
+	LogFile     = "node.log"   // where a local grid keeps the node's output
 )
 
 // Path returns the path of a file in the folder. An absolute name stands for itself.

@@ -151,7 +151,7 @@ type GridClient interface {
 	AddGroup(context.Context, *connect.Request[v1.AddGroupRequest]) (*connect.Response[v1.AddGroupResponse], error)
 	// Drain marks a group as taking no more services, and says what is left on it. Role: operate.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
-	// RetireGroup takes a drained group out of the grid for good. Role: operate.
+	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
 	RetireGroup(context.Context, *connect.Request[v1.RetireGroupRequest]) (*connect.Response[v1.RetireGroupResponse], error)
 	// SetReplica records that a replica has a new machine. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
@@ -622,7 +622,7 @@ type GridHandler interface {
 	AddGroup(context.Context, *connect.Request[v1.AddGroupRequest]) (*connect.Response[v1.AddGroupResponse], error)
 	// Drain marks a group as taking no more services, and says what is left on it. Role: operate.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
-	// RetireGroup takes a drained group out of the grid for good. Role: operate.
+	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
 	RetireGroup(context.Context, *connect.Request[v1.RetireGroupRequest]) (*connect.Response[v1.RetireGroupResponse], error)
 	// SetReplica records that a replica has a new machine. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)

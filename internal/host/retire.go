@@ -1,0 +1,117 @@
+package host
+
+import (
+	"maps"
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/wire"
+)
+
+// A group that is retired while it is dead may take messages with it: those that it had acknowledged and not yet
+// passed on. Nobody knows which they were. Nor can the calls on the streams to it simply be sent elsewhere, because
+// it may have forwarded them just before it died, and they would run twice.
+//
+// So no call is sent again. Instead every service sends an inquiry to each callee that owes it an outcome, and
+// the callee, which knows the last call that it ran from that caller, settles each call:
+//
+//	it has not run                  Rejected, and the callee will drop it if it still arrives
+//	it has run, and was deferred    nothing: the reply is still to come
+//	it has run, and was answered    Lost, which the caller ignores if the real outcome has reached it
+//
+// An inquiry follows the calls that it names on the same stream, and its answers follow their outcomes. So a call
+// that the dead group never touched ends as it would have, unless one of its ends is moving just then.
+
+const (
+	reasonNeverRan    = "the call was lost with a group that was retired while it was down"
+	reasonOutcomeLost = "the outcome was lost with a group that was retired while it was down"
+)
+
+// onRetire comes after the rows that leave the retired group without services, so nothing is routed to it again.
+func (h *Host) onRetire(m *control.Retire) {
+	for _, slice := range h.env.Streams.Close(grid.GroupID(m.Group)) {
+		for r := wire.Read(slice.Data); r.More(); {
+			// Unlike a call, an outcome may safely arrive twice.
+			if message := r.Bytes(); len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
+				h.Deliver(slices.Clone(message))
+			}
+		}
+	}
+	if !m.Dead {
+		return
+	}
+	h.env.Note("dead group retired")
+	for s := range h.services {
+		// The calls that these wait for were lost with their callers, who can't inquire.
+		s.dropEarly(func(key earlyKey) bool {
+			_, lost := slices.BinarySearch(m.LostServices, uint32(key.from))
+			return lost
+		})
+		s.crew.inquire(s)
+		h.merge(s.crew)
+	}
+}
+
+// inquire changes nothing in the service, which may be frozen.
+func (w *crew) inquire(s *service) {
+	unanswered := map[grid.ServiceID][]callNumber{}
+	for number, p := range s.pending.rows.all {
+		unanswered[p.callee] = append(unanswered[p.callee], number)
+	}
+	for _, to := range slices.Sorted(maps.Keys(unanswered)) {
+		var numbers []byte
+		for _, number := range slices.Sorted(slices.Values(unanswered[to])) {
+			numbers = wire.Uint(numbers, number)
+		}
+		c, _ := s.callees.get(calleeID(to))
+		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: c.last, Body: numbers})
+	}
+}
+
+// onInquiry settles the calls that an inquiry names, and lets the caller's later calls run.
+func (w *crew) onInquiry(s *service, m *grid.Message) {
+	deferred := map[uint64]bool{}
+	for _, t := range s.tickets.rows.all {
+		if t.service == m.From {
+			deferred[t.number] = true
+		}
+	}
+	c, _ := s.callers.get(callerID(m.From))
+	for r := wire.Read(m.Body); r.More(); {
+		switch to := (&asker{service: m.From, number: r.Uint()}); {
+		case deferred[to.number]:
+		case to.number > c.lastRun && !s.deleted: // a deleted service's records may have been lost too
+			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
+		default:
+			w.conclude(s, to, grid.Lost, []byte(reasonOutcomeLost))
+		}
+	}
+	if m.Number <= c.lastRun {
+		return
+	}
+	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: grid.Never})
+	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
+	s.releaseEarly(earlyKey{m.From, m.Number})
+}
+
+// skippedCalls reports whether an inquiry has rejected calls of this caller that had not arrived. The record is
+// then kept for ever, since such a call may be waiting in a third group, for any length of time.
+func (c caller) skippedCalls() bool { return c.askAt == grid.Never }
+
+func (s *service) dropEarly(drop func(earlyKey) bool) {
+	for key, message := range s.early {
+		if drop(key) {
+			s.countMail(-len(message))
+			delete(s.early, key)
+		}
+	}
+}
+
+// recreateDeleted stands in for a deleted service whose owner was retired while it was dead, so that calls to it
+// are still rejected. It has none of the old one's records.
+func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
+	s := h.newService(id, recreatedSpace(id, epoch))
+	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true}
+	h.adopt(s)
+}

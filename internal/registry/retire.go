@@ -1,0 +1,96 @@
+package registry
+
+import (
+	"slices"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/record"
+	"meridian/internal/registry/request"
+)
+
+// retire takes a group out of the grid, and has every other group close its streams to it.
+//
+// It checks what the registry can know. The gateway, which can ask the groups, checks the rest: that a live group
+// has no call left in its custody, or that a dead one is really down. host/retire.go says what becomes of the
+// calls that a dead one held.
+func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error {
+	if r.group(q.Group).GetRetired() {
+		return nil
+	}
+	g, err := r.member(q.Group)
+	if err != nil {
+		return err
+	}
+	notice := &control.Retire{Group: g.Id, Dead: q.Dead}
+	if q.Dead {
+		notice.LostServices, err = r.abandon(g)
+	} else {
+		err = r.checkDrained(g)
+	}
+	if err != nil {
+		return err
+	}
+	g.Retired, g.Draining, g.Modules, g.MissedFrom = true, true, nil, 0
+	r.env.Streams.Close(grid.GroupID(g.Id))
+	for _, other := range r.state.Groups {
+		if !other.Retired {
+			r.sendMissedRows(other)
+			r.tell(other.Id, &control.Message{Kind: &control.Message_Retire{Retire: notice}})
+		}
+	}
+	r.state.DirectoryVersion++
+	if q.Dead {
+		r.audit(c, 0, "retire-dead-group", "%d", g.Id)
+	} else {
+		r.audit(c, 0, "retire-group", "%d", g.Id)
+	}
+	return nil
+}
+
+func (r *Registry) checkDrained(g *record.Group) error {
+	if !g.Draining || g.Services > 0 || len(r.deletedOn(g.Id)) > 0 {
+		return conflict("group %d has not been drained: run meridian drain %[1]d", g.Id)
+	}
+	if moves := r.movesOfGroup(g.Id); len(moves) > 0 {
+		return conflict("group %d is part of move %d", g.Id, moves[0].View.Id)
+	}
+	return nil
+}
+
+func (r *Registry) movesOfGroup(id uint32) []*record.Move {
+	return slices.DeleteFunc(r.moves.Values(), func(m *record.Move) bool { return m.View.Source != id && m.View.Destination != id })
+}
+
+// abandon does without a dead group what draining it would have done. It ends the group's moves, and gives its
+// deleted services another owner, which starts them afresh. It returns their ids, in order. After an error
+// nothing has changed.
+func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
+	deleted := r.deletedOn(g.Id)
+	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
+	switch {
+	case g.Services > 0:
+		return nil, conflict("group %d still owns %d services: bring it back, or delete them", g.Id, g.Services)
+	case len(deleted) > 0 && len(heirs) == 0:
+		return nil, conflict("no other group could reject the calls to the deleted services of group %d", g.Id)
+	}
+	// A move that was committed away from the group needs nothing more of it, and ends by itself.
+	for _, m := range r.movesOfGroup(g.Id) {
+		if undecided(m) {
+			r.abort(m, "group %d was retired", g.Id)
+		} else if m.View.Destination == g.Id {
+			r.settled(g.Id, &control.Settled{Move: m.View.Id, Everyone: true}) // so that its source frees the copy
+		}
+	}
+	if len(deleted) > 0 {
+		r.state.Version++
+	}
+	for _, s := range deleted {
+		s.Owner = heirs[0].Id
+		s.Epoch++
+		r.publish(s, g.Id)
+		lost = append(lost, s.Id)
+	}
+	return lost, nil
+}

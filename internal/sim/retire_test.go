@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/registry/request"
+	"meridian/internal/sim/witness"
+)
+
+// retireDead retires the last group, which a story has killed or cut off, and returns it.
+func (s *simulation) retireDead() *group {
+	g, done := s.groups[len(s.groups)-1], false
+	retire := &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true}
+	s.command(&request.Command{Kind: &request.Command_RetireGroup{RetireGroup: retire}}, nil, func(err error) {
+		s.must("retire")(err)
+		done = true
+	})
+	s.await(patience, func() string { return unless(done, "the group is not retired") })
+	s.expectEvent("dead group retired")
+	return g
+}
+
+// comeBackAndGo lets a retired group say all that it has to, and then leaves it out of the story.
+func (s *simulation) comeBackAndGo(g *group) {
+	s.restart(g.members)
+	s.pass(10 * time.Second)
+	s.expect(g.leader() != nil, "the retired group has not come back")
+	s.killGroup(g)
+	s.groups = s.groups[:len(s.groups)-1]
+}
+
+func (s *simulation) killGroup(g *group) {
+	for _, m := range g.members {
+		m.kill()
+	}
+}
+
+// relayAndWait is a task that replies once its n calls have their outcomes.
+func relayAndWait(callee *service, n int) witness.Task {
+	task := relay(callee, n)
+	task.Ending = witness.AfterCalls
+	return task
+}
+
+func (s *simulation) heard(c *service, status grid.Status) (n int) {
+	for _, line := range c.diary {
+		if line.Deed == witness.Heard && grid.Status(line.Detail) == status {
+			n++
+		}
+	}
+	return n
+}
+
+// The source of a move dies with calls to the frozen service, and outcomes for it, in its custody.
+func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
+	story(t, calm(3, 3), func(s *simulation) {
+		services := s.deployOn(0, 2)
+		peer, mover := services[0], services[1]
+		stopIn, stopOut := s.keepCalling(peer, 2*time.Millisecond, relay(mover, 2)), s.keepCalling(mover, 2*time.Millisecond, relay(peer, 2))
+		s.pass(200 * time.Millisecond)
+		id, thaw := s.freeze(mover, 1)
+		s.pass(200 * time.Millisecond)
+		s.killGroup(s.groups[2])
+		thaw()
+		s.expectDone(id)
+		s.pass(time.Second)
+		blocked := s.loadOf(s.groups[1]).GetWaiting()
+		s.expect(blocked > 0, "no later call waits for those that the dead group holds")
+
+		g := s.retireDead()
+		s.pass(time.Second)
+		stopIn()
+		stopOut()
+		s.awaitCalls()
+		s.comeBackAndGo(g)
+		s.readDiaries()
+		s.expect(s.heard(peer, grid.Rejected) > 0, "no call was rejected")
+		s.expect(s.heard(mover, grid.Lost) > 0, "no outcome was lost")
+	})
+}
+
+// The old owner forwards calls, but its acknowledgements are lost. The caller's group must not send them again.
+func TestCallsThatADeadGroupHadForwardedDoNotRunTwice(t *testing.T) {
+	story(t, calm(3, 3), func(s *simulation) {
+		services := s.deployOn(0, 2)
+		caller, mover := services[0], services[1]
+		s.outcomeOf(s.ask(caller, relayAndWait(mover, 1)))
+		hearRegistry, hearAcks := s.cutLinks(grid.Registry, 0), s.cutLinks(2, 0)
+		s.move(mover, 1)
+		s.ask(caller, relay(mover, 5))
+		s.expectEvent("forwarded")
+		s.pass(time.Second)
+		s.killGroup(s.groups[2])
+		hearRegistry()
+		hearAcks()
+		s.comeBackAndGo(s.retireDead())
+		s.readDiaries()
+		s.expect(s.heard(caller, grid.Replied) == 6, "%d of 6 calls have their replies", s.heard(caller, grid.Replied))
+	})
+}
+
+func TestCallsToTheDeletedServicesOfADeadGroupEnd(t *testing.T) {
+	story(t, calm(3, 3), func(s *simulation) {
+		services := s.deployOn(0, 2)
+		caller, lost := services[0], services[1]
+		s.outcomeOf(s.ask(caller, relayAndWait(lost, 1)))
+		s.killGroup(s.groups[2])
+		s.ask(caller, relay(lost, 3))
+		s.delete(lost)
+		s.pass(time.Second)
+		g := s.retireDead()
+		s.outcomeOf(s.ask(caller, relay(lost, 2)))
+		s.expect(s.outcomeOf(s.ask(lost, witness.Task{})).status == grid.Rejected, "a client's call was not rejected")
+		s.comeBackAndGo(g)
+		s.readDiaries()
+		s.expect(s.heard(caller, grid.Lost) == 3 && s.heard(caller, grid.Rejected) == 2,
+			"%d calls were lost and %d rejected", s.heard(caller, grid.Lost), s.heard(caller, grid.Rejected))
+	})
+}
