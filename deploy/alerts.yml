@@ -43,7 +43,7 @@ groups:
       # The registry aborts such a move 18 s after it is first reported, so one sample is enough, and is remembered.
       # For the same reason, don't scrape the gateways less often than every 15 s.
       - alert: MeridianMoveStuck
-        expr: max by (group) (max_over_time(meridian_grid_group_problem{problem="move_stalled"}[2m])) == 1
+        expr: max by (group) (max_over_time(meridian_grid_group_problem{problem="move_stalled"}[1m])) == 1
         labels: {severity: page}
         annotations:
           summary: "A move to or from group {{ $labels.group }} has stopped advancing"
