@@ -106,10 +106,9 @@ type Move struct {
 	AbortReason    string                 `protobuf:"bytes,13,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
 	Paused         bool                   `protobuf:"varint,14,opt,name=paused,proto3" json:"paused,omitempty"`
 	RateLimit      int64                  `protobuf:"varint,15,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"` // in bytes a second; 0 is the replicas' default
-	Slowdown       uint32                 `protobuf:"varint,16,opt,name=slowdown,proto3" json:"slowdown,omitempty"`                    // steps by which the service has been slowed, so that the copy can catch up
 	Receipt        *Receipt               `protobuf:"bytes,17,opt,name=receipt,proto3" json:"receipt,omitempty"`                       // from the commit on
 	Sequence       uint64                 `protobuf:"varint,18,opt,name=sequence,proto3" json:"sequence,omitempty"`                    // of its latest change: see ListMovesRequest.changed_since
-	Slowed         bool                   `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"`                        // slowdown has been above zero at some time
+	Slowed         bool                   `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"`                        // the service wrote faster than its writes could be sent, and has had to wait
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -245,13 +244,6 @@ func (x *Move) GetPaused() bool {
 func (x *Move) GetRateLimit() int64 {
 	if x != nil {
 		return x.RateLimit
-	}
-	return 0
-}
-
-func (x *Move) GetSlowdown() uint32 {
-	if x != nil {
-		return x.Slowdown
 	}
 	return 0
 }
@@ -2121,7 +2113,7 @@ var File_api_v1_moves_proto protoreflect.FileDescriptor
 
 const file_api_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\x04\n" +
+	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x04\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x18\n" +
@@ -2140,11 +2132,10 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\fabort_reason\x18\r \x01(\tR\vabortReason\x12\x16\n" +
 	"\x06paused\x18\x0e \x01(\bR\x06paused\x12\x1d\n" +
 	"\n" +
-	"rate_limit\x18\x0f \x01(\x03R\trateLimit\x12\x1a\n" +
-	"\bslowdown\x18\x10 \x01(\rR\bslowdown\x12.\n" +
+	"rate_limit\x18\x0f \x01(\x03R\trateLimit\x12.\n" +
 	"\areceipt\x18\x11 \x01(\v2\x14.meridian.v1.ReceiptR\areceipt\x12\x1a\n" +
 	"\bsequence\x18\x12 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06slowed\x182 \x01(\bR\x06slowed\"\\\n" +
+	"\x06slowed\x182 \x01(\bR\x06slowedJ\x04\b\x10\x10\x11\"\\\n" +
 	"\x04Step\x12(\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x12.meridian.v1.PhaseR\x05phase\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xfe\x01\n" +

@@ -83,7 +83,7 @@ func (s *Server) relieve(ctx context.Context, overloaded []uint32, lastOrder uin
 	}
 	order := &request.Order{Request: &apiv1.OrderRequest{Moves: placements(plan)}, AutopilotAfter: &lastOrder}
 	for _, m := range plan.Moves {
-		order.Sizes = append(order.Sizes, &request.Size{Service: land.ids[m.Address], Bytes: m.Bytes})
+		order.Sizes = append(order.Sizes, &request.Size{Service: land.ids[m.Address], Bytes: m.Bytes, Load: m.Busy})
 	}
 	response := new(apiv1.OrderResponse)
 	if err := s.submit(ctx, &request.Command{Kind: &request.Command_Order{Order: order}}, response, commandTimeout); err != nil {

@@ -116,7 +116,7 @@ func moveNotes(m *apiv1.Move) (notes phrases) {
 	notes.addIf(m.BytesPerSecond > 0, "%s/s", sizeText(m.BytesPerSecond))
 	notes.addIf(m.TimeLeft != nil, "%s left", durationText(m.TimeLeft.AsDuration()))
 	notes.addIf(m.RateLimit > 0, "held to %s/s", sizeText(m.RateLimit))
-	notes.addIf(m.Slowdown > 0, "service slowed by %s", counted(int(m.Slowdown), "step"))
+	notes.addIf(m.Slowed, "its service is slowed")
 	notes.addIf(m.WaitingFor != "" && m.TimeLeft == nil, "waiting for %s", m.WaitingFor)
 	return notes
 }

@@ -85,6 +85,13 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns t-u.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
+// Relief is what moving a service is worth for each byte that has to be copied. The load is the share of a core
+// that it uses. Even an idle service counts for a little, so that among such the smallest comes first.
+func Relief(load float64, bytes int64) float64 {
+	const idleLoad = 0.001
+	return (load + idleLoad) / float64(bytes+1)
+}
+
 // Majority is the size of a quorum in a group of n replicas.
 func Majority(n int) int { return n/2 + 1 }
 

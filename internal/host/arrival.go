@@ -1,13 +1,16 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
+	"slices"
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
-	"meridian/internal/wire"
 )
 
 // ErrMissedCopy means that the group has taken over a service of which this replica has no good copy.
@@ -16,23 +19,56 @@ var ErrMissedCopy = errors.New("this replica missed the copy of a service that h
 
 // An arrival is the destination's side of a move.
 //
-// Each replica fetches its copy by itself, so what the group does must never depend on the copy: it acts
-// only on facts that the leader has put in the log. A replica whose copy is missing, or doesn't match the
+// Each replica fetches and verifies its copy by itself, so what the group does must never depend on the copy: it
+// acts only on facts that the leader has put in the log. A replica whose copy is missing, or doesn't match the
 // source's digest, is hollow. It goes through the same steps, is not counted, and stops at the commit.
+//
+// The source's writes are applied blind: each batch says what it adds to the sum, so no old value is read. The sum
+// is therefore only a claim, until the replica has read its whole copy back, in the background, from one of its
+// checkpoints. No replica goes past the seal before it has.
 type arrival struct {
 	move           grid.MoveID
 	source         grid.GroupID
 	bytes          int64
 	bytesPerSecond int64
+	load           float64
 	paused         bool
-	copied         bool
-	sealed         bool
-	checkedAt      uint64 // the index at which digests were compared, until enough replicas are past it
+	inRounds       bool
+	stage          arrivalStage
+	mirrored       uint64 // the source's index after which its writes come as Changes
+	through        uint64 // and up to which they have come
 
 	// These are this replica's own.
 	service *service
-	missing bool // it has no copy
-	hollow  bool // that, or the copy didn't match the last digest
+	copy    copyState
+	newest  uint64 // the highest index of the source from which the copy has anything
+}
+
+type arrivalStage uint8
+
+const (
+	expecting      arrivalStage = iota // the replicas are fetching rounds, if there are to be any
+	awaitingMirror                     // the source has been told that little is left
+	finishingCopy                      // the replicas are bringing their copies up to the mirror's start
+	verifying                          // the source's writes are being applied, and the replicas verify their copies
+	awaitingSeal                       // enough of them have
+	sealed                             // the registry has been told that the move is prepared
+)
+
+type copyState uint8
+
+const (
+	copyUnverified copyState = iota
+	copyVerified
+	copyWrong   // it doesn't match the source's digest
+	copyMissing // the replica could not fetch it
+)
+
+func (a *arrival) hollow() bool { return a.copy >= copyWrong }
+
+// verifiable reports whether the copy should now add up to the service's sum, and has yet to be seen to.
+func (a *arrival) verifiable() bool {
+	return a.stage >= verifying && a.copy == copyUnverified && a.through >= a.newest
 }
 
 func (h *Host) onExpect(m *control.Expect) {
@@ -49,18 +85,19 @@ func (h *Host) onExpect(m *control.Expect) {
 	}
 	h.env.Note("destination expecting")
 	a := &arrival{
-		move: move, source: grid.GroupID(m.Source), bytes: m.Bytes, bytesPerSecond: m.BytesPerSecond,
+		move: move, source: grid.GroupID(m.Source), bytes: m.Bytes, bytesPerSecond: m.BytesPerSecond, load: m.Load, inRounds: m.InRounds,
 		service: h.newService(grid.ServiceID(m.Service), arrivedSpace(move)),
 	}
 	h.arrivals[move], h.choresChanged = a, true
-	if m.Small {
-		a.copied = true
-		h.tellReady(a, false)
+	if !m.InRounds {
+		h.reach(a, awaitingMirror, control.Ready_NEAR)
 	}
 }
 
-func (h *Host) tellReady(a *arrival, checked bool) {
-	h.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Checked: checked}}})
+// reach enters a stage, and tells the source.
+func (h *Host) reach(a *arrival, stage arrivalStage, word control.Ready_Stage) {
+	a.stage, h.choresChanged = stage, true
+	h.env.Tell(a.source, &control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: uint64(a.move), Stage: word}}})
 }
 
 func (h *Host) paceArrival(m *control.Pace) {
@@ -69,27 +106,37 @@ func (h *Host) paceArrival(m *control.Pace) {
 	}
 }
 
+// arrivalsAt yields the arrivals of these moves that are at a stage.
+func (h *Host) arrivalsAt(stage arrivalStage, moves []uint64) iter.Seq[*arrival] {
+	return func(yield func(*arrival) bool) {
+		for _, move := range moves {
+			if a := h.arrivals[grid.MoveID(move)]; a != nil && a.stage == stage && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
 // advanceArrivals acts on what the leader has heard from the replicas.
 func (h *Host) advanceArrivals(facts *control.Facts) {
 	for _, p := range facts.Copying {
-		if a := h.arrivals[grid.MoveID(p.Move)]; a != nil && !a.copied {
+		if a := h.arrivals[grid.MoveID(p.Move)]; a != nil && a.stage <= verifying {
 			h.tellRegistry(&control.Message{Kind: &control.Message_Progress{Progress: p}})
 		}
 	}
-	for _, move := range facts.Copied {
-		if a := h.arrivals[grid.MoveID(move)]; a != nil && !a.copied {
-			h.openCopy(a)
-			h.tellReady(a, false)
-		}
+	for a := range h.arrivalsAt(expecting, facts.Near) {
+		h.reach(a, awaitingMirror, control.Ready_NEAR)
+	}
+	for a := range h.arrivalsAt(finishingCopy, facts.Copied) {
+		h.env.Note("destination copied")
+		h.openCopy(a)
+		h.reach(a, verifying, control.Ready_COPIED)
+	}
+	for a := range h.arrivalsAt(verifying, facts.Verified) {
+		h.reach(a, awaitingSeal, control.Ready_VERIFIED)
 	}
 	if facts.Applied == 0 {
 		return
-	}
-	for _, move := range inOrder(h.arrivals) {
-		if a := h.arrivals[move]; a.checkedAt != 0 && a.checkedAt <= facts.Applied {
-			a.checkedAt, h.choresChanged = 0, true
-			h.tellReady(a, true)
-		}
 	}
 	for _, move := range inOrder(h.settling) {
 		if h.settling[move] <= facts.Applied {
@@ -100,79 +147,131 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 	}
 }
 
+func sumOf(seal *control.Seal) store.Sum {
+	return store.Sum{Digest: seal.GetDigest(), Bytes: seal.GetBytes(), Keys: seal.GetKeys()}
+}
+
+func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
+	a := h.arrivals[grid.MoveID(m.Move)]
+	if a == nil || a.source != from || a.stage != awaitingMirror {
+		return
+	}
+	a.stage, a.mirrored, a.service.sum, h.choresChanged = finishingCopy, m.Start.GetSourceIndex(), sumOf(m.Start), true
+	if m.NoCopy {
+		a.stage, a.newest = verifying, a.mirrored
+	}
+}
+
 // openCopy takes this replica's copy from the disk. Its records are read now, and kept up with each batch
 // of changes, so that nothing is left to load during the freeze.
 func (h *Host) openCopy(a *arrival) {
-	h.env.Note("destination copied")
-	a.copied, h.choresChanged = true, true
 	progress, err := h.env.Store.Arrived(a.service.space)
 	switch {
 	case err != nil:
 		h.env.Fail(err)
 	case !progress.Done:
 		h.env.Note("hollow: no copy")
-		a.missing, a.hollow = true, true
+		a.copy = copyMissing
 	default:
-		a.service.sum = progress.Sum
+		a.newest = progress.Newest
 		a.service.loadRecords()
 	}
 }
 
 func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	a := h.arrivals[grid.MoveID(m.Move)]
-	if a == nil || a.source != from || !a.copied {
+	if a == nil || a.source != from || a.stage < verifying || a.stage == sealed {
 		return
 	}
-	if !a.missing {
-		a.service.applyChanges(m.Pairs)
+	s := a.service
+	if a.copy != copyMissing {
+		s.applyChanges(m.Pairs)
 	}
-	if m.Check != nil {
-		h.compare(a, m.Check)
-		if a.checkedAt == 0 { // or slow replicas would never be past the last of the repeated checks
-			a.checkedAt, h.choresChanged = h.env.Index, true
-		}
-	}
+	s.sum, a.through = s.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
 	if m.Seal != nil {
-		h.env.Note("destination sealed")
-		h.compare(a, m.Seal)
-		a.sealed = true
-		h.choresChanged = h.choresChanged || a.hollow
-		prepared := &control.Prepared{Move: m.Move, Seal: m.Seal, DestinationIndex: h.env.Index}
-		h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
+		h.seal(a, m.Seal)
+	}
+	if a.verifiable() && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
+		h.judge(a, s.readSum(s.sum.Bytes) == s.sum) // this little isn't worth a checkpoint
 	}
 }
 
-// applyChanges also leaves the keys that the service is using in the cache, ready for its first calls.
+// applyChanges also leaves the keys that the service is writing in the cache, ready for its first calls.
+// Malformed changes are skipped, and the copy then fails its verification.
 func (s *service) applyChanges(pairs []byte) {
 	st := s.crew.store
-	for r := wire.Read(pairs); r.More(); {
-		key, present, value := r.Bytes(), r.Bool(), r.Bytes()
-		if len(key) == 0 {
-			return
-		}
+	_ = store.EachChange(pairs, func(key, value []byte, present bool) error {
 		if present {
-			s.sum = s.sum.Plus(st.Put(s.space, key, value))
+			st.Set(s.space, key, value)
 		} else {
-			s.sum = s.sum.Plus(st.Delete(s.space, key))
+			st.Unset(s.space, key)
 		}
-		if key[0] >= tagCallee {
+		if len(key) > 0 && key[0] >= tagCallee {
 			var sum store.Sum
 			if present {
 				sum = store.SumOf(key, value)
 			}
 			s.restore(key, value, sum)
 		}
-	}
+		return nil
+	})
 }
 
-// compare checks the copy. One that was fetched late may be ahead of the first check, and match a later one.
-func (h *Host) compare(a *arrival, want *control.Seal) {
-	hollow := a.missing || a.service.sum != store.Sum{Digest: want.Digest, Bytes: want.Bytes, Keys: want.Keys}
-	if hollow && !a.hollow {
-		h.env.Note("hollow: wrong digest")
+// readSum adds up the space, but stops once it has more than maxBytes.
+func (s *service) readSum(maxBytes int64) (sum store.Sum) {
+	s.crew.store.Scan(s.space, nil, nil, func(key, value []byte) bool {
+		sum = sum.Plus(store.SumOf(key, value))
+		return sum.Bytes <= maxBytes
+	})
+	return sum
+}
+
+func (h *Host) seal(a *arrival, seal *control.Seal) {
+	h.env.Note("destination sealed")
+	a.stage, a.through = sealed, math.MaxUint64 // the source writes nothing more
+	if a.service.sum != sumOf(seal) {
+		h.judge(a, false)
 	}
-	if hollow != a.hollow {
-		a.hollow, h.choresChanged = hollow, true
+	h.choresChanged = h.choresChanged || a.copy != copyVerified
+	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: h.env.Index}
+	h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
+}
+
+// judge records whether the copy matches the source's digest.
+func (h *Host) judge(a *arrival, matches bool) {
+	switch {
+	case a.hollow():
+	case matches:
+		a.copy = copyVerified
+	default:
+		h.env.Note("hollow: wrong digest")
+		a.copy = copyWrong
+	}
+	h.choresChanged = true
+}
+
+// A Claim is the sum that a copy should have after the last entry.
+type Claim struct {
+	Move  grid.MoveID
+	Space store.SpaceID
+	Sum   store.Sum
+}
+
+// Claims returns those that the replica has yet to verify, by reading a checkpoint of the present state.
+func (h *Host) Claims() (claims []Claim) {
+	for move, a := range h.arrivals {
+		if a.verifiable() {
+			claims = append(claims, Claim{move, a.service.space, a.service.sum})
+		}
+	}
+	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Compare(a.Move, b.Move) })
+	return claims
+}
+
+// Verified says, between entries, whether a claim was true.
+func (h *Host) Verified(move grid.MoveID, matches bool) {
+	if a := h.arrivals[move]; a != nil {
+		h.judge(a, matches)
 	}
 }
 
@@ -182,7 +281,7 @@ func (h *Host) takeOver(move grid.MoveID) {
 	if a == nil {
 		panic("host: the registry committed a move that was not expected")
 	}
-	if a.hollow {
+	if a.copy != copyVerified {
 		h.env.Fail(ErrMissedCopy)
 		return
 	}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/sha256"
+	"maps"
 	"slices"
 
 	"meridian/internal/grid"
@@ -14,14 +15,19 @@ type Chores struct {
 	Compile [][sha256.Size]byte
 	Copies  []Copy
 	Offers  map[grid.MoveID]Offer
+	// Checks lists the moves of whose copies the group is waiting to hear that they have been verified.
+	Checks []Check
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when the replicas have applied them.
 	Reached []uint64
 	// Hollow is set while this replica lacks a copy that the group counts on.
 	Hollow bool
-	// Unprepared is set while that copy is of a move that the group has told the registry is prepared.
+	// Unprepared is set while the group has told the registry that a move is prepared, and this replica has no
+	// verified copy of it.
 	Unprepared bool
+	// Unverified is set while that is only because it has yet to verify the copy. It must apply no entry until it has.
+	Unverified bool
 }
 
 // A Copy is a space to fetch from another group.
@@ -32,13 +38,51 @@ type Copy struct {
 	Bytes          int64
 	BytesPerSecond int64
 	Paused         bool
+	Load           float64 // the share of a core that the move takes off the source
+	// Until is the source's index up to which the copy must be brought. It is 0 until the replicas have said that
+	// they are near the end.
+	Until uint64
 }
 
 // An Offer is a space that a destination may read, as it is at index Since or any later one.
 type Offer struct {
-	Space store.SpaceID
-	Since uint64
-	Bytes int64 // about
+	Space    store.SpaceID
+	Since    uint64 // 0 if there is nothing to read
+	Bytes    int64  // about
+	InRounds bool   // its changes are kept too
+	Mirrored uint64 // the index at which its mirror started, or 0
+}
+
+// A Check says whether this replica has verified a move's copy.
+type Check struct {
+	Move     grid.MoveID
+	Verified bool
+}
+
+// offers returns the spaces that destinations may read.
+func (h *Host) offers() map[grid.MoveID]Offer {
+	offers := map[grid.MoveID]Offer{}
+	for move, d := range h.departures {
+		offers[move] = d.offer
+	}
+	for move, old := range h.oldCopies {
+		offers[move] = old.offer
+	}
+	maps.DeleteFunc(offers, func(_ grid.MoveID, o Offer) bool { return o.Since == 0 })
+	return offers
+}
+
+// track tells the store of which spaces it is to keep the changes. Changes that are larger than the service aren't
+// worth keeping: it is cheaper to copy it again.
+func (h *Host) track() {
+	var spaces []store.Tracked
+	offers := h.offers()
+	for _, move := range inOrder(offers) {
+		if o := offers[move]; o.InRounds {
+			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: max(o.Bytes, h.moves.KeptChangesBytes.Use())})
+		}
+	}
+	h.env.Store.Track(spaces)
 }
 
 // Chores returns the chores if they have changed since it was last called, and otherwise nil.
@@ -47,28 +91,21 @@ func (h *Host) Chores() *Chores {
 		return nil
 	}
 	h.choresChanged = false
-	c := &Chores{Compile: h.compilingInOrder(), Offers: map[grid.MoveID]Offer{}}
-	for move, d := range h.departures {
-		if d.began != 0 {
-			c.Offers[move] = Offer{d.service.space, d.began, d.service.sum.Bytes}
-		}
+	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
+	for _, d := range h.departures {
 		c.Reach = append(c.Reach, grid.Registry, d.destination)
-	}
-	for move, old := range h.oldCopies {
-		if old.began != 0 {
-			c.Offers[move] = Offer{Space: old.space, Since: old.began}
-		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]
-		if !a.copied {
-			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused})
+		if a.stage == finishingCopy || a.stage < finishingCopy && a.inRounds {
+			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.mirrored})
 		}
-		if a.checkedAt != 0 {
-			c.Reached = append(c.Reached, a.checkedAt)
+		if a.stage == verifying {
+			c.Checks = append(c.Checks, Check{move, a.copy == copyVerified})
 		}
-		c.Hollow = c.Hollow || a.hollow
-		c.Unprepared = c.Unprepared || a.hollow && a.sealed
+		c.Hollow = c.Hollow || a.hollow()
+		c.Unprepared = c.Unprepared || a.stage == sealed && a.copy != copyVerified
+		c.Unverified = c.Unverified || a.stage == sealed && a.copy == copyUnverified
 	}
 	for _, index := range h.settling {
 		c.Reached = append(c.Reached, index)

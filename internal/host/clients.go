@@ -205,7 +205,7 @@ func (s *service) saveOutcome(id clientCallID, o outcome) {
 	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
 	value = append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
 	s.savedBytes += int64(len(value))
-	if s.leaving != nil || s.crew.limits.HeldOutcomeBytes.Exceeded(len(value)) {
+	if s.crew.limits.HeldOutcomeBytes.Exceeded(len(value)) {
 		s.crew.key = id.appendKey(s.crew.key[:0])
 		s.write(s.crew.key, value, store.Sum{})
 		return
@@ -220,6 +220,9 @@ func (s *service) dropOutcome(id clientCallID) {
 	value, held := s.outcomes[id]
 	if held {
 		delete(s.outcomes, id)
+		if s.tracked() {
+			s.erase(id.appendKey(s.crew.key[:0]), store.Sum{})
+		}
 	} else {
 		value = s.savedOutcome(id) // which leaves the key in s.crew.key
 		if value != nil {

@@ -1,101 +1,96 @@
 package host
 
 import (
+	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
-	"meridian/internal/wire"
 )
 
 // A departure is the source's side of a move.
 //
-// The copy needs no snapshot. From Begin on, every key that changes is noted in a journal. Destination
-// replicas read the space from any source replica, at any later moment, page by page; whatever they catch
-// half-changed is in the journal. Once they have their copies, the journal's keys follow with their present
-// values, through the logs, a little in each entry. When the destination has caught up, one such batch is
-// simply the last. So a freeze carries one entry's worth of changes, whatever the size of the state.
+// The thread that runs calls does work for a move only in proportion to one entry's writes. The bulk of the state
+// never passes through it: the destination's replicas fetch that from the source's checkpoints, and then, in
+// rounds, what later checkpoints have changed (store.Progress). When little is left the source starts a mirror,
+// which records every write from then on. The replicas bring their copies up to the mirror's start, and the
+// recorded writes follow through the logs. Once the destination has read its copies back and found that they
+// match the digest, one batch of writes is simply the last. So a freeze carries one entry's worth of changes,
+// whatever the size of the state.
+//
+// journal/how-state-travels.md compares this with the designs that were rejected.
 type departure struct {
 	move        grid.MoveID
 	service     *service
 	destination grid.GroupID
-	began       uint64 // the index of Begin
 	stage       departureStage
+	since       grid.Time // when it began to follow, was resumed, or froze
 	paused      bool
-	frozenAt    grid.Time
+	offer       Offer
+	mirror      *mirror // from the stage mirroring on
 
-	journal queue[string]
-	noted   map[string]struct{}
-	fresh   int // keys noted since the last batch
-
-	// If the journal doesn't shrink, the service earns the right to write by what is sent.
-	slowdown    int
-	credit      int // in keys, times 1<<maxSlowdown
-	badLooks    int
-	lookAt      grid.Time
-	lastJournal int
-	sentKeys    int // since the last look
-	sentBytes   int64
+	// A service that writes faster than its writes can be sent would never be frozen. So while there is a backlog
+	// it has a credit, which its writes use up and of which it earns back three quarters of what is sent, and it
+	// takes no turn while that is negative. Whatever the rhythm of its writes, the backlog is gone by the time that
+	// four times the backlog and the first credit have been sent.
+	credit    int64
+	slowed    bool // it has run out of credit at some time
+	sentBytes int64
+	reportAt  grid.Time
 }
 
 type departureStage uint8
 
 const (
-	queued    departureStage = iota // Begin has come, and waits for an entry with time for it
-	copying                         // the destination's replicas are reading the space
-	following                       // the journal is being sent
-	checking                        // it has run dry once, and the destination is comparing digests
-	level                           // the digests match: the next batch that empties the journal is the seal
+	copying   departureStage = iota // the destination's replicas are fetching rounds
+	near                            // little is left, and the mirror waits for an entry with time to start it
+	mirroring                       // writes are recorded, and held until the copies have reached the mirror's start
+	following                       // they are being sent, and the destination is verifying its copies
+	verified                        // the copies match: the next batch that empties the backlog is the seal
 	frozen                          // only the registry's decision ends this stage, never a timeout
+	abandoned                       // the source has asked the registry to abort, and will never freeze
 )
 
 func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }
 
-func (s *service) slowed() bool {
-	d := s.leaving
-	return d != nil && d.slowdown > 0 && d.credit < 0
+// mirrored returns the service's mirror, or nil.
+func (s *service) mirrored() *mirror {
+	if s.leaving == nil {
+		return nil
+	}
+	return s.leaving.mirror
 }
 
-func (d *departure) note(key []byte) {
-	if _, ok := d.noted[string(key)]; !ok {
-		k := string(key)
-		d.noted[k] = struct{}{}
-		d.journal.push(k)
-		d.fresh++
-		d.credit -= 1 << maxSlowdown // a key that is in the journal already adds nothing to send
-	}
+// tracked reports whether a record that is removed must leave a deletion even if this replica never stored it. Another
+// replica's checkpoint may have had it, and have been copied.
+func (s *service) tracked() bool { return s.leaving != nil && s.leaving.offer.InRounds }
+
+func (s *service) slowed() bool {
+	return s.leaving != nil && s.leaving.sending() && s.leaving.credit < 0
 }
+
+func (d *departure) sending() bool { return d.stage == following || d.stage == verified }
+
+// size is about that of the service's space. Unlike that, it is the same on all replicas at every index.
+func (s *service) size() int64 { return s.data.Bytes + s.savedBytes }
 
 func (h *Host) onBegin(m *control.Begin) {
-	id := grid.ServiceID(m.Service)
+	id, move := grid.ServiceID(m.Service), grid.MoveID(m.Move)
 	if !h.knows(id) || h.rows[id].service == nil || h.rows[id].service.leaving != nil {
-		h.giveUp(grid.MoveID(m.Move), "the source doesn't run the service")
+		h.giveUp(move, "the source doesn't run the service")
 		return
 	}
-	move := grid.MoveID(m.Move)
-	h.departures[move] = &departure{move: move, service: h.rows[id].service, destination: grid.GroupID(m.Destination), noted: map[string]struct{}{}}
-}
-
-// begin starts the journal, and returns about how many records that has written or read.
-func (h *Host) begin(d *departure) (records int) {
 	h.env.Note("source began")
-	s := d.service
-	s.save()
-	d.stage, d.began, d.lookAt = copying, h.env.Index, h.env.Now
-	small := !h.limits.SmallBytes.Exceeded(s.sum.Bytes)
-	if small {
-		d.began = 0 // nobody will read its space
-		h.env.Store.Scan(s.space, nil, nil, func(key, _ []byte) bool {
-			d.note(key)
-			return true
-		})
+	s := h.rows[id].service
+	offer := Offer{Space: s.space, Since: h.env.Index, Bytes: s.size(), InRounds: h.moves.RoundsAboveBytes.Exceeded(s.size())}
+	s.leaving = &departure{move: move, service: s, destination: grid.GroupID(m.Destination), offer: offer}
+	h.departures[move], h.choresChanged = s.leaving, true
+	if offer.InRounds {
+		h.track()
 	}
-	s.leaving, h.choresChanged = d, true
-	h.tellRegistry(&control.Message{Kind: &control.Message_Begun{Begun: &control.Begun{Move: uint64(d.move), Bytes: s.sum.Bytes, Small: small}}})
-	return 16 + s.callers.len() + s.sessions.len() + s.pending.len() + d.journal.len()
+	h.tellRegistry(&control.Message{Kind: &control.Message_Begun{Begun: &control.Begun{Move: m.Move, Bytes: offer.Bytes, InRounds: offer.InRounds}}})
 }
 
 func (h *Host) giveUp(move grid.MoveID, reason string) {
@@ -105,154 +100,182 @@ func (h *Host) giveUp(move grid.MoveID, reason string) {
 func (h *Host) onReady(from grid.GroupID, m *control.Ready) {
 	switch d := h.departures[grid.MoveID(m.Move)]; {
 	case d == nil || d.destination != from:
-	case d.stage == copying && !m.Checked:
-		h.env.Note("source following")
-		d.stage, d.fresh, d.slowdown = following, 0, 0
-		d.lookAt, d.lastJournal = h.env.Now.Add(paceInterval), d.journal.len()
-		h.choresChanged = true
-		h.report(d)
-	case d.stage == checking && m.Checked:
-		d.stage = level
+	case d.stage == copying && m.Stage == control.Ready_NEAR:
+		d.stage = near
+	case d.stage == mirroring && m.Stage == control.Ready_COPIED:
+		h.follow(d)
+	case d.stage == following && m.Stage == control.Ready_VERIFIED:
+		d.stage = verified
 	}
 }
 
 func (h *Host) paceDeparture(m *control.Pace) {
 	if d := h.departures[grid.MoveID(m.Move)]; d != nil {
+		if d.paused && d.sending() {
+			d.since = h.env.Now
+		}
 		d.paused = m.Paused
 	}
 }
 
-// advanceDepartures sends each move's next batch, and returns when it wants the next entry.
+// startMirror returns about how many records it has written or read.
+func (h *Host) startMirror(d *departure) (records int) {
+	h.env.Note("source mirroring")
+	s := d.service
+	s.save()
+	d.stage, d.offer.Mirrored, h.choresChanged = mirroring, h.env.Index, true
+	d.mirror = &mirror{space: backlogSpace(d)}
+	message := &control.Mirror{Move: uint64(d.move), Start: h.describe(s.sum)}
+	records = 16 + s.callers.len() + s.sessions.len() + s.pending.len()
+	if !d.offer.InRounds && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
+		h.env.Store.Scan(s.space, nil, nil, func(key, value []byte) bool {
+			d.mirror.record(key, value, true)
+			return true
+		})
+		d.commit(0, s.sum)
+		message.Start, message.NoCopy, d.offer = h.describe(store.Sum{}), true, Offer{}
+		records += int(s.sum.Keys)
+		h.follow(d)
+	}
+	h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Mirror{Mirror: message}})
+	return records
+}
+
+func (h *Host) describe(sum store.Sum) *control.Seal {
+	return &control.Seal{SourceIndex: h.env.Index, Digest: sum.Digest, Bytes: sum.Bytes, Keys: sum.Keys}
+}
+
+func (h *Host) follow(d *departure) {
+	h.env.Note("source following")
+	d.stage, d.since, d.credit = following, h.env.Now, h.firstCredit()
+	h.report(d)
+}
+
+func (h *Host) firstCredit() int64 {
+	return int64(h.moves.CreditWindows.Use()) * int64(h.moves.WindowBytes.Get())
+}
+
+// hasRoomFor reports whether the stream toward the destination can take more changes.
+func (h *Host) hasRoomFor(d *departure) bool {
+	return !h.moves.WindowBytes.Reached(h.env.Streams.Backlog(d.destination))
+}
+
+// advanceDepartures ends an entry for each move, and returns when it wants the next entry.
 func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
-	wake := grid.Never
-	spare := int(min(h.env.Now.Sub(h.pumpedAt), 16*time.Millisecond) * changesPerMs / time.Millisecond)
+	wake, started := grid.Never, 0
+	spare := h.moves.DrainBytesPerMs.Use() * h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds() / 1000
 	h.pumpedAt = h.env.Now
-	begun := 0
 	for _, move := range inOrder(h.departures) {
 		d := h.departures[move]
-		if d.stage == queued && begun >= beginRecords {
-			wake = min(wake, h.env.Now.Add(time.Millisecond))
+		if d.stage == near && h.moves.StartRecords.Reached(started) {
+			wake = min(wake, h.env.Now.Add(h.moves.DrainInterval.Use()))
+		} else if d.stage == near {
+			started += h.startMirror(d)
+		}
+		if d.mirror == nil || d.stage == frozen {
 			continue
 		}
-		if d.stage == queued {
-			begun += h.begin(d)
+		mayFreeze := d.mayFreeze(facts.GetReachable())
+		if mayFreeze {
+			d.service.updateTimes() // this entry may be its last here
 		}
-		if d.stage == frozen {
-			continue
+		// Records are otherwise written back at moments of each replica's choosing, which a mirror must not see.
+		d.service.save()
+		if d.sending() {
+			// What this entry wrote is always sent. Older writes share what the group can spare.
+			spare -= max(0, h.sendChanges(d, d.mirror.written+max(spare, 1), mayFreeze)-d.mirror.written)
+			wake = min(wake, h.supervise(d))
 		}
-		looks := d.lookAt <= h.env.Now
-		if looks {
-			h.look(d)
-		}
-		wake = min(wake, d.lookAt)
-		if d.stage == copying || d.paused {
-			d.credit = 0 // if slowed, it gets one message in each entry
-			continue
-		}
-		if h.limits.WindowBytes.Reached(h.env.Streams.Backlog(d.destination)) {
-			continue
-		}
-		// The freeze ends only when both have answered, so it starts only if both have lately been heard.
-		reachable := facts.GetReachable()
-		mayFreeze := slices.Contains(reachable, uint32(grid.Registry)) && slices.Contains(reachable, uint32(d.destination))
-		spare -= h.sendChanges(d, max(spare, 1), mayFreeze, looks)
-		if d.journal.len() > 0 {
-			wake = min(wake, h.env.Now.Add(2*time.Millisecond))
-		} else if d.stage == level {
-			wake = min(wake, h.env.Now.Add(20*time.Millisecond))
-		}
+		d.mirror.written = 0
+		d.mirror.storeFull(h.env.Store)
+		h.giveUpIfHopeless(d)
 	}
 	return wake
 }
 
-// sendChanges sends as many keys as have been noted since it last did, and as many more as it can spare. It
-// returns what it spent on those, counting a large value as several keys.
-//
-// A check that has no answer is repeated now and then: a copy that was fetched after it can only match a later one.
-func (h *Host) sendChanges(d *departure, spare int, mayFreeze, checkAgain bool) (spent int) {
-	s, sent := d.service, 0
-	changes := &control.Changes{Move: uint64(d.move)}
-	for ; d.journal.len() > 0 && spent < spare && len(changes.Pairs) < changesBytes; sent++ {
-		key, before := d.journal.pop(), len(changes.Pairs)
-		delete(d.noted, key)
-		if key[0] != tagHead {
-			changes.Pairs = s.appendChange(changes.Pairs, []byte(key))
-		}
-		if sent >= d.fresh {
-			spent += 1 + (len(changes.Pairs)-before)>>10
-		}
+// mayFreeze is given the groups that have lately been heard. A freeze ends only when the registry and the
+// destination have both answered, so it starts only if both are among them.
+func (d *departure) mayFreeze(reachable []uint32) bool {
+	return d.stage == verified && !d.paused && slices.Contains(reachable, uint32(grid.Registry)) && slices.Contains(reachable, uint32(d.destination))
+}
+
+// sendChanges sends about this many bytes of the backlog, as far as the stream has room, and returns how many it
+// sent. If that empties the backlog and all is ready, it freezes the service.
+func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int64) {
+	m, streams := d.mirror, &h.env.Streams
+	for m.hasFull() && sent < budget && h.hasRoomFor(d) {
+		sent += m.sendOldest(h.env.Store, func(batch []byte) { streams.Send(d.destination, batch) })
 	}
-	d.fresh, d.sentKeys, d.sentBytes = 0, d.sentKeys+sent, d.sentBytes+int64(len(changes.Pairs))
-	earned := sent << maxSlowdown >> d.slowdown
-	d.credit = min(d.credit+earned, 4*earned)
-	if d.journal.len() == 0 {
-		d.credit, d.lastJournal = max(0, d.credit), maxJournalKeys
-		switch {
-		case d.stage == following, d.stage == checking && checkAgain:
-			d.stage, changes.Check = checking, h.describe(s, changes)
-		case d.stage == level && mayFreeze:
-			h.env.Note("source frozen")
-			d.stage, d.frozenAt, changes.Seal = frozen, h.env.Now, h.describe(s, changes)
-			s.delist()
-			h.report(d)
-		}
+	d.credit, d.sentBytes = d.credit+sent*3/4, d.sentBytes+sent
+	if m.hasFull() || !h.hasRoomFor(d) {
+		return sent
 	}
-	m := &control.Message{Kind: &control.Message_Changes{Changes: changes}}
+	d.credit = h.firstCredit()
+	batch := d.closeBatch(h.env.Index)
 	switch {
-	case changes.Check != nil || changes.Seal != nil:
-		h.env.Tell(d.destination, m)
-	case len(changes.Pairs) > 0:
-		h.env.Streams.Send(d.destination, m.Encode()) // in no hurry
+	case mayFreeze:
+		h.env.Note("source frozen")
+		d.stage, d.since, batch.Seal = frozen, h.env.Now, h.describe(d.service.sum)
+		d.service.delist()
+		h.report(d)
+		streams.Hurry(d.destination)
+	case len(batch.Pairs) == 0 && sent == 0 && h.env.Now < d.reportAt:
+		// An empty batch is sent now and then. It tells a replica whose copy is newer than the last write that it
+		// has nothing to wait for.
+		return 0
 	}
-	return spent
+	streams.Send(d.destination, encodeChanges(batch))
+	return sent + int64(len(batch.Pairs))
 }
 
-func (s *service) appendChange(pairs, key []byte) []byte {
-	value, present := s.crew.store.Get(s.space, key)
-	return wire.Bytes(wire.Bool(wire.Bytes(pairs, key), present), value)
-}
-
-// describe adds the head to a batch that has emptied the journal, and says what the copy must then be.
-func (h *Host) describe(s *service, changes *control.Changes) *control.Seal {
-	s.updateTimes()
-	s.saveHead()
-	changes.Pairs = s.appendChange(changes.Pairs, headKey)
-	return &control.Seal{SourceIndex: h.env.Index, Digest: s.sum.Digest, Bytes: s.sum.Bytes, Keys: s.sum.Keys}
-}
-
-// look slows a service by one more step if its journal isn't shrinking.
-func (h *Host) look(d *departure) {
-	keys := d.journal.len()
-	d.badLooks++
-	if keys < d.lastJournal || d.sentKeys == 0 {
-		d.badLooks = 0
+// supervise keeps the registry informed of a move that is sending changes, and returns when the move next needs an entry.
+func (h *Host) supervise(d *departure) (wake grid.Time) {
+	if d.stage == frozen {
+		return grid.Never
 	}
-	switch {
-	case keys > maxJournalKeys || d.slowdown > maxSlowdown:
-		h.giveUp(d.move, "the service writes faster than it can be copied, even when slowed")
-		d.slowdown = 0
-	case d.stage == copying && keys > maxJournalKeys/2:
-		d.slowdown = 1
-	case d.sentKeys == 0:
-		d.slowdown = 0 // the hold-up is elsewhere, and the callers need not suffer for it
-	case d.badLooks >= 2: // one may be a hiccup
+	if h.desk().stalled(d.destination) {
+		d.credit = h.firstCredit() // the hold-up is elsewhere, and the callers need not suffer for it
+	}
+	if d.credit < 0 && !d.slowed {
 		h.env.Note("slowed")
-		d.slowdown, d.credit, d.badLooks = d.slowdown+1, 0, 0
-	}
-	if d.stage == following && d.sentKeys > 0 {
+		d.slowed = true
 		h.report(d)
 	}
-	d.lookAt, d.lastJournal, d.sentKeys = h.env.Now.Add(paceInterval), keys, 0
-	if keys == 0 {
-		d.lastJournal = maxJournalKeys
+	if d.reportAt <= h.env.Now {
+		// A move that reports nothing is aborted by the registry, so only real progress is reported.
+		if d.sentBytes > 0 && d.mirror.hasFull() {
+			h.report(d)
+		}
+		d.reportAt, d.sentBytes = h.env.Now.Add(h.moves.ReportInterval.Use()), 0
 	}
+	switch {
+	case d.mirror.hasFull() && h.hasRoomFor(d):
+		return h.env.Now.Add(h.moves.DrainInterval.Use())
+	case d.stage == verified && !d.paused:
+		return h.env.Now.Add(h.moves.FreezeInterval.Use()) // to hear whether the registry and the destination answer
+	}
+	return d.reportAt
+}
+
+// giveUpIfHopeless bounds both the disk and the time that a mirror takes.
+func (h *Host) giveUpIfHopeless(d *departure) {
+	switch backlog := d.mirror.backlog(); {
+	case d.stage == frozen:
+		return
+	case backlog > d.service.size() && h.moves.MirrorBytes.Exceeded(backlog):
+		h.giveUp(d.move, fmt.Sprintf("%d MiB of the service's writes were waiting to be sent", backlog>>20))
+	case d.sending() && !d.paused && h.moves.FollowTime.Exceeded(h.env.Now.Sub(d.since)):
+		h.giveUp(d.move, fmt.Sprintf("the destination did not catch up with the service's writes within %v", h.moves.FollowTime.Get()))
+	default:
+		return
+	}
+	h.env.Note("source gave up")
+	d.stage = abandoned
+	d.stopMirror()
 }
 
 func (h *Host) report(d *departure) {
-	p := &control.Progress{
-		Move: uint64(d.move), Stage: control.Progress_FOLLOWING,
-		Bytes: d.sentBytes, JournalKeys: int64(d.journal.len()), Slowdown: uint32(d.slowdown),
-	}
+	p := &control.Progress{Move: uint64(d.move), Stage: control.Progress_FOLLOWING, BacklogBytes: d.mirror.backlog(), Slowed: d.slowed}
 	if d.stage == frozen {
 		p.Stage = control.Progress_FROZEN
 	}
@@ -267,6 +290,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	if d.stage == frozen {
 		h.env.Note("source thawed")
 	}
+	d.stopMirror()
 	delete(h.departures, move)
 	d.service.leaving, h.choresChanged = nil, true
 	d.service.enlist()
@@ -276,7 +300,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 // can still read it, and it is the way back should the destination lose all of its own.
 type oldCopy struct {
 	space  store.SpaceID
-	began  uint64
+	offer  Offer
 	freeAt grid.Time
 }
 
@@ -305,18 +329,19 @@ func (h *Host) depart(s *service) {
 	for message := range s.mail.all {
 		h.forward(r, message)
 	}
+	d.stopMirror()
 	delete(h.departures, d.move)
-	h.oldCopies[d.move] = &oldCopy{space: s.space, began: d.began, freeAt: grid.Never}
+	h.oldCopies[d.move] = &oldCopy{space: s.space, offer: d.offer, freeAt: grid.Never}
 	h.choresChanged = true
-	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.frozenAt))}
+	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.since))}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Left{Left: left}})
 }
 
 func (h *Host) onRelease(m *control.Release) {
 	if old := h.oldCopies[grid.MoveID(m.Move)]; old != nil {
 		old.freeAt = h.env.Now
-		if !m.AtOnce && old.began != 0 {
-			old.freeAt = h.env.Now.Add(lingerTime)
+		if !m.AtOnce && old.offer.Since != 0 {
+			old.freeAt = h.env.Now.Add(h.moves.LingerTime.Use())
 		}
 	}
 }

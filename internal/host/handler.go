@@ -35,17 +35,18 @@ type handler struct {
 	caller    asker
 	recording bool
 
-	arena   []byte // holds every slice below
-	key     []byte
-	undo    []undo
-	grown   store.Sum
-	spent   int // toward MaxEffectBytes
-	calls   []stagedCall
-	sent    tally
-	replies []stagedReply
-	timers  []stagedTimer
-	reply   []byte
-	ticket  ticketID // if the reply is put off
+	arena    []byte // holds every slice below
+	key      []byte
+	undo     []undo
+	grown    store.Sum
+	mirrored int // the length of the open batch of the service's mirror, before this run
+	spent    int // toward MaxEffectBytes
+	calls    []stagedCall
+	sent     tally
+	replies  []stagedReply
+	timers   []stagedTimer
+	reply    []byte
+	ticket   ticketID // if the reply is put off
 }
 
 type undo struct {
@@ -103,6 +104,9 @@ func (t *handler) begin(s *service, from *asker) {
 	}
 	t.arena, t.undo, t.calls, t.replies, t.timers = t.arena[:0], t.undo[:0], t.calls[:0], t.replies[:0], t.timers[:0]
 	t.grown, t.spent, t.sent, t.reply, t.ticket = store.Sum{}, 0, tally{}, nil, 0
+	if m := s.mirrored(); m != nil {
+		t.mirrored = len(m.open)
+	}
 }
 
 func (t *handler) invoke() (used int64, err error) {
@@ -127,10 +131,8 @@ func (t *handler) commit() {
 	if len(t.undo) > 0 {
 		s.data, s.sum = s.data.Plus(t.grown), s.sum.Plus(t.grown)
 		w.trace = machine.Mix(w.trace, t.grown.Digest)
-		if s.leaving != nil {
-			for i := range t.undo {
-				s.leaving.note(t.undo[i].key)
-			}
+		if s.mirrored() != nil {
+			s.leaving.commit(t.mirrored, t.grown)
 		}
 	}
 	for i := range t.calls {
@@ -167,6 +169,9 @@ func (t *handler) commitTicket() {
 
 func (t *handler) rollBack() {
 	s := t.service
+	if m := s.mirrored(); m != nil {
+		m.open = m.open[:t.mirrored]
+	}
 	for _, u := range slices.Backward(t.undo) {
 		if u.existed {
 			s.crew.store.Set(s.space, u.key, u.value)
@@ -222,6 +227,9 @@ func (t *handler) change(key, value []byte, present bool) error {
 	}
 	t.grown = grown
 	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
+	if m := s.mirrored(); m != nil {
+		m.record(key, value, present)
+	}
 	if t.recording {
 		w.transcript = appendWrite(w.transcript, key, value, present, existed)
 	}

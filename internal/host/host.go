@@ -37,6 +37,9 @@ func deletedSpace(s *service) store.SpaceID {
 func recreatedSpace(id grid.ServiceID, epoch grid.Epoch) store.SpaceID {
 	return scatter(9<<48 | store.SpaceID(uint16(epoch))<<32 | store.SpaceID(id))
 }
+func backlogSpace(d *departure) store.SpaceID {
+	return (4<<48 | store.SpaceID(d.move)).In(d.service.space.Part())
+}
 
 // scatter picks a service's part of the store, and with it its crew. The first is kept for the spaces above.
 func scatter(sp store.SpaceID) store.SpaceID {
@@ -47,6 +50,7 @@ func scatter(sp store.SpaceID) store.SpaceID {
 type Host struct {
 	env    *machine.Env
 	limits *limits.Host
+	moves  *limits.Move
 
 	version uint64
 	rows    []row // by ServiceID
@@ -91,6 +95,8 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 	switch m := m.Kind.(type) {
 	case *control.Message_Ready:
 		h.onReady(from, m.Ready)
+	case *control.Message_Mirror:
+		h.onMirror(from, m.Mirror)
 	case *control.Message_Changes:
 		h.onChanges(from, m.Changes)
 	}

@@ -498,16 +498,3 @@ func FuzzLoad(f *testing.F) {
 		_, _ = Load(&machine.Env{Store: g.store, Limits: &defaults.Shared}, saved, nil)
 	})
 }
-
-func TestASlowedServicePaysOnlyForKeysThatLengthenTheJournal(t *testing.T) {
-	s := &service{leaving: &departure{slowdown: 1, credit: 1 << maxSlowdown, noted: map[string]struct{}{}}}
-	for range 100 {
-		s.leaving.note([]byte("hot"))
-	}
-	if s.slowed() {
-		t.Error("rewriting one key has stopped the service")
-	}
-	if s.leaving.note([]byte("another")); !s.slowed() {
-		t.Error("a key beyond its credit has not")
-	}
-}

@@ -153,15 +153,15 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	}
 	r := wire.Read(value)
 	head := readHead(&r)
-	page, next, err := image.ReadSpace(space, from, maxBytes)
+	page, err := image.ReadSpace(space, from, maxBytes)
 	if err != nil {
 		return nil, err
 	}
 	export := &control.ExportPage{Digest: head.data.Digest, Module: head.module[:]}
-	if len(next) > 0 && next[0] <= tagData {
-		export.Next = next
+	if len(page.Next) > 0 && page.Next[0] <= tagData {
+		export.Next = page.Next
 	}
-	return export, store.EachPair(page, func(key, value []byte) error {
+	return export, store.EachPair(page.Pairs, func(key, value []byte) error {
 		if key[0] == tagData {
 			export.Pairs = store.AppendPair(export.Pairs, key, value)
 		}

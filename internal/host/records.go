@@ -26,8 +26,8 @@ const (
 // records is a table that lives in memory and is written back to its service's space.
 //
 // Every call changes four records, and most are gone or changed again within milliseconds. So they reach
-// the store only at a checkpoint, or while the service is leaving, when each change is written at once
-// for the journal to see. Replicas checkpoint at different moments, so a service's Sum is the same on all
+// the store only at a checkpoint, or at the end of each entry while the service has a
+// mirror. Replicas checkpoint at different moments, so a service's Sum is the same on all
 // of them only just after save.
 type records[K recordKey, V recordValue] struct {
 	rows table[K, V]
@@ -70,17 +70,14 @@ func (t *records[K, V]) get(key K) (value V, ok bool) {
 
 func (t *records[K, V]) put(s *service, key K, value V) {
 	r := t.rows.claim(key)
-	if !r.unsaved && !t.overrun && s.leaving == nil {
+	if !r.unsaved && !t.overrun {
 		t.changed, t.overrun = append(t.changed, key), len(t.changed) >= t.len()
 	}
 	r.value, r.unsaved = value, true
-	if s.leaving != nil {
-		t.write(s, key, r)
-	}
 }
 
 func (t *records[K, V]) remove(s *service, key K) {
-	if r := t.rows.delete(key); r.size != 0 {
+	if r := t.rows.delete(key); r.size != 0 || s.tracked() {
 		s.crew.key = key.appendKey(s.crew.key[:0])
 		s.erase(s.crew.key, r.stored())
 	}

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 2
+const savedFormat = 3
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -53,13 +53,14 @@ func (h *Host) Save() []byte {
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
 	}
+	h.track()
 	return h.appendMoves(b)
 }
 
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: &env.Limits.Host, freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
+		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
@@ -101,6 +102,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if h.readMoves(&r); r.Err() != nil {
 		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}
+	h.track()
 	return h, nil
 }
 
@@ -190,7 +192,7 @@ func (h *Host) appendMoves(b []byte) []byte {
 	b = appendByMove(b, h.arrivals, (*arrival).append)
 	b = appendByMove(b, h.settling, func(index uint64, b []byte) []byte { return wire.Uint(b, index) })
 	return appendByMove(b, h.oldCopies, func(old *oldCopy, b []byte) []byte {
-		return wire.Uint(wire.Uint(wire.Uint(b, old.space), old.began), old.freeAt)
+		return wire.Uint(old.offer.append(wire.Uint(b, old.space)), old.freeAt)
 	})
 }
 
@@ -207,56 +209,73 @@ func (h *Host) readMoves(r *wire.Reader) {
 	}
 	for range r.Count() {
 		move := grid.MoveID(r.Uint())
-		h.oldCopies[move] = &oldCopy{store.SpaceID(r.Uint()), r.Uint(), grid.Time(r.Uint())}
+		h.oldCopies[move] = &oldCopy{store.SpaceID(r.Uint()), readOffer(r), grid.Time(r.Uint())}
 	}
 }
 
+func (o Offer) append(b []byte) []byte {
+	return wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, o.Space), o.Since), o.Bytes), o.InRounds), o.Mirrored)
+}
+
+func readOffer(r *wire.Reader) Offer {
+	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint()}
+}
+
 func (d *departure) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.began)
-	b = wire.Uint(wire.Bool(wire.Uint(b, d.stage), d.paused), d.frozenAt)
-	b = wire.Uint(b, d.journal.len())
-	for key := range d.journal.all {
-		b = wire.Bytes(b, key)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.stage), d.since)
+	b = d.offer.append(wire.Bool(b, d.paused))
+	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
+	m := d.mirror
+	if b = wire.Bool(b, m != nil); m == nil {
+		return b
 	}
-	b = wire.Uint(wire.Int(wire.Uint(wire.Uint(wire.Uint(b, d.badLooks), d.fresh), d.slowdown), int64(d.credit)), d.lookAt)
-	return wire.Uint(wire.Uint(wire.Uint(b, d.lastJournal), d.sentKeys), d.sentBytes)
+	b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, m.first), m.next), m.storedBytes), m.open)
+	return appendSum(b, m.delta)
 }
 
 func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	d := &departure{
-		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), began: r.Uint(),
-		stage: departureStage(r.Uint()), paused: r.Bool(), frozenAt: grid.Time(r.Uint()), noted: map[string]struct{}{},
+		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), stage: departureStage(r.Uint()), since: grid.Time(r.Uint()),
+		paused: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
 	}
-	for range r.Count() {
-		d.note(r.Bytes())
-	}
-	d.badLooks, d.fresh, d.slowdown, d.credit, d.lookAt = int(r.Uint()), int(r.Uint()), int(r.Uint()), int(r.Int()), grid.Time(r.Uint())
-	d.lastJournal, d.sentKeys, d.sentBytes = int(r.Uint()), int(r.Uint()), int64(r.Uint())
 	if d.service == nil {
 		r.Fail()
 		return
 	}
-	h.departures[move] = d
-	if d.stage != queued {
-		d.service.leaving = d
+	if r.Bool() {
+		d.mirror = &mirror{
+			space: backlogSpace(d), first: r.Uint(), next: r.Uint(), storedBytes: int64(r.Uint()), open: slices.Clone(r.Bytes()), delta: readSum(r),
+		}
 	}
+	h.departures[move], d.service.leaving = d, d
 }
 
 func (a *arrival) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond)
-	b = wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.copied), a.checkedAt), a.hollow)
-	return appendSum(wire.Uint(wire.Bool(wire.Bool(b, a.missing), a.sealed), a.service.id), a.service.sum)
+	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.mirrored), a.through)
+	return appendSum(wire.Uint(wire.Uint(wire.Uint(b, a.copy), a.newest), a.service.id), a.service.sum)
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
-		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()),
-		paused: r.Bool(), copied: r.Bool(), checkedAt: r.Uint(), hollow: r.Bool(), missing: r.Bool(), sealed: r.Bool(),
-		service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
+		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
+		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), mirrored: r.Uint(), through: r.Uint(),
+		copy: copyState(r.Uint()), newest: r.Uint(), service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
 	}
 	a.service.sum = readSum(r)
-	if a.copied && !a.missing {
-		a.service.loadRecords()
-	}
 	h.arrivals[move] = a
+	if a.stage < verifying || a.copy == copyMissing {
+		return
+	}
+	a.service.loadRecords()
+	progress, err := h.env.Store.Arrived(a.service.space)
+	if err != nil {
+		r.Fail()
+	}
+	if a.copy == copyUnverified && progress.Done {
+		// A replica that took this state from a peer has the peer's copy, and the peer's record of it.
+		if a.newest = progress.Newest; progress.Verified {
+			a.copy = copyVerified
+		}
+	}
 }

@@ -121,21 +121,22 @@ func (h *Host) countOwed(s *service, sign int) {
 func (s *service) write(key, value []byte, old store.Sum) store.Sum {
 	s.crew.store.Set(s.space, key, value)
 	sum := store.SumOf(key, value)
-	s.changed(key, sum.Minus(old))
+	s.changed(key, value, true, sum.Minus(old))
 	return sum
 }
 
 func (s *service) erase(key []byte, old store.Sum) {
 	s.crew.store.Unset(s.space, key)
-	s.changed(key, store.Sum{}.Minus(old))
+	s.changed(key, nil, false, store.Sum{}.Minus(old))
 }
 
-// changed accounts for every change to the space. The head is left out of the journal, because a
-// checkpoint writes it at a moment of this replica's choosing; the departure sends it by name.
-func (s *service) changed(key []byte, delta store.Sum) {
+// changed accounts for every change to the space but a handler's.
+func (s *service) changed(key, value []byte, present bool, delta store.Sum) {
 	s.sum = s.sum.Plus(delta)
-	if s.leaving != nil && key[0] != tagHead {
-		s.leaving.note(key)
+	if m := s.mirrored(); m != nil {
+		start := len(m.open)
+		m.record(key, value, present)
+		s.leaving.commit(start, delta)
 	}
 }
 

@@ -172,6 +172,9 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 	if op != opUnset {
 		write.value = r.Bytes()
 	}
+	if m := s.mirrored(); m != nil {
+		m.record(key, write.value, op != opUnset)
+	}
 	if w.lateKeys, w.late = append(w.lateKeys, store.Key{Space: s.space, Name: key}), append(w.late, write); len(w.late) == store.FetchKeys {
 		w.flushWrites()
 	}

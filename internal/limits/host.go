@@ -114,11 +114,4 @@ type Host struct {
 	MaxPrograms Count `default:"96" draw:"1.."`
 	// MaxLoans is how many of those a crew holds at once.
 	MaxLoans Count `default:"8" draw:"1.."`
-
-	// Moves.
-
-	// SmallBytes is the size up to which a service moves through the logs, with no bulk copy.
-	SmallBytes DiskBytes `default:"48KiB" draw:"1B.."`
-	// WindowBytes is the backlog toward a destination at which its Changes are held back.
-	WindowBytes Bytes `default:"2MiB" draw:"1KiB.."`
 }

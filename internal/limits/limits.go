@@ -27,6 +27,7 @@ type Set struct {
 type Shared struct {
 	Machine  Machine
 	Host     Host
+	Move     Move
 	Registry Registry
 	Client   Client
 }
@@ -36,6 +37,7 @@ type Local struct {
 	Clock     Clock
 	Consensus Consensus
 	Replica   Replica
+	Transfer  Transfer
 	Router    Router
 }
 

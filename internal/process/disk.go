@@ -58,7 +58,7 @@ func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) ti
 func (d *disk) Unwrap() vfs.FS { return d.FS }
 
 func (d *disk) Remove(name string) error {
-	if strings.HasSuffix(name, ".sst") && d.reaper.take(name) {
+	if (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, store.IncrementSuffix)) && d.reaper.take(name) {
 		return nil
 	}
 	return d.FS.Remove(name)

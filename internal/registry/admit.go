@@ -2,6 +2,7 @@ package registry
 
 import (
 	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
 	"meridian/internal/registry/record"
 )
 
@@ -12,6 +13,15 @@ import (
 // Later moves may pass one that has to wait, but not use the room that it is waiting for. Only one waiter
 // reserves room in each lane; if all did, a long queue at one group would close every other. The oldest waiter
 // always can, so none starves.
+//
+// A move that brings far more relief for each byte than all those that run in a lane starts even if the lane is
+// full, so that a hot service never waits for idle ones. The replicas then give it the bandwidth first. Each
+// move that gets in so raises the bar for the next, and that keeps their number small.
+
+// passingRelief is how many times the relief of the running moves such a move must bring.
+const passingRelief = 4
+
+func reliefOf(m *record.Move) float64 { return grid.Relief(m.Load, m.View.Bytes) }
 
 // A laneID names one lane of one group.
 type laneID struct {
@@ -22,6 +32,7 @@ type laneID struct {
 type lane struct {
 	slots, bytes int64 // that are left
 	reserved     bool
+	relief       float64 // the highest of the moves that run in it
 }
 
 // lanes is worked out afresh from the moves, so it can't drift from them.
@@ -48,7 +59,14 @@ func (ls lanes) get(id laneID) *lane {
 	return l
 }
 
-func (l *lane) fits(bytes int64) bool { return l.slots > 0 && l.bytes >= bytes }
+func (l *lane) fits(m *record.Move) bool {
+	return l.slots > 0 && l.bytes >= m.View.Bytes || m.Load > 0 && l.relief > 0 && reliefOf(m) > passingRelief*l.relief
+}
+
+func (l *lane) run(m *record.Move) {
+	l.take(m.View.Bytes)
+	l.relief = max(l.relief, reliefOf(m))
+}
 
 func (l *lane) take(bytes int64) {
 	l.slots--
@@ -64,8 +82,8 @@ func (r *Registry) admit() {
 		case !undecided(m):
 		case m.Admitted:
 			source, destination := room.of(m.View)
-			source.take(m.View.Bytes)
-			destination.take(m.View.Bytes)
+			source.run(m)
+			destination.run(m)
 		case r.obstacle(m) == noObstacle:
 			waiting = append(waiting, m)
 		}
@@ -73,9 +91,9 @@ func (r *Registry) admit() {
 	for _, m := range waiting {
 		bytes := m.View.Bytes
 		switch source, destination := room.of(m.View); {
-		case source.fits(bytes) && destination.fits(bytes):
-			source.take(bytes)
-			destination.take(bytes)
+		case source.fits(m) && destination.fits(m):
+			source.run(m)
+			destination.run(m)
 			r.start(m)
 		case !source.reserved && !destination.reserved:
 			source.take(bytes)

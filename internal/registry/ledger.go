@@ -227,6 +227,8 @@ func (r *Registry) waitingFor(m *record.Move) string {
 		return fmt.Sprintf("group %d to begin", v.Source)
 	case v.Phase == apiv1.Phase_PHASE_COPYING:
 		return fmt.Sprintf("the replicas of group %d to copy the state", v.Destination)
+	case m.BacklogBytes > 0:
+		return fmt.Sprintf("group %d to send the last %d KiB of the service's writes", v.Source, (m.BacklogBytes+1023)>>10)
 	}
-	return fmt.Sprintf("group %d to send %d changed keys", v.Source, m.JournalKeys)
+	return fmt.Sprintf("the replicas of group %d to verify their copies", v.Destination)
 }

@@ -47,7 +47,7 @@ func (r *Registry) begun(from uint32, b *control.Begun) {
 		return
 	}
 	underrated := sizeOf(b.Bytes) > sizeOf(m.View.Bytes)
-	m.Begun, m.Small, m.View.Bytes = true, b.Small, max(b.Bytes, 0)
+	m.Begun, m.InRounds, m.View.Bytes = true, b.InRounds, max(b.Bytes, 0)
 	if m.Admitted = !underrated; m.Admitted {
 		r.expect(m)
 	}
@@ -58,7 +58,7 @@ func (r *Registry) expect(m *record.Move) {
 	v := m.View
 	m.Expected, m.CopiedAt = true, r.state.Clock
 	r.tell(v.Destination, &control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{
-		Move: v.Id, Service: m.Service, Source: v.Source, Bytes: v.Bytes, Small: m.Small, BytesPerSecond: v.RateLimit,
+		Move: v.Id, Service: m.Service, Source: v.Source, Bytes: v.Bytes, InRounds: m.InRounds, BytesPerSecond: v.RateLimit, Load: m.Load,
 	}}})
 	if v.Paused || v.RateLimit != 0 {
 		r.pace(m)
@@ -97,7 +97,10 @@ func (r *Registry) progress(from uint32, p *control.Progress) {
 		r.copied(m, p.Bytes)
 	case p.Stage == control.Progress_FOLLOWING && from == v.Source:
 		r.enter(m, apiv1.Phase_PHASE_FOLLOWING)
-		v.Copied, v.Slowdown, m.JournalKeys = v.Bytes, p.Slowdown, p.JournalKeys
+		v.Copied, m.BacklogBytes = v.Bytes, p.BacklogBytes
+		v.Slowed = v.Slowed || p.Slowed
+	case p.Stage == control.Progress_VERIFYING && from == v.Destination:
+		m.BacklogBytes = 0
 	case p.Stage == control.Progress_FROZEN && from == v.Source:
 		r.enter(m, apiv1.Phase_PHASE_FROZEN)
 		v.Copied = v.Bytes
@@ -256,9 +259,8 @@ func (r *Registry) now() *timestamppb.Timestamp {
 	return timestamppb.New(time.Unix(0, int64(r.env.Wall())))
 }
 
-// gotOn starts a move's timeout afresh, and remembers a slowdown beyond its end.
+// gotOn starts a move's timeout afresh.
 func (r *Registry) gotOn(m *record.Move) {
 	m.Heard = r.state.Clock
-	m.View.Slowed = m.View.Slowed || m.View.Slowdown > 0
 	r.keep(m)
 }

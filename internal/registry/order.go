@@ -13,7 +13,7 @@ import (
 type draft struct {
 	r        *Registry
 	rate     int64
-	sizes    map[uint32]int64
+	sizes    map[uint32]*request.Size
 	named    map[uint32]bool
 	moves    []*record.Move
 	refusals []*apiv1.Refusal
@@ -100,9 +100,9 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 	case wanted.GetBytesPerSecond() < 0:
 		return nil, invalid("a rate can't be negative")
 	}
-	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]int64), named: make(map[uint32]bool)}
+	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool)}
 	for _, size := range o.Sizes {
-		d.sizes[size.Service] = max(size.Bytes, 0)
+		d.sizes[size.Service] = size
 	}
 	for _, p := range wanted.GetMoves() {
 		d.add(p.Address, p.Group)
@@ -134,8 +134,9 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	case d.r.backedUp(s.Owner):
 		return nil, errBackedUp(s.Owner)
 	}
-	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: d.sizes[s.Id], RateLimit: d.rate}
-	return &record.Move{Service: s.Id, View: view}, d.r.takesServices(to)
+	size := d.sizes[s.Id]
+	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: max(0, size.GetBytes()), RateLimit: d.rate}
+	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, d.r.takesServices(to)
 }
 
 func (d *draft) accept(m *record.Move) {
@@ -189,7 +190,7 @@ func (d *draft) addWayBack(order uint64) error {
 		case v.Phase == apiv1.Phase_PHASE_DONE && s.Epoch != v.Receipt.Epoch && !s.Deleted:
 			d.refuse(v.Address, conflict("%q has moved again since, to group %d", v.Address, s.Owner))
 		default:
-			d.sizes[s.Id] = v.Bytes
+			d.sizes[s.Id] = &request.Size{Bytes: v.Bytes}
 			d.add(v.Address, v.Source)
 		}
 	}

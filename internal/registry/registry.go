@@ -35,7 +35,7 @@ import (
 	"meridian/internal/store"
 )
 
-const stateFormat = 1
+const stateFormat = 2
 
 // A Registry is a machine.Logic.
 type Registry struct {

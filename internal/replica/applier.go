@@ -34,6 +34,7 @@ type applier struct {
 	chores    host.Chores
 	copies    []transfer.Status
 	compiling map[[sha256.Size]byte]bool // true when done
+	verifying map[grid.MoveID]bool
 
 	checkpoints
 	transcripts
@@ -62,7 +63,7 @@ type progress struct {
 func newApplier(r *Replica) *applier {
 	a := &applier{
 		r: r, lane: r.world.NewLane("machine", world.Compute), compiler: r.world.NewLane("compile", world.Background),
-		compiling: map[[sha256.Size]byte]bool{}, sampledAt: r.world.Elapsed(),
+		compiling: map[[sha256.Size]byte]bool{}, verifying: map[grid.MoveID]bool{}, sampledAt: r.world.Elapsed(),
 	}
 	a.times.recorder = r.cfg.Timeline
 	a.writer = r.world.NewLane("checkpoint", world.Background)
@@ -102,6 +103,7 @@ func (a *applier) start(generation int) {
 	a.schedule()
 	a.stock()
 	a.report(chores, nil)
+	a.maybeCheckpoint()
 	a.lead(a.leader)
 }
 
@@ -220,10 +222,10 @@ func (a *applier) report(chores *host.Chores, output *machine.Output) {
 	}
 }
 
-// waitsForCopy holds back an entry that counts on a copy which this replica is still fetching.
+// waitsForCopy holds back an entry that counts on a copy which this replica is still fetching, or verifying.
 func (a *applier) waitsForCopy(entry machine.Opened) bool {
 	was := a.blocked
-	a.blocked = false
+	a.blocked = a.chores.Unverified
 	for _, id := range entry.Facts.GetCopied() {
 		move := grid.MoveID(id)
 		wanted := slices.ContainsFunc(a.chores.Copies, func(c host.Copy) bool { return c.Move == move })
@@ -258,6 +260,11 @@ func (a *applier) takeChores() *host.Chores {
 	}
 	if !slices.Equal(chores.Copies, a.chores.Copies) {
 		a.r.puller.Lane.Do(func() { a.r.puller.Want(chores.Copies) })
+	}
+	for move, offer := range chores.Offers {
+		if offer.InRounds && offer != a.chores.Offers[move] && a.leader == nil {
+			a.needed = max(a.needed, offer.Since, offer.Mirrored) // the destination is about to ask for it
+		}
 	}
 	a.chores = *chores
 	a.stock()
@@ -332,6 +339,7 @@ func (a *applier) drop() {
 	a.machine, a.host, a.queue, a.blocked, a.chores, a.copies = nil, nil, nil, false, host.Chores{}, nil
 	a.saved, a.sound, a.transcripts = 0, false, transcripts{}
 	clear(a.compiling)
+	clear(a.verifying)
 	a.stock()
 }
 

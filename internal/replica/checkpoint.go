@@ -55,6 +55,7 @@ func (a *applier) maybeCheckpoint() {
 	if a.machine == nil || a.writing {
 		return
 	}
+	a.verifyCopies()
 	index, dirty := a.machine.Index(), a.r.store.Dirty()
 	if index == a.saved {
 		a.needed = min(a.needed, index)
@@ -104,4 +105,5 @@ func (a *applier) cut() {
 			a.run()
 		})
 	})
+	a.verifyCheckpoint()
 }

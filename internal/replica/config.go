@@ -74,6 +74,6 @@ func DefaultTuning() Tuning {
 		ScribeAbove:        0.01,
 		SpreadAbove:        400 * time.Microsecond,
 		PageBytes:          256 << 10,
-		CopyBytesPerSecond: 48 << 20,
+		CopyBytesPerSecond: 160 << 20,
 	}
 }

@@ -24,7 +24,7 @@ func (r *Replica) audited(index uint64) bool {
 }
 
 func (r *Replica) standingInterval() *limits.Duration {
-	if c := &r.state.chores; len(c.Compile)+len(c.Copies)+len(c.Reached) > 0 {
+	if c := &r.state.chores; len(c.Compile)+len(c.Copies)+len(c.Checks)+len(c.Reached) > 0 {
 		return &r.limits.BusyStandingInterval
 	}
 	return &r.limits.StandingInterval
@@ -43,12 +43,21 @@ func (r *Replica) stand() {
 		FlushNanos: int64(r.node.FlushTime()),
 	}
 	for _, c := range r.state.copies {
+		if c.Near {
+			s.Near = append(s.Near, uint64(c.Move))
+		}
 		if c.Done {
 			s.Copied = append(s.Copied, uint64(c.Move))
 		} else {
 			s.Copying = append(s.Copying, &control.Progress{Move: uint64(c.Move), Bytes: c.Bytes})
 		}
 	}
+	for _, c := range r.state.chores.Checks {
+		if c.Verified {
+			s.Verified = append(s.Verified, uint64(c.Move))
+		}
+	}
+	s.VerifiedBytes = r.verifier.BytesRead()
 	if r.leader != nil {
 		r.leader.facts.take(int(r.cfg.Self.Index), s)
 	} else {
@@ -94,15 +103,17 @@ type facts struct {
 	agreed          map[chore]agreement
 	reported        map[grid.MoveID]int64
 	reportedAt      time.Duration
+	verifiedBytes   int64 // by all replicas, at the last report
 	freeBytes       int64
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
 }
 
-// A chore is a module to compile, a move to copy, or an index to reach.
+// A chore is a module to compile, a stage of a move's copy, or an index to reach.
 type chore struct {
 	module string
 	move   grid.MoveID
+	stage  control.Ready_Stage
 	index  uint64
 }
 
@@ -180,12 +191,27 @@ func (f *facts) review() {
 		}
 	}
 	for _, c := range chores.Copies {
-		has := func(s *control.Standing) bool { return slices.Contains(s.Copied, uint64(c.Move)) }
+		stage := control.Ready_COPIED
+		if c.Until == 0 {
+			stage = control.Ready_NEAR
+		}
+		has := reached(c.Move, stage)
 		if f.chased(has) {
 			continue
 		}
-		if ok, _ := f.agree(before, chore{move: c.Move}, &f.r.limits.CopyGrace, has); ok {
+		switch ok, _ := f.agree(before, chore{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, has); {
+		case ok && stage == control.Ready_NEAR:
+			f.note().Near = append(f.note().Near, uint64(c.Move))
+		case ok:
 			f.note().Copied = append(f.note().Copied, uint64(c.Move))
+		}
+	}
+	for _, c := range chores.Checks {
+		if !c.Verified {
+			continue // a leader that has yet to verify its own copy would keep the frozen service waiting for that
+		}
+		if ok, _ := f.agree(before, chore{move: c.Move, stage: control.Ready_VERIFIED}, &f.r.limits.ApplyGrace, reached(c.Move, control.Ready_VERIFIED)); ok {
+			f.note().Verified = append(f.note().Verified, uint64(c.Move))
 		}
 	}
 	for _, index := range chores.Reached {
@@ -196,6 +222,13 @@ func (f *facts) review() {
 		}
 	}
 	f.reportCopies()
+}
+
+// reached returns a test of whether a replica has got to a stage with a move's copy.
+func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing) bool {
+	return func(s *control.Standing) bool {
+		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified}[stage], uint64(move))
+	}
 }
 
 // slow reports whether a replica's disk is far slower than a majority's. Such a one isn't waited for, and
@@ -253,10 +286,11 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duratio
 // on, those that wait their turn behind it are reported too: they aren't stuck.
 func (f *facts) reportCopies() {
 	now, copies := f.r.world.Elapsed(), f.r.state.chores.Copies
-	if len(copies)+len(f.reported) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
+	if len(copies)+len(f.reported)+len(f.r.state.chores.Checks) == 0 || !f.r.limits.ProgressInterval.Reached(now-f.reportedAt) {
 		return
 	}
 	f.reportedAt = now
+	f.reportChecks()
 	before := f.reported
 	f.reported = map[grid.MoveID]int64{}
 	movingFrom := map[grid.GroupID]bool{}
@@ -274,6 +308,20 @@ func (f *facts) reportCopies() {
 	for _, c := range copies {
 		if movingFrom[c.Source] || f.chased(func(*control.Standing) bool { return false }) {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
+		}
+	}
+}
+
+// reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading.
+func (f *facts) reportChecks() {
+	before := f.verifiedBytes
+	f.verifiedBytes = 0
+	for _, s := range f.standings {
+		f.verifiedBytes += s.GetVerifiedBytes()
+	}
+	for _, c := range f.r.state.chores.Checks {
+		if f.verifiedBytes != before {
+			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Stage: control.Progress_VERIFYING})
 		}
 	}
 }

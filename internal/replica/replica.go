@@ -31,21 +31,22 @@ import (
 
 // A Replica is a world.Node.
 type Replica struct {
-	cfg     Config
-	limits  *limits.Replica
-	world   world.World
-	log     *wal.Log
-	store   *store.Store
-	control world.Lane
-	chore   world.Lane // for the log's spare files, and other small jobs on the disk
-	applier *applier
-	server  *transfer.Server
-	puller  *transfer.Puller
-	stop    sync.Once
-	stopped atomic.Bool
-	strain  atomic.Uint32 // a transfer.Strain
-	health  atomic.Pointer[control.Health]
-	traces  recentTraces
+	cfg      Config
+	limits   *limits.Replica
+	world    world.World
+	log      *wal.Log
+	store    *store.Store
+	control  world.Lane
+	chore    world.Lane // for the log's spare files, and other small jobs on the disk
+	applier  *applier
+	server   *transfer.Server
+	puller   *transfer.Puller
+	verifier *transfer.Verifier
+	stop     sync.Once
+	stopped  atomic.Bool
+	strain   atomic.Uint32 // a transfer.Strain
+	health   atomic.Pointer[control.Health]
+	traces   recentTraces
 
 	// These belong to the control lane.
 	node       *consensus.Node
@@ -107,15 +108,19 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.applier = newApplier(r)
 	r.server = &transfer.Server{
-		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background),
+		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
 		NeedCheckpoint: r.applier.needCheckpoint, ReadLive: r.applier.readLive,
 		NeedWitnesses: func() { r.control.Do(r.inquire) },
 	}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
-		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Took: r.applier.warm,
+		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
+		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies,
 		Strain:    func() transfer.Strain { return transfer.Strain(r.strain.Load()) },
 		Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
+	}
+	r.verifier = &transfer.Verifier{
+		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: 4 * cfg.PageBytes,
 	}
 	index, err := r.applier.open()
 	if err == nil {
@@ -401,7 +406,7 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	// A busy group's followers are never far behind, and hurrying them would double its packets in mid-move.
-	awaited := len(r.state.chores.Reached) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
+	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
 	r.node.SetEager(awaited && !r.node.Busy())
 	r.node.Tick()
 	r.settle()

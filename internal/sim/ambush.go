@@ -17,6 +17,8 @@ const (
 	phaseBegun     = "begun"
 	phaseExpect    = "expect"
 	phaseCopying   = "copying"
+	phaseNear      = "near"
+	phaseMirroring = "mirroring"
 	phaseCopied    = "copied"
 	phaseFollowing = "following"
 	phaseChecked   = "checked"
@@ -30,7 +32,7 @@ const (
 
 var (
 	phases = []string{
-		phaseBegin, phaseBegun, phaseExpect, phaseCopying, phaseCopied, phaseFollowing, phaseChecked,
+		phaseBegin, phaseBegun, phaseExpect, phaseCopying, phaseNear, phaseMirroring, phaseCopied, phaseFollowing, phaseChecked,
 		phaseFrozen, phasePrepared, phaseCommitted, phaseSettled, phaseReleased, phaseAborted,
 	}
 	roles = [...]string{"source", "destination", "registry"}
@@ -129,14 +131,14 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 	case *control.Message_Begun:
 		s.sight(m.Begun.Move, phaseBegun)
 	case *control.Message_Expect:
-		if s.sight(m.Expect.Move, phaseExpect) && !m.Expect.Small {
+		if s.sight(m.Expect.Move, phaseExpect) {
 			s.watch.copying = append(s.watch.copying, s.watch.moves[m.Expect.Move])
 		}
 	case *control.Message_Ready:
-		if m.Ready.Checked {
-			s.sight(m.Ready.Move, phaseChecked)
-		} else {
-			s.sight(m.Ready.Move, phaseCopied)
+		s.sight(m.Ready.Move, [...]string{phaseNear, phaseCopied, phaseChecked}[m.Ready.Stage])
+	case *control.Message_Mirror:
+		if s.sight(m.Mirror.Move, phaseMirroring) && m.Mirror.NoCopy {
+			s.watch.awaitNoFetch(m.Mirror.Move)
 		}
 	case *control.Message_Changes:
 		if m.Changes.Seal != nil {
@@ -156,8 +158,12 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 		s.sight(m.Release.Move, phaseReleased)
 	case *control.Message_Abort:
 		s.sight(m.Abort.Move, phaseAborted)
-		s.watch.copying = slices.DeleteFunc(s.watch.copying, func(c *sighting) bool { return c.move == m.Abort.Move })
+		s.watch.awaitNoFetch(m.Abort.Move)
 	}
+}
+
+func (w *watch) awaitNoFetch(move uint64) {
+	w.copying = slices.DeleteFunc(w.copying, func(m *sighting) bool { return m.move == move })
 }
 
 // sight springs the ambushes for a phase, and reports whether this is the first that is seen of it.

@@ -225,6 +225,10 @@ func (s *simulation) loadOf(g *group) *control.Load {
 
 // checkMoves holds the registry's account of the moves against what the operator and the clients were told.
 func (s *simulation) checkMoves() {
+	// A copy that doesn't match only aborts its move, which breaks no promise. But it needs a replica that has diverged.
+	if s.reached["event: hollow: wrong digest"] > 0 && s.reached["replica diverged"] == 0 {
+		s.fail("a copy did not match its digest, though no replica had diverged")
+	}
 	final, routes := map[uint64]*apiv1.Move{}, map[string]grid.Route{}
 	for _, m := range s.listMoves(&apiv1.ListMovesRequest{}) {
 		final[m.Id] = m

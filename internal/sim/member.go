@@ -245,6 +245,7 @@ func (m *member) Stray() bool {
 		return false
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
+	m.s.count("replica diverged")
 	m.stray = stray{since: m.applied + 1}
 	return true
 }

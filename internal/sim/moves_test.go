@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/limits"
+	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
 )
 
@@ -135,5 +138,91 @@ func TestAnOverloadedGroupStillGivesAServiceAway(t *testing.T) {
 		}
 		s.move(mover, 1)
 		s.expect(s.clients.open > 0, "the move waited for the backlog")
+	})
+}
+
+// A job rewrites half of a service once a second. Between two runs the backlog of its move shrinks, and over
+// several it doesn't.
+func TestAMoveEndsWhateverTheRhythmOfItsServicesWrites(t *testing.T) {
+	for name, window := range map[string]int{"a fast link": 2 << 20, "a slow link": 4 << 10} {
+		t.Run(name, func(t *testing.T) {
+			shape := calm(2, 3)
+			shape.limits = func(l *limits.Set) { l.Move.WindowBytes.Set(window) }
+			shape.tuning = func() replica.Tuning {
+				t := smallTuning()
+				t.CacheBytes, t.CheckpointBytes, t.SegmentBytes, t.CopyBytesPerSecond = 64<<20, 64<<20, 1<<20, 4<<20
+				return t
+			}
+			story(t, shape, func(s *simulation) {
+				writer := s.deployOn(0)[0]
+				s.Weather.Delay = 20 * time.Millisecond
+				session, going := s.newSession(writer), true
+				var job func()
+				job = func() {
+					for i := 0; i < 30 && len(session.pending) < 60; i++ {
+						s.perform(session, witness.Task{Keys: 60000, Writes: 1000, ValueBytes: 60})
+					}
+					if going {
+						s.After(time.Second, job)
+					}
+				}
+				job()
+				s.pass(3 * time.Second)
+				m := s.move(writer, 1)
+				going = false
+				s.expect(m.Slowed == (window < 1<<20), "the move says that it slowed the service: %v", m.Slowed)
+			})
+		})
+	}
+}
+
+// Both ends lose power in the middle of the first round, and the service writes throughout.
+func TestACopyInRoundsResumesAfterAPowerCutAtEitherEnd(t *testing.T) {
+	const stateBytes = 8 << 20
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) { l.Move.RoundsAboveBytes.Set(64 << 10) }
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.PageBytes, t.CopyBytesPerSecond = 2<<10, 2<<20
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		mover, fetched := s.deployOn(0)[0], 0
+		s.fill(mover, stateBytes)
+		s.awaitCalls()
+		stop := s.keepCalling(mover, 10*time.Millisecond, witness.Task{Keys: 500, Writes: 3})
+		tap := s.Tap
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			if tap(from, to, frame); grid.FrameKind(frame[0]) == grid.FramePage {
+				fetched += len(frame) / 3
+			}
+		}
+		id := s.startMove(mover, 1)
+		for i, g := range s.groups {
+			s.await(patience, func() string { return unless(fetched > (i+1)*stateBytes/3, "the copy has stopped") })
+			s.cutPower(g.members)()
+		}
+		s.expectDone(id)
+		stop()
+		s.expect(s.reached["event: copy begun again"] == 0, "a copy started from nothing")
+		s.expect(fetched < stateBytes*3/2, "each replica fetched %d bytes for a state of %d", fetched, stateBytes)
+	})
+}
+
+func TestAStuckMoveIsAbortedBeforeItsMirrorFillsTheDisk(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) { l.Move.MirrorBytes.Set(1 << 20) }
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.fill(mover, 200<<10)
+		s.awaitCalls()
+		stop := s.keepCalling(mover, 10*time.Millisecond, witness.Task{Keys: 50, Writes: 10, ValueBytes: 500})
+		var mend func()
+		s.when(phaseMirroring, func(*sighting) { mend = s.cutLinks(1, 0) })
+		m := s.expectAborted(s.startMove(mover, 1))
+		s.expect(strings.Contains(m.AbortReason, "waiting to be sent"), "the reason is %q", m.AbortReason)
+		s.expect(s.longestWait(mover, 0) < time.Second, "a call waited %v", s.longestWait(mover, 0))
+		stop()
+		mend()
 	})
 }

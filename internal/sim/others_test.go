@@ -308,7 +308,7 @@ func TestAStaleCallIsNotForwardedInACircle(t *testing.T) {
 // valkey 4545.
 func TestAWriterFasterThanTheCopyIsSlowedUntilItMoves(t *testing.T) {
 	shape := calm(2, 3)
-	shape.limits = func(l *limits.Set) { l.Host.WindowBytes.Set(4 << 10) }
+	shape.limits = func(l *limits.Set) { l.Move.WindowBytes.Set(4 << 10) }
 	story(t, shape, func(s *simulation) {
 		writer := s.deployOn(0)[0]
 		s.Weather.Delay = 10 * time.Millisecond

@@ -264,7 +264,7 @@ func TestTheOnlyStateInTouchIsCopied(t *testing.T) {
 	})
 }
 
-// A copy that is fetched after the digests were first checked is ahead of them, and still good.
+// A copy that is fetched after the others have been verified is ahead of the changes, and still good.
 func TestACopyThatIsFetchedLateNeedsNoRebuild(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		mover, late := s.deployOn(0)[0], s.follower(s.groups[1])
@@ -279,7 +279,7 @@ func TestACopyThatIsFetchedLateNeedsNoRebuild(t *testing.T) {
 		s.awaitPhase(id, phaseChecked)
 		s.pass(time.Second)
 		allowCopy()
-		s.expectEvent("hollow: wrong digest")
+		s.expectEvent("copy fetched late")
 		allowFreeze()
 		s.expectDone(id)
 		stop()
@@ -289,8 +289,8 @@ func TestACopyThatIsFetchedLateNeedsNoRebuild(t *testing.T) {
 	})
 }
 
-// If a majority needs such a copy, only a later check can let the move go on. Without one the replica would stay
-// unready, and give nobody its state, until the registry lost patience.
+// If a majority needs such a copy, the move can go on only once later changes have caught up with it, and it has been
+// verified. Otherwise it would wait until the registry lost patience.
 func TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		mover, g := s.deployOn(0)[0], s.groups[1]
@@ -307,7 +307,7 @@ func TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate(t *testing.T) 
 		s.awaitPhase(id, phaseFollowing)
 		s.pass(time.Second)
 		allowCopy()
-		s.expectEvent("hollow: wrong digest")
+		s.expectEvent("copy fetched late")
 		began := s.Now()
 		s.expectDone(id)
 		s.expect(s.Now()-began < 3*time.Second, "the move took %v more", s.Now()-began)

@@ -64,15 +64,18 @@ func drawSetup(u *simworld.Universe) setup {
 }
 
 func drawLimits(r *rand.Rand) func(*limits.Set) {
-	h := limits.Default().Host
-	h.SmallBytes.Set(pick(r, 1, 2<<10, 16<<10, h.SmallBytes.Get()))
+	h, m := limits.Default().Host, limits.Default().Move
+	m.SmallBytes.Set(pick(r, 1, 2<<10, 16<<10, m.SmallBytes.Get()))
 	h.BacklogBytes.Set(pick(r, 4<<10, 64<<10, h.BacklogBytes.Get()))
-	h.WindowBytes.Set(pick(r, 1<<10, 16<<10, h.WindowBytes.Get()))
+	m.WindowBytes.Set(pick(r, 1<<10, 16<<10, m.WindowBytes.Get()))
 	h.ForgetAfter.Set(pick(r, 50*time.Millisecond, time.Second, h.ForgetAfter.Get()))
 	h.WindowCalls.Set(pick(r, 1, 4, h.WindowCalls.Get()))
+	m.RoundsAboveBytes.Set(pick(r, 1, 1, 1<<10, 16<<10, m.RoundsAboveBytes.Get()))
+	m.BatchBytes.Set(pick(r, 1, 1<<10, m.BatchBytes.Get()))
+	m.KeptChangesBytes.Set(pick(r, 1, m.KeptChangesBytes.Get()))
 	stepDelay := pick(r, time.Millisecond, time.Second, limits.Default().Clock.StepDelay.Get())
 	return func(l *limits.Set) {
-		l.Host = h
+		l.Host, l.Move = h, m
 		l.Clock.StepDelay.Set(stepDelay)
 	}
 }

@@ -17,7 +17,8 @@ func benchKey(buf []byte, n int) []byte {
 func benchPages(keys int) pageSource {
 	var page, key []byte
 	value := make([]byte, benchValueBytes)
-	return func(from []byte) (_, next []byte, _ error) {
+	return func(from []byte) (Page, error) {
+		var next []byte
 		n := 0
 		if len(from) > 0 {
 			n = int(be.Uint64(from[4:]))
@@ -29,7 +30,7 @@ func benchPages(keys int) pageSource {
 		if n < 2*keys {
 			next = benchKey(nil, n)
 		}
-		return page, next, nil
+		return Page{Pairs: page, Next: next}, nil
 	}
 }
 
@@ -136,9 +137,9 @@ func BenchmarkUncached(b *testing.B) {
 		b.SetBytes(1 << 20)
 		var from []byte
 		for b.Loop() {
-			_, next, err := s.ReadPage(1, from, 1<<20)
+			page, err := s.ReadPage(1, from, 1<<20)
 			must(b, err)
-			from = next
+			from = page.Next
 		}
 	})
 }

@@ -26,6 +26,7 @@ type cache struct {
 	ring
 	index   index
 	gaps    gaps
+	tracked []Tracked
 	dirty   *generation
 	frozen  *generation // nil unless a checkpoint is running
 	fetched uint32      // keeps the compiler from dropping the reads of fetch
@@ -122,6 +123,11 @@ func (c *cache) fill(p place, sp SpaceID, key, value []byte, absent bool) {
 	c.makeRoom(p.needed())
 }
 
+// mustDelete reports whether deleting a key has to be written: see Store.Track.
+func (c *cache) mustDelete(p place, sp SpaceID) bool {
+	return p.record == nil || !p.absent || tracks(c.tracked, sp)
+}
+
 // write changes a key. If it wasn't found, unborn says that the disk is known to lack it.
 func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn bool) {
 	g := c.dirty
@@ -134,6 +140,7 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	case cached:
 		unborn = p.absent && !c.isFrozen(p.record)
 	}
+	unborn = unborn && !(absent && tracks(c.tracked, sp))
 	// A key that comes back to life is listed afresh, because scans learn of keys from the list.
 	if position != 0 && (p.absent || absent && unborn) {
 		g.changes[position].address, position = 0, 0

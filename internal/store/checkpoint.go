@@ -6,10 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -27,8 +24,12 @@ type Checkpoint struct {
 	index   uint64
 	state   [][]byte
 	drops   []SpaceID
+	tracked []Tracked
 	parts   [Parts]frozenPart
 	written bool
+
+	items []sortItem // scratch
+	key   []byte
 }
 
 // A frozenPart is what one part of the cache has for a checkpoint.
@@ -43,7 +44,7 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	if s.running != nil {
 		panic("store: a checkpoint is already running")
 	}
-	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops}
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, tracked: s.tracked}
 	for i, in := range s.parts {
 		s.running.parts[i] = frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}}
 	}
@@ -87,21 +88,56 @@ func (c *Checkpoint) write() error {
 		return ErrRestoring
 	}
 	// The state gets a table of its own, which replaces the last one without ever being compacted.
-	state, data := s.newTable(CategoryCheckpoint), s.newTable(CategoryCheckpoint)
-	defer state.discard()
-	defer data.discard()
-	c.writeState(state)
+	tables := []*table{s.newTable(CategoryCheckpoint), s.newTable(CategoryCheckpoint)}
+	defer func() {
+		for _, t := range tables {
+			t.discard()
+		}
+	}()
+	c.writeState(tables[0])
 	slices.Sort(c.drops)
-	c.drops = slices.Compact(c.drops)
-	dropped, err := c.writeDrops(data)
+	dropped, err := c.findDropped()
 	if err != nil {
 		return err
 	}
-	c.writeChanges(data)
-	if err := s.ingest(savedRange, nil, state, data); err != nil {
+	own := map[SpaceID]*table{}
+	for _, sp := range c.spaces(dropped) {
+		shared := tables[len(tables)-1]
+		switch _, gone := slices.BinarySearch(dropped, sp); {
+		case gone:
+			shared.deleteRange(spaceRange(sp))
+		case tracks(c.tracked, sp):
+			// A tracked space's table is also its increment. The spaces after it need a new one, since the
+			// tables of one ingest must not overlap.
+			own[sp] = s.newTable(CategoryCheckpoint)
+			tables = append(tables, own[sp], s.newTable(CategoryCheckpoint))
+			c.writeChanges(own[sp], sp)
+		default:
+			c.writeChanges(shared, sp)
+		}
+	}
+	added, err := s.linkIncrements(c.tracked, own, c.index)
+	if err != nil {
 		return err
 	}
-	return s.reclaim(dropped)
+	if err := s.ingest(savedRange, nil, tables...); err != nil {
+		return err
+	}
+	return errors.Join(s.keepIncrements(c.tracked, added), s.reclaim(dropped))
+}
+
+// spaces returns, in order, the dropped spaces that are given and the others that have changed.
+func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
+	spaces := slices.Clone(dropped)
+	for _, in := range c.parts {
+		for sp := range in.changes.latest {
+			if _, gone := slices.BinarySearch(c.drops, sp); !gone {
+				spaces = append(spaces, sp)
+			}
+		}
+	}
+	slices.Sort(spaces)
+	return spaces
 }
 
 func (c *Checkpoint) writeState(t *table) {
@@ -125,8 +161,8 @@ func (c *Checkpoint) writeState(t *table) {
 	}
 }
 
-// writeDrops deletes the dropped spaces that have anything on the disk, and returns their ranges.
-func (c *Checkpoint) writeDrops(t *table) (dropped []pebble.KeyRange, err error) {
+// findDropped returns, in order, the dropped spaces that have anything on the disk.
+func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
 	if len(c.drops) == 0 {
 		return nil, nil
 	}
@@ -138,18 +174,18 @@ func (c *Checkpoint) writeDrops(t *table) (dropped []pebble.KeyRange, err error)
 	for _, sp := range c.drops {
 		r := spaceRange(sp)
 		if it.SetBounds(r.Start, r.End); it.First() {
-			t.deleteRange(r)
-			dropped = append(dropped, r)
+			dropped = append(dropped, sp)
 		} else if it.Error() != nil {
 			break
 		}
 	}
-	return dropped, it.Close()
+	return slices.Compact(dropped), it.Close()
 }
 
 // reclaim gives back the room of large dropped spaces. If a crash prevents it, compactions do.
-func (s *Store) reclaim(dropped []pebble.KeyRange) error {
-	for _, r := range dropped {
+func (s *Store) reclaim(dropped []SpaceID) error {
+	for _, sp := range dropped {
+		r := spaceRange(sp)
 		size, err := s.db.EstimateDiskUsage(r.Start, r.End)
 		if err == nil && size >= exciseBytes {
 			err = s.db.Excise(context.Background(), r)
@@ -167,27 +203,15 @@ type sortItem struct {
 	address      address
 }
 
-func (c *Checkpoint) writeChanges(t *table) {
-	var items []sortItem
-	var key []byte
-	var spaces []SpaceID
-	for _, in := range c.parts {
-		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
-	}
-	slices.Sort(spaces)
-	for _, sp := range spaces {
-		if _, dropped := slices.BinarySearch(c.drops, sp); dropped {
-			continue
-		}
-		in := &c.parts[sp.Part()]
-		items = in.sortSpace(sp, items[:0])
-		for _, item := range items {
-			r := in.memory.at(item.address)
-			if key = appendDataKey(key[:0], sp, r.key()); r.absent {
-				t.delete(key)
-			} else {
-				t.set(key, r.value())
-			}
+func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
+	in := &c.parts[sp.Part()]
+	c.items = in.sortSpace(sp, c.items[:0])
+	for _, item := range c.items {
+		r := in.memory.at(item.address)
+		if c.key = appendDataKey(c.key[:0], sp, r.key()); r.absent {
+			t.delete(c.key)
+		} else {
+			t.set(c.key, r.value())
 		}
 	}
 }

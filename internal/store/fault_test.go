@@ -27,7 +27,7 @@ func openSmall(t *testing.T, fs vfs.FS) *Store {
 }
 
 func space(s *Store, sp SpaceID) pageSource {
-	return func(from []byte) ([]byte, []byte, error) { return s.ReadPage(sp, from, 4<<10) }
+	return func(from []byte) (Page, error) { return s.ReadPage(sp, from, 4<<10) }
 }
 
 // pairsAt is what space 1 holds at a checkpoint of the story below.
@@ -104,11 +104,14 @@ func TestEveryFileOperationFails(t *testing.T) {
 		}
 		in, err := s.Intake(2)
 		must(t, err)
-		if p := in.Progress(); copied && !p.Done || p.Sum != sumOf(readAll(t, space(s, 2))) {
+		// The record must name exactly the pairs that the disk has.
+		p, before := in.Progress(), pairsAt(20)
+		maps.DeleteFunc(before, func(key, _ string) bool { return !p.Done && key >= string(p.Next) })
+		if copied && !p.Done || !maps.Equal(readAll(t, space(s, 2)), before) {
 			t.Fatalf("after operation %d failed: the copy doesn't match its record %+v", target, p)
 		}
 		must(t, pump(in, -1, space(source, 1)))
-		if in.Progress().Sum != sumOf(pairsAt(20)) {
+		if !maps.Equal(readAll(t, space(s, 2)), pairsAt(20)) {
 			t.Fatalf("after operation %d failed: the resumed copy is wrong", target)
 		}
 		must(t, s.Close())
@@ -146,7 +149,7 @@ func TestCrashDuringOpen(t *testing.T) {
 func TestRestoreResumesAfterCrash(t *testing.T) {
 	snap, err := sourceStore(t).Pin()
 	must(t, err)
-	pages := func(from []byte) ([]byte, []byte, error) { return snap.ReadPage(from, 4<<10) }
+	pages := func(from []byte) (Page, error) { return snap.ReadPage(from, 4<<10) }
 
 	fs := vfs.NewCrashableMem()
 	s := openSmall(t, fs)
@@ -188,7 +191,7 @@ func TestSnapshotOutlivesChanges(t *testing.T) {
 	must(t, err)
 	s.Drop(1)
 	checkpoint(t, s, 21)
-	pairs := readAll(t, func(from []byte) ([]byte, []byte, error) { return snap.ReadSpace(1, from, 999) })
+	pairs := readAll(t, func(from []byte) (Page, error) { return snap.ReadSpace(1, from, 999) })
 	value, _, err := snap.Get(1, []byte("20"))
 	must(t, err)
 	state, err := snap.State()
@@ -197,7 +200,7 @@ func TestSnapshotOutlivesChanges(t *testing.T) {
 		t.Fatal("the snapshot changed")
 	}
 	must(t, s.Close())
-	if _, _, err := snap.ReadPage(nil, 1); !errors.Is(err, ErrClosed) {
+	if _, err := snap.ReadPage(nil, 1); !errors.Is(err, ErrClosed) {
 		t.Fatalf("reading a closed store's snapshot: %v", err)
 	}
 }
@@ -252,19 +255,19 @@ func TestBadPagesAreRefused(t *testing.T) {
 	must(t, err)
 	defer in.Close()
 	pair := func(page []byte, key string) []byte { return AppendPair(page, []byte(key), nil) }
-	must(t, in.Add(pair(nil, "b"), []byte("d")))
+	must(t, in.Add(Page{Pairs: pair(nil, "b"), Next: []byte("d")}, 0))
 	for name, page := range map[string][]byte{
 		"before the start": pair(nil, "c"),
 		"past the next":    pair(nil, "x"),
 		"repeated":         pair(pair(nil, "e"), "e"),
 		"cut short":        pair(nil, "e")[:2],
 	} {
-		if err := in.Add(page, []byte("x")); !errors.Is(err, ErrBadPage) {
+		if err := in.Add(Page{Pairs: page, Next: []byte("x")}, 0); !errors.Is(err, ErrBadPage) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	must(t, in.Add(pair(nil, "d"), nil))
-	if p, err := s.Arrived(1); err != nil || !p.Done || p.Sum.Keys != 2 {
+	must(t, in.Add(Page{Pairs: pair(nil, "d")}, 0))
+	if p, err := s.Arrived(1); err != nil || !p.Done || len(readAll(t, space(s, 1))) != 2 {
 		t.Fatalf("arrived: %+v, %v", p, err)
 	}
 }
@@ -373,7 +376,7 @@ func FuzzPage(f *testing.F) {
 		if len(next) == 0 {
 			next = nil
 		}
-		if err := in.Add(page, next); err != nil && !errors.Is(err, ErrBadPage) {
+		if err := in.Add(Page{Pairs: page, Next: next}, 0); err != nil && !errors.Is(err, ErrBadPage) {
 			t.Fatal(err)
 		}
 		if _, _, err := s.Saved(); err != nil && !errors.Is(err, ErrDamaged) {

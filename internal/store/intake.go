@@ -7,13 +7,38 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"meridian/internal/wire"
 )
 
 // Progress says how far a bulk copy has come.
+//
+// A space is copied in rounds. The first has all its pairs, and each later one the keys that have changed since
+// the round before. The pages of a round may come from different checkpoints of different replicas. So each key
+// has a value that it had at some index of the source's log from Since to Newest, and replaying the source's
+// writes from any index up to Since gives the source's exact state once the replay has passed Newest.
 type Progress struct {
-	Next []byte // where the next page starts
-	Sum  Sum    // of the pairs so far
-	Done bool
+	Since  uint64 // the copy has every change up to this index; 0 during the first round
+	Newest uint64 // the highest index of any page
+	Bytes  int64  // of all pages
+
+	Next   []byte // where the next page of this round starts, or nil between rounds
+	Oldest uint64 // the lowest index of this round's pages, which becomes Since when it ends
+
+	Done     bool // no more pages will be taken
+	Verified bool // see MarkVerified
+}
+
+// After returns the progress with one more page.
+func (p Progress) After(page Page, until uint64) Progress {
+	if p.Next == nil || page.Index < p.Oldest {
+		p.Oldest = page.Index
+	}
+	p.Next, p.Newest, p.Bytes = bytes.Clone(page.Next), max(p.Newest, page.Index), p.Bytes+int64(len(page.Pairs))
+	if p.Next == nil {
+		p.Since, p.Done = p.Oldest, p.Oldest >= until
+	}
+	return p
 }
 
 // An Intake writes a bulk copy straight into tables, past the cache. One lane at a time may use it.
@@ -81,6 +106,9 @@ func (s *Store) Restore(id uint64) (*Intake, error) {
 		in.progress = progress
 		return in, nil
 	}
+	if err := s.keepIncrements(nil, nil); err != nil { // the state that made them may have diverged
+		return nil, s.fail(err)
+	}
 	record := s.newTable(CategoryIntake)
 	defer record.discard()
 	record.set(restoreKey, encodeProgress(id, Progress{}))
@@ -102,56 +130,86 @@ func (s *Store) Restoring() (id uint64, ok bool) {
 // Progress counts every page that has been added. It is durable when the intake is new or done.
 func (in *Intake) Progress() Progress { return in.progress }
 
-// Add takes the page that starts at Progress().Next, and the start of the one after it, which is
-// nil at the end. [ErrBadPage] leaves the intake as it was; any other error ends it.
-func (in *Intake) Add(page, next []byte) error {
+// Add takes the page that starts at Progress().Next. If that ends a round which brings the copy up to the index
+// until, the copy is done. [ErrBadPage] leaves the intake as it was; any other error ends it.
+func (in *Intake) Add(page Page, until uint64) error {
 	if in.err != nil {
 		return in.err
 	}
-	if err := in.check(page, next); err != nil {
+	if err := in.check(page); err != nil {
 		return err
 	}
-	if in.err = in.store.enterEra(in.era); in.err != nil {
+	return in.do(func() error { return in.add(page, in.progress.After(page, until)) })
+}
+
+// StartOver erases what has been copied into a space, so that the next page is the first of a first round.
+func (in *Intake) StartOver() error {
+	return in.do(func() error {
+		in.table.discard()
+		in.progress = Progress{}
+		return in.store.ingestProgress(in.space, Progress{}, spaceRange(in.space))
+	})
+}
+
+// MarkVerified records that a space whose copy is done has been read back and found whole, so that a replica
+// which restarts need not read it again.
+func (s *Store) MarkVerified(sp SpaceID) error {
+	in, err := s.Intake(sp)
+	if err != nil {
+		return err
+	}
+	in.progress.Verified = true
+	return in.do(func() error { return s.ingestProgress(sp, in.progress, pebble.KeyRange{}) })
+}
+
+// do runs a step as background work. An error ends the intake.
+func (in *Intake) do(step func() error) error {
+	if in.err == nil {
+		in.err = in.store.enterEra(in.era)
+	}
+	if in.err != nil {
 		return in.err
 	}
 	defer in.store.leave()
-	in.err = in.add(page, next)
+	in.err = step()
 	return in.err
 }
 
-func (in *Intake) check(page, next []byte) error {
+func (in *Intake) check(page Page) error {
 	if in.progress.Done {
 		return fmt.Errorf("%w: the copy is complete", ErrBadPage)
 	}
 	last, empty := in.progress.Next, true
-	err := EachPair(page, func(key, _ []byte) error {
+	err := eachInOrder(page.Pairs, func(key, _ []byte, _ bool) error {
 		if empty && bytes.Compare(key, last) < 0 || in.whole && !contains(sharedRange, key) {
 			return fmt.Errorf("%w: a key is out of range", ErrBadPage)
 		}
 		last, empty = key, false
 		return nil
 	})
-	if order := bytes.Compare(next, last); err == nil && next != nil && (order < 0 || order == 0 && !empty) {
+	if order := bytes.Compare(page.Next, last); err == nil && page.Next != nil && (order < 0 || order == 0 && !empty) {
 		return fmt.Errorf("%w: the next page would overlap it", ErrBadPage)
 	}
 	return err
 }
 
-func (in *Intake) add(page, next []byte) error {
+func (in *Intake) add(page Page, p Progress) error {
 	if err := in.allowed(); err != nil {
 		return err
 	}
-	p := Progress{Next: bytes.Clone(next), Sum: in.progress.Sum, Done: next == nil}
-	err := EachPair(page, func(key, value []byte) error {
-		p.Sum = p.Sum.Plus(SumOf(key, value))
+	err := EachChange(page.Pairs, func(key, value []byte, present bool) error {
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key
 		}
-		in.table.set(key, value)
+		if present {
+			in.table.set(key, value)
+		} else {
+			in.table.delete(key)
+		}
 		return in.table.err
 	})
-	if err == nil && (p.Done || in.table.bytes >= in.store.intakeBytes) {
+	if err == nil && (p.Next == nil || in.table.bytes >= in.store.intakeBytes) {
 		err = in.land(p)
 	}
 	if err == nil {
@@ -164,12 +222,11 @@ func (in *Intake) add(page, next []byte) error {
 // the pairs' table overlaps no earlier one and can go straight to the last level.
 func (in *Intake) land(p Progress) error {
 	s := in.store
+	if !in.whole {
+		return s.ingestProgress(in.space, p, pebble.KeyRange{}, in.table)
+	}
 	record := s.newTable(CategoryIntake)
 	defer record.discard()
-	if !in.whole {
-		record.set(arrivalKey(in.space), encodeProgress(0, p))
-		return s.ingest(pebble.KeyRange{}, in.allowed, record, in.table)
-	}
 	if !p.Done {
 		record.set(restoreKey, encodeProgress(in.id, p))
 	}
@@ -180,14 +237,26 @@ func (in *Intake) land(p Progress) error {
 	return err
 }
 
+// ingestProgress replaces the record of a space's intake, in one step with an erasure or some tables.
+func (s *Store) ingestProgress(sp SpaceID, p Progress, erase pebble.KeyRange, tables ...*table) error {
+	record := s.newTable(CategoryIntake)
+	defer record.discard()
+	record.set(arrivalKey(sp), encodeProgress(0, p))
+	return s.ingest(erase, func() error { return s.mayTakeIn(sp) }, append(tables, record)...)
+}
+
 func (in *Intake) allowed() error {
 	if in.whole {
 		return nil
 	}
-	if _, restoring := in.store.Restoring(); restoring {
+	return in.store.mayTakeIn(in.space)
+}
+
+func (s *Store) mayTakeIn(sp SpaceID) error {
+	if _, restoring := s.Restoring(); restoring {
 		return ErrRestoring
 	}
-	if in.store.dropped.has(in.space) {
+	if s.dropped.has(sp) {
 		return ErrDropped
 	}
 	return nil
@@ -199,29 +268,19 @@ func (in *Intake) Close() {
 	in.err = ErrClosed
 }
 
-// A progress record is id:8 digest:8 bytes:8 keys:8 done:8 next.
-const progressBytes = 40
-
 func encodeProgress(id uint64, p Progress) []byte {
-	var record []byte
-	var done uint64
-	if p.Done {
-		done = 1
-	}
-	for _, word := range []uint64{id, p.Sum.Digest, uint64(p.Sum.Bytes), uint64(p.Sum.Keys), done} {
-		record = be.AppendUint64(record, word)
-	}
-	return append(record, p.Next...)
+	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Fixed(nil, id), p.Since), p.Newest), p.Oldest), p.Bytes)
+	return append(wire.Bool(wire.Bool(b, p.Done), p.Verified), p.Next...)
 }
 
 func decodeProgress(record []byte) (id uint64, p Progress, err error) {
-	if len(record) < progressBytes {
-		return 0, p, fmt.Errorf("%w: a copy's record is cut short", ErrDamaged)
+	r := wire.Read(record)
+	id, p.Since, p.Newest, p.Oldest, p.Bytes = r.Fixed(), r.Uint(), r.Uint(), r.Uint(), int64(r.Uint())
+	p.Done, p.Verified = r.Bool(), r.Bool()
+	if p.Next = append(p.Next, r.Rest()...); r.Err() != nil {
+		return 0, Progress{}, fmt.Errorf("%w: a copy's record is cut short", ErrDamaged)
 	}
-	p.Sum = Sum{be.Uint64(record[8:]), int64(be.Uint64(record[16:])), int64(be.Uint64(record[24:]))}
-	p.Done = be.Uint64(record[32:]) != 0
-	p.Next = append(p.Next, record[progressBytes:]...)
-	return be.Uint64(record), p, nil
+	return id, p, nil
 }
 
 func (s *Store) readProgress(key []byte) (id uint64, p Progress, found bool, err error) {

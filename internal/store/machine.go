@@ -20,6 +20,7 @@ func (sp SpaceID) Part() int { return int(sp >> 56 % Parts) }
 type machine struct {
 	parts   [Parts]*part
 	drops   []SpaceID // since the last cut
+	tracked []Tracked
 	running *Checkpoint
 }
 
@@ -78,7 +79,7 @@ func (s *Store) Put(sp SpaceID, key, value []byte) (delta Sum) {
 func (s *Store) Delete(sp SpaceID, key []byte) (delta Sum) {
 	in := s.partOf(sp)
 	p, old := in.findWithSum(sp, key)
-	if p.record == nil || !p.absent {
+	if in.cache.mustDelete(p, sp) {
 		in.cache.write(p, sp, key, nil, true, old.Keys == 0)
 	}
 	return Sum{}.Minus(old)
@@ -100,7 +101,7 @@ func (s *Store) Insert(sp SpaceID, key, value []byte) {
 // Unset is Delete for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Unset(sp SpaceID, key []byte) {
 	in := s.partOf(sp)
-	if p := in.cache.find(sp, key); p.record == nil || !p.absent {
+	if p := in.cache.find(sp, key); in.cache.mustDelete(p, sp) {
 		in.cache.write(p, sp, key, nil, true, false)
 	}
 }

@@ -179,7 +179,7 @@ func (m *model) advance(t *rapid.T) {
 func (m *model) checkDisk(t *rapid.T) {
 	size := rapid.IntRange(1, 5000).Draw(t, "page")
 	for sp := range m.spaces {
-		got := readAll(t, func(from []byte) ([]byte, []byte, error) { return m.store.ReadPage(sp, from, size) })
+		got := readAll(t, func(from []byte) (Page, error) { return m.store.ReadPage(sp, from, size) })
 		if !maps.Equal(got, m.saved.pairs[sp]) {
 			t.Fatalf("the disk has %d keys in space %d, want %d", len(got), sp, len(m.saved.pairs[sp]))
 		}
@@ -201,7 +201,7 @@ func (m *model) transplant(t *rapid.T) {
 	must(t, err)
 	in, err := other.Restore(1)
 	must(t, err)
-	must(t, pump(in, -1, func(from []byte) ([]byte, []byte, error) { return snap.ReadPage(from, 3000) }))
+	must(t, pump(in, -1, func(from []byte) (Page, error) { return snap.ReadPage(from, 3000) }))
 	must(t, m.store.Close())
 	m.store, m.running, m.live = other, nil, m.saved.pairs.clone()
 	m.topUp()
@@ -258,18 +258,18 @@ func must(t tester, err error) {
 	}
 }
 
-type pageSource func(from []byte) (page, next []byte, err error)
+type pageSource func(from []byte) (Page, error)
 
 func readAll(t tester, read pageSource) map[string]string {
 	pairs := map[string]string{}
 	for from := []byte{}; from != nil; {
-		page, next, err := read(from)
+		page, err := read(from)
 		must(t, err)
-		must(t, EachPair(page, func(key, value []byte) error {
+		must(t, EachPair(page.Pairs, func(key, value []byte) error {
 			pairs[string(key)] = string(value)
 			return nil
 		}))
-		from = next
+		from = page.Next
 	}
 	return pairs
 }
@@ -277,9 +277,9 @@ func readAll(t tester, read pageSource) map[string]string {
 // pump copies a number of pages, or all of them if it is negative.
 func pump(in *Intake, pages int, read pageSource) error {
 	for ; pages != 0 && !in.Progress().Done; pages-- {
-		page, next, err := read(in.Progress().Next)
+		page, err := read(in.Progress().Next)
 		if err == nil {
-			err = in.Add(page, next)
+			err = in.Add(page, 0)
 		}
 		if err != nil {
 			return err

@@ -104,6 +104,12 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 	}
 }
 
+// ScanPage is [Store.ReadPage] through the cache, and so as of now. The page's Index is left to the caller.
+func (s *Store) ScanPage(sp SpaceID, from []byte, maxBytes int) (page Page) {
+	s.Scan(sp, from, nil, func(key, value []byte) bool { return page.add(key, value, true, maxBytes) })
+	return page
+}
+
 // A merge walks the disk and the keys that have changed since, side by side.
 type merge struct {
 	part          *part

@@ -9,39 +9,14 @@ import (
 )
 
 // ReadPage returns a space's pairs from a key on, as of the last checkpoint or intake: about
-// maxBytes of them, and at least one. Next is where the following page starts, or nil at the end.
-func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (page, next []byte, err error) {
-	if err := s.enter(); err != nil {
-		return nil, nil, err
-	}
-	defer s.leave()
-	it, err := s.view()
+// maxBytes of them, and at least one.
+func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
+	snapshot, err := s.Pin()
 	if err != nil {
-		return nil, nil, err
+		return Page{}, err
 	}
-	page, next = readPage(it, dataRange(sp, from), dataPrefixBytes, maxBytes)
-	if err := s.fail(it.Close()); err != nil {
-		return nil, nil, err
-	}
-	return page, next, nil
-}
-
-// readPage leaves any error in the iterator. It strips the first skip bytes from each key.
-func readPage(it *pebble.Iterator, r pebble.KeyRange, skip, maxBytes int) (page, next []byte) {
-	const small, large = 16 << 10, 16 << 20
-	it.SetBounds(r.Start, r.End)
-	for ok := it.First(); ok; ok = it.Next() {
-		key, value := it.Key()[skip:], it.Value()
-		if len(page) > 0 && len(page)+len(key)+len(value) > maxBytes {
-			return page, bytes.Clone(key)
-		}
-		// Most spaces are tiny. One that isn't will probably fill the page, so grow it only once.
-		if full := min(maxBytes, large) + 16; len(page) > small && cap(page) < full {
-			page = append(make([]byte, 0, full), page...)
-		}
-		page = AppendPair(page, key, value)
-	}
-	return page, nil
+	defer snapshot.Close()
+	return snapshot.ReadSpace(sp, from, maxBytes)
 }
 
 // A Snapshot is the whole store as of one checkpoint, with the intakes that had landed when it was
@@ -70,11 +45,7 @@ func (s *Store) Pin() (*Snapshot, error) {
 	}
 	p := &Snapshot{store: s, iter: it}
 	if it.SeekPrefixGE(savedKey) {
-		if head := it.Value(); len(head) == 16 {
-			p.index, p.stateBytes = be.Uint64(head), be.Uint64(head[8:])
-		} else {
-			err = fmt.Errorf("%w: the checkpoint's record is malformed", ErrDamaged)
-		}
+		p.index, p.stateBytes, err = decodeSaved(it.Value())
 	} else {
 		err = it.Error()
 	}
@@ -86,6 +57,13 @@ func (s *Store) Pin() (*Snapshot, error) {
 	defer s.mu.Unlock()
 	s.snapshots[p] = struct{}{}
 	return p, nil
+}
+
+func decodeSaved(head []byte) (index, stateBytes uint64, err error) {
+	if len(head) != 16 {
+		return 0, 0, fmt.Errorf("%w: the checkpoint's record is malformed", ErrDamaged)
+	}
+	return be.Uint64(head), be.Uint64(head[8:]), nil
 }
 
 // Index returns the log index of the snapshot's checkpoint, or 0 if there had been none.
@@ -109,22 +87,49 @@ func (p *Snapshot) State() (state []byte, err error) {
 }
 
 // ReadPage is like [Store.ReadPage] over everything, for a peer's [Store.Restore]. Its keys are opaque.
-func (p *Snapshot) ReadPage(from []byte, maxBytes int) (page, next []byte, err error) {
+func (p *Snapshot) ReadPage(from []byte, maxBytes int) (Page, error) {
 	r := sharedRange
 	if len(from) > 0 {
 		if !contains(r, from) {
-			return nil, nil, fmt.Errorf("%w: no page starts at that key", ErrBadPage)
+			return Page{}, fmt.Errorf("%w: no page starts at that key", ErrBadPage)
 		}
 		r.Start = from
 	}
-	err = p.read(func(it *pebble.Iterator) { page, next = readPage(it, r, 0, maxBytes) })
-	return page, next, err
+	return p.readPage(r, 0, maxBytes)
 }
 
 // ReadSpace is [Store.ReadPage] as of the snapshot.
-func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (page, next []byte, err error) {
-	err = p.read(func(it *pebble.Iterator) { page, next = readPage(it, dataRange(sp, from), dataPrefixBytes, maxBytes) })
-	return page, next, err
+func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (Page, error) {
+	return p.readPage(dataRange(sp, from), dataPrefixBytes, maxBytes)
+}
+
+// readPage strips the first skip bytes from each key.
+func (p *Snapshot) readPage(r pebble.KeyRange, skip, maxBytes int) (Page, error) {
+	page := Page{Index: p.index}
+	err := p.read(func(it *pebble.Iterator) {
+		it.SetBounds(r.Start, r.End)
+		for ok := it.First(); ok && page.add(it.Key()[skip:], it.Value(), true, maxBytes); {
+			ok = it.Next()
+		}
+	})
+	return page, err
+}
+
+// Sum adds up about maxBytes of a space's pairs, from a key on. Next is where to go on, or nil at the end.
+func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int) (sum Sum, next []byte, err error) {
+	err = p.read(func(it *pebble.Iterator) {
+		r := dataRange(sp, from)
+		it.SetBounds(r.Start, r.End)
+		for ok := it.First(); ok; ok = it.Next() {
+			key := it.Key()[dataPrefixBytes:]
+			if sum.Keys > 0 && sum.Bytes >= int64(maxBytes) {
+				next = bytes.Clone(key)
+				return
+			}
+			sum = sum.Plus(SumOf(key, it.Value()))
+		}
+	})
+	return sum, next, err
 }
 
 // Get returns a copy of a key's value as of the snapshot.

@@ -49,7 +49,7 @@ var (
 // The format's version is the name of an empty file, which can't be half written.
 const (
 	formatPrefix = "store-format-"
-	formatName   = formatPrefix + "2"
+	formatName   = formatPrefix + "3"
 )
 
 // A SpaceID names an ordered set of keys. Every value is valid.
@@ -79,6 +79,7 @@ type Store struct {
 	lock         *pebble.Lock
 	db           *pebble.DB
 	tableOptions sstable.WriterOptions
+	readOptions  sstable.ReaderOptions
 	intakeBytes  int
 
 	failure  atomic.Pointer[error]
@@ -87,6 +88,8 @@ type Store struct {
 	staged   atomic.Uint64          // numbers the tables being built
 	ingests  atomic.Uint64
 	dropped  recentDrops
+
+	increments increments
 
 	// Background work holds life for reading; Close and Restore wait for it, and start a new era.
 	life   sync.RWMutex
@@ -142,6 +145,10 @@ func (s *Store) open(o Options) (err error) {
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
 	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
+	s.readOptions = options.MakeReaderOptions()
+	if err := s.loadIncrements(); err != nil {
+		return err
+	}
 	id, _, restoring, err := s.readProgress(restoreKey)
 	if restoring {
 		s.restore.Store(&id)

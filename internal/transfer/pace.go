@@ -54,8 +54,11 @@ func (p *Puller) charge(bytes int64) {
 	} else if now-p.adjustedAt >= adjustInterval {
 		p.speed, p.adjustedAt = adjusted(p.speed, p.Strain()), now
 	}
-	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-retryInterval) + timeFor(bytes, p.sharedRate())
+	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-p.Limits.RetryInterval.Get()) + timeFor(bytes, p.sharedRate())
 }
+
+// refund takes back the charge for bytes that didn't come.
+func (p *Puller) refund(bytes int64) { p.sharedPace -= timeFor(bytes, p.sharedRate()) }
 
 func adjusted(speed int64, strain Strain) int64 {
 	switch {

@@ -9,23 +9,16 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/host"
+	"meridian/internal/limits"
 	"meridian/internal/store"
 	"meridian/internal/world"
-)
-
-const (
-	maxPulls      = 4                      // at a time, those with least left first, so small moves pass large ones
-	fetchTimeout  = 500 * time.Millisecond // after which another replica is asked
-	retryInterval = 10 * time.Millisecond
-	soonPatience  = 3 * time.Second  // that one replica is given for its checkpoint
-	imagePatience = 15 * time.Second // that the holder of a half-read image is given to come back
-	hopelessAfter = 5 * time.Second  // without a page, for a copy that the group is no longer waiting for
 )
 
 // A Status is how far a move's copy has got.
 type Status struct {
 	Move     grid.MoveID
 	Bytes    int64
+	Near     bool // little is left, so the source may start its mirror
 	Done     bool // and on disk
 	Hopeless bool // no replica of the source will serve it
 }
@@ -37,13 +30,13 @@ type Puller struct {
 	Store          *store.Store
 	World          world.World
 	Lane           world.Lane
+	Limits         *limits.Transfer
+	NearBytes      *limits.DiskBytes // left to copy, at which a copy is near its end
 	PageBytes      int
 	BytesPerSecond int64
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
-	// Took is shown each page of a move's copy.
-	Took func(c host.Copy, pairs []byte)
 	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
 	Replacing func()
 	Strain    func() Strain
@@ -61,26 +54,6 @@ type Puller struct {
 	timerAt    time.Duration
 }
 
-// A pull is one copy: of a move's space, or with Move 0 of the whole store.
-type pull struct {
-	host.Copy
-	Status
-	intake  *store.Intake
-	from    []byte
-	image   uint64
-	atLeast uint64
-	needed  bool // the state machine is waiting for it
-
-	replica   int // of the source
-	refusals  int // since the last page
-	unknownTo uint
-	nonce     uint64 // of the fetch in flight, or 0
-	askedAt   time.Duration
-	dueAt     time.Duration // of the next fetch, or of the timeout
-	heardAt   time.Duration // of the last page
-	turnedAt  time.Duration // to this replica
-}
-
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
 	if p.roundTrips == nil {
@@ -96,7 +69,7 @@ func (p *Puller) Want(copies []host.Copy) {
 	p.pulls = nil
 	for _, c := range copies {
 		if i := slices.IndexFunc(old, func(l *pull) bool { return l.Copy.Move == c.Move }); i >= 0 {
-			if old[i].BytesPerSecond != c.BytesPerSecond && old[i].nonce == 0 {
+			if old[i].Copy != c && old[i].nonce == 0 {
 				old[i].dueAt = 0
 			}
 			old[i].Copy = c
@@ -110,7 +83,7 @@ func (p *Puller) Want(copies []host.Copy) {
 			return
 		}
 		l.resume(progress)
-		if l.from != nil {
+		if progress.Bytes > 0 && !progress.Done {
 			p.Event("copy resumed")
 		}
 		p.pulls = append(p.pulls, l)
@@ -120,17 +93,6 @@ func (p *Puller) Want(copies []host.Copy) {
 	}
 	p.report()
 	p.run()
-}
-
-func (l *pull) resume(progress store.Progress) {
-	l.from, l.Status.Bytes, l.Done = progress.Next, progress.Sum.Bytes, progress.Done
-}
-
-func (l *pull) close() {
-	if l.intake != nil {
-		l.intake.Close()
-		l.intake = nil
-	}
 }
 
 // Need says that the state machine is waiting for a copy, which is then fetched at once or given up.
@@ -184,23 +146,24 @@ func (p *Puller) Close() {
 // run sends the fetches that are due, and sets a timer for the next.
 func (p *Puller) run() {
 	now := p.World.Elapsed()
-	active := slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return l.Done || l.Hopeless || l.Paused && !l.needed })
-	slices.SortStableFunc(active, func(a, b *pull) int { return cmp.Compare(a.rank(), b.rank()) })
+	active := slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return !l.active() })
+	slices.SortStableFunc(active, func(a, b *pull) int { return cmp.Compare(b.priority(), a.priority()) })
 	var next time.Duration
-	slots := maxPulls
+	running := 0
 	for _, l := range active {
-		if slots == 0 {
+		if p.Limits.MaxPulls.Reached(running) {
 			l.heardAt = now // its silence is our doing
 			continue
 		}
 		if l.nonce != 0 && now >= l.dueAt {
+			p.Limits.FetchTimeout.Use()
 			p.refused(l, busy)
 		}
 		due := l.dueAt
 		if l.nonce == 0 && l.BytesPerSecond == 0 && !l.needed {
 			due = max(due, p.sharedPace)
 		}
-		if l.nonce == 0 && now >= due && !l.Hopeless {
+		if l.nonce == 0 && now >= due && l.active() {
 			p.fetch(l)
 			due = l.dueAt
 		}
@@ -208,7 +171,7 @@ func (p *Puller) run() {
 			next = max(due, now+1)
 		}
 		if l.refusals < p.Replicas && l.BytesPerSecond == 0 { // one that is stuck or held back keeps no other waiting
-			slots--
+			running++
 		}
 	}
 	if next != 0 && (p.timerAt <= now || next < p.timerAt) {
@@ -222,24 +185,37 @@ func (p *Puller) run() {
 	}
 }
 
-func (l *pull) rank() int64 {
-	if l.needed {
-		return -1
-	}
-	return max(0, l.Copy.Bytes-l.Status.Bytes)
-}
-
 func (p *Puller) fetch(l *pull) {
+	if l.lost && !p.startOver(l) {
+		return
+	}
 	now := p.World.Elapsed()
 	// A page is charged when it is asked for, so that copies side by side can't overshoot together.
 	rate := cmp.Or(l.BytesPerSecond, p.sharedRate())
 	size := p.pageSize(l.Source, rate)
-	if l.BytesPerSecond == 0 {
-		p.charge(min(int64(size), l.rank()+1))
+	if l.charged = int64(size); l.at.Since == 0 {
+		l.charged = min(l.charged, l.left()+1)
 	}
-	l.nonce, l.askedAt, l.dueAt = p.World.Random()|1, now, now+fetchTimeout<<min(3, l.refusals/p.Replicas)
-	f := fetch{l.nonce, l.Copy.Move, l.image, l.atLeast, l.refusals >= p.Replicas-1, size, l.from}
+	if l.BytesPerSecond == 0 {
+		p.charge(l.charged)
+	}
+	l.nonce, l.askedAt, l.dueAt = p.World.Random()|1, now, now+p.Limits.FetchTimeout.Get()<<min(3, l.refusals/p.Replicas)
+	f := fetch{l.nonce, l.Copy.Move, l.image, l.at.Since, l.oldestUseful(), l.refusals >= p.Replicas-1, size, l.at.Next}
 	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
+}
+
+// startOver begins a copy again. The mirror has started by now, so one round will do.
+func (p *Puller) startOver(l *pull) bool {
+	p.Event("copy begun again")
+	if !p.openIntake(l) {
+		return false
+	}
+	if err := l.intake.StartOver(); err != nil {
+		p.abandon(l, err)
+		return false
+	}
+	l.at, l.lost, l.forgottenBy = store.Progress{}, false, 0
+	return true
 }
 
 // turn goes on to the source's next replica.
@@ -256,22 +232,31 @@ func (p *Puller) turn(l *pull) {
 
 func (p *Puller) refused(l *pull, v verdict) {
 	now := p.World.Elapsed()
-	l.nonce, l.dueAt = 0, now+retryInterval<<min(5, l.refusals/p.Replicas)
-	if v == unknown {
+	l.nonce, l.dueAt = 0, now+p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.Replicas)
+	if l.BytesPerSecond == 0 {
+		p.refund(l.charged)
+	}
+	switch v {
+	case unknown:
 		l.unknownTo |= 1 << l.replica
+	case forgotten:
+		l.forgottenBy |= 1 << l.replica
 	}
 	switch {
-	case l.needed && (bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || now-l.heardAt > hopelessAfter):
+	case l.needed && (bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.HopelessAfter.Exceeded(now-l.heardAt)):
 		p.Event("copy given up")
 		l.Hopeless = true
 		l.close()
 		p.report()
-	case v == soon && now-l.turnedAt < soonPatience:
-	case l.image != 0 && v != unknown && now-l.heardAt < imagePatience:
+	case l.forgottenBy != 0 && l.refusals >= p.Replicas: // all have been asked, the leader too
+		l.lost, l.Near = true, true
+		p.report()
+	case v == soon && !p.Limits.CheckpointPatience.Reached(now-l.turnedAt):
+	case l.image != 0 && v != unknown && !p.Limits.ImagePatience.Reached(now-l.heardAt):
 	default:
 		if l.image != 0 {
 			p.Event("catch-up begun again")
-			l.image, l.from = 0, nil
+			l.image, l.at = 0, store.Progress{}
 		}
 		l.refusals++
 		p.turn(l)
@@ -302,38 +287,42 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 
 func (p *Puller) take(l *pull, got page) {
 	now := p.World.Elapsed()
-	l.nonce, l.dueAt, l.heardAt, l.unknownTo = 0, now, now, 0
+	l.nonce, l.dueAt, l.heardAt, l.unknownTo, l.forgottenBy = 0, now, now, 0, 0
 	if l.refusals >= p.Replicas {
 		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
 	}
-	if l.BytesPerSecond != 0 && !l.needed {
-		l.dueAt = l.askedAt + timeFor(int64(len(got.pairs)), l.BytesPerSecond)
+	if l.BytesPerSecond == 0 {
+		p.refund(l.charged - int64(len(got.Pairs)))
+	} else if !l.needed {
+		l.dueAt = l.askedAt + timeFor(int64(len(got.Pairs)), l.BytesPerSecond)
 	}
 	if !p.open(l, got) {
 		return
 	}
+	wasNear := l.Near
 	// The next page travels while this one is written.
-	l.from, l.Done = got.next, got.next == nil
-	if !l.Done {
+	if l.advance(got, p.NearBytes); !l.at.Done {
 		p.run()
 	}
-	if err := l.intake.Add(got.pairs, got.next); err != nil {
+	if l.intake == nil {
+		return // the copy was given up just now
+	}
+	if err := l.intake.Add(got.Page, l.until()); err != nil {
 		p.abandon(l, err)
 		return
 	}
-	l.Status.Bytes += int64(len(got.pairs))
-	if l.Copy.Move != 0 {
-		p.Took(l.Copy, got.pairs)
-	}
-	if l.Done {
-		l.close()
+	l.Status.Bytes += int64(len(got.Pairs))
+	if l.Done = l.at.Done; l.Done {
+		if l.close(); l.needed {
+			p.Event("copy fetched late")
+		}
 		p.charge(2 * int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
 	}
 	switch {
 	case l.Done && l.Copy.Move == 0:
 		p.pulls = nil
 		p.restored()
-	case l.Done || now-p.reportedAt > 200*time.Millisecond:
+	case l.Done || l.Near != wasNear || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
 		p.report()
 	}
 }
@@ -341,8 +330,12 @@ func (p *Puller) take(l *pull, got page) {
 // open makes sure that there is an intake for a page, and reports whether the page is the next for it.
 func (p *Puller) open(l *pull, got page) bool {
 	if l.Copy.Move == 0 {
-		return l.image != 0 || p.openImage(l, got.image) && l.from == nil
+		return l.image != 0 || p.openImage(l, got.image) && l.at.Next == nil
 	}
+	return p.openIntake(l)
+}
+
+func (p *Puller) openIntake(l *pull) bool {
 	if l.intake == nil {
 		var err error
 		l.intake, err = p.Store.Intake(l.Space)

@@ -1,22 +1,17 @@
 package transfer
 
 import (
+	"cmp"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/host"
+	"meridian/internal/limits"
 	"meridian/internal/store"
 	"meridian/internal/world"
-)
-
-const (
-	imageLease = 40 * time.Second // that an image stays pinned with nobody reading it
-	maxImages  = 16
-	// A space up to this size is read through the cache. An order of many such would otherwise have all
-	// replicas of its sources write their checkpoints at the same moment.
-	liveBytes = 16 << 20
 )
 
 // A Shelf is what a replica has to offer.
@@ -31,16 +26,17 @@ type Shelf struct {
 
 // A Server answers fetches. It reads from checkpoints where it can, which holds up no state machine.
 type Server struct {
-	Self  grid.NodeID
-	Store *store.Store
-	World world.World
-	Lane  world.Lane
+	Self   grid.NodeID
+	Store  *store.Store
+	World  world.World
+	Lane   world.Lane
+	Limits *limits.Transfer
 	// NeedCheckpoint asks for a checkpoint at an index or later.
 	NeedCheckpoint func(index uint64)
 	// NeedWitnesses asks for the state to be compared with the peers', and for Confirm to be called.
 	NeedWitnesses func()
 	// ReadLive reads a page of a move's space as the state machine has it, and calls done on any lane.
-	ReadLive func(move grid.MoveID, from []byte, maxBytes int, done func(pairs, next []byte, ok bool))
+	ReadLive func(move grid.MoveID, from []byte, maxBytes int, done func(page store.Page, ok bool))
 
 	mu        sync.Mutex
 	shelf     Shelf
@@ -57,7 +53,7 @@ type image struct {
 }
 
 // Stock replaces the shelf, from any lane. An offer must be withdrawn before a checkpoint can drop its
-// space, or take in changes that the journal has not seen.
+// space.
 func (s *Server) Stock(shelf Shelf) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,41 +81,57 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 		p.nonce, p.pressed = f.nonce, shelf.Pressed
 		s.World.Send(from, grid.Bulk, p.frame())
 	}
-	switch offer := shelf.Offers[f.move]; {
-	case f.move == 0 && from.Group != s.Self.Group:
+	switch {
+	case f.move != 0:
+		s.serveMove(&f, shelf, answer)
+	case from.Group != s.Self.Group:
 		answer(page{verdict: unknown})
-	case f.move == 0:
+	default:
 		answer(s.serveStore(&f))
-	case shelf.Checkpoint < offer.Since && offer.Bytes <= liveBytes && !shelf.Leading:
-		s.ReadLive(f.move, f.from, f.maxBytes, func(pairs, next []byte, ok bool) {
-			p := page{pairs: pairs, next: next}
+	}
+}
+
+func (s *Server) serveMove(f *fetch, shelf Shelf, answer func(page)) {
+	offer, offered := shelf.Offers[f.move]
+	oldest := max(offer.Since, f.since, f.atLeast)
+	switch live := !offer.InRounds && !shelf.Leading && !s.Limits.LiveBytes.Exceeded(offer.Bytes); {
+	case !offered:
+		answer(page{verdict: unknown})
+	case shelf.Leading && !f.insist:
+		answer(page{verdict: busy})
+	case shelf.Checkpoint >= oldest:
+		answer(s.readCheckpoint(f, offer))
+	case !live:
+		s.NeedCheckpoint(oldest)
+		answer(page{verdict: soon})
+	case offer.Mirrored == 0: // until then the space lacks the records that the host holds back
+		answer(page{verdict: soon})
+	default:
+		s.ReadLive(f.move, f.from, f.maxBytes, func(read store.Page, ok bool) {
+			p := page{Page: read}
 			if !ok {
 				p.verdict = unknown
 			}
 			s.Lane.Do(func() { answer(p) })
 		})
-	default:
-		answer(s.serveMove(&f))
 	}
 }
 
-func (s *Server) serveMove(f *fetch) page {
-	shelf := s.stocked()
-	offer, ok := shelf.Offers[f.move]
-	switch {
-	case !ok:
-		return page{verdict: unknown}
-	case shelf.Leading && !f.insist:
-		return page{verdict: busy}
-	case shelf.Checkpoint < offer.Since: // it may lack changes from before the journal began
-		s.NeedCheckpoint(offer.Since)
-		return page{verdict: soon}
+func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
+	var err error
+	if f.since == 0 {
+		p.Page, err = s.Store.ReadPage(offer.Space, f.from, f.maxBytes)
+	} else {
+		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.from, f.maxBytes)
 	}
-	pairs, next, err := s.Store.ReadPage(offer.Space, f.from, f.maxBytes)
-	if _, still := s.stocked().Offers[f.move]; err != nil || !still {
+	switch _, still := s.stocked().Offers[f.move]; {
+	case still && errors.Is(err, store.ErrForgotten):
+		return page{verdict: forgotten}
+	case !still || err != nil:
 		return page{verdict: unknown}
 	}
-	return page{pairs: pairs, next: next}
+	p.changedBytes = s.Store.ChangedBytes(offer.Space, cmp.Or(f.since, offer.Since))
+	return p
 }
 
 func (s *Server) serveStore(f *fetch) page {
@@ -136,11 +148,11 @@ func (s *Server) serveStore(f *fetch) page {
 	if snapshot == nil || snapshot.Index() < f.atLeast {
 		return page{verdict: unknown}
 	}
-	pairs, next, err := snapshot.ReadPage(f.from, f.maxBytes)
+	read, err := snapshot.ReadPage(f.from, f.maxBytes)
 	if err != nil {
 		return page{verdict: unknown}
 	}
-	return page{image: f.image, pairs: pairs, next: next}
+	return page{image: f.image, Page: read}
 }
 
 // pinConfirmed keeps to one image while it waits, as checkpoints may come faster than they are confirmed.
@@ -178,7 +190,7 @@ func (s *Server) pin(atLeast uint64) (uint64, verdict) {
 			return id, served
 		}
 	}
-	if len(s.images) >= maxImages {
+	if s.Limits.MaxImages.Reached(len(s.images)) {
 		return 0, busy
 	}
 	snapshot, err := s.Store.Pin()
@@ -212,10 +224,10 @@ func (s *Server) Image(id uint64) *store.Snapshot {
 }
 
 func (s *Server) expireLater(id uint64) {
-	s.Lane.After(imageLease/4, func() {
+	s.Lane.After(s.Limits.ImageLease.Get()/4, func() {
 		switch pinned := s.images[id]; {
 		case pinned == nil:
-		case s.World.Elapsed()-pinned.readAt < imageLease:
+		case !s.Limits.ImageLease.Reached(s.World.Elapsed() - pinned.readAt):
 			s.expireLater(id)
 		default:
 			pinned.Close()

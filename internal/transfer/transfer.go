@@ -1,15 +1,17 @@
 // Package transfer copies state from replica to replica, outside every log: one service's space for a
 // move, or a whole store for a replica that has to catch up.
 //
-// The receiver pulls, one page at a time, and keeps its place on its own disk. The sender keeps nothing
-// for a move, so either end may crash, and any other replica of the source can go on. A whole store has to
-// come from one moment, so for that the sender pins an image, for as long as it is being read.
+// The receiver pulls, one page at a time, and keeps its place on its own disk. A move's space comes in rounds:
+// first all of it, and then what the source's checkpoints have changed since (store.Progress). The sender keeps
+// nothing for any one receiver, so either end may crash, and any other replica of the source can go on. A whole
+// store has to come from one moment, so for that the sender pins an image, for as long as it is being read.
 package transfer
 
 import (
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/grid"
+	"meridian/internal/store"
 	"meridian/internal/wire"
 )
 
@@ -18,7 +20,8 @@ type fetch struct {
 	nonce    uint64
 	move     grid.MoveID // or 0 for the whole store
 	image    uint64      // of the whole store; 0 for a new one
-	atLeast  uint64      // the lowest index of which an image is of any use
+	since    uint64      // for a move, the index after which it wants the changes, or 0 for all pairs
+	atLeast  uint64      // the lowest index of which a page is of any use
 	insist   bool        // even if the sender leads, and has better things to do
 	maxBytes int
 	from     []byte
@@ -28,49 +31,50 @@ const maxPageBytes = 4 << 20
 
 func (f *fetch) frame() []byte {
 	b := wire.Uint(wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce), f.move)
-	b = wire.Bool(wire.Uint(wire.Fixed(b, f.image), f.atLeast), f.insist)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Fixed(b, f.image), f.since), f.atLeast), f.insist)
 	return wire.Bytes(wire.Uint(b, f.maxBytes), f.from)
 }
 
 func decodeFetch(content []byte) (fetch, error) {
 	r := wire.Read(content)
-	return fetch{r.Fixed(), grid.MoveID(r.Uint()), r.Fixed(), r.Uint(), r.Bool(), int(min(r.Uint(), maxPageBytes)), r.Bytes()}, r.Err()
+	return fetch{r.Fixed(), grid.MoveID(r.Uint()), r.Fixed(), r.Uint(), r.Uint(), r.Bool(), int(min(r.Uint(), maxPageBytes)), r.Bytes()}, r.Err()
 }
 
 type verdict uint8
 
 const (
-	served  verdict = iota
-	soon            // a checkpoint, or its confirmation, is on its way
-	busy            // ask another replica
-	unknown         // no such move or image here
+	served    verdict = iota
+	soon              // a checkpoint, or its confirmation, is on its way
+	busy              // ask another replica
+	unknown           // no such move or image here
+	forgotten         // the changes since that index are not kept here
 )
 
 // A page answers a fetch.
 type page struct {
-	nonce   uint64
-	verdict verdict
-	pressed bool // the sender's group is overloaded
-	image   uint64
-	next    []byte // nil at the end
-	pairs   []byte
+	nonce        uint64
+	verdict      verdict
+	pressed      bool // the sender's group is overloaded
+	image        uint64
+	changedBytes int64 // of the changes that are kept since the index that was asked for
+	store.Page
 }
 
 func (p *page) frame() []byte {
-	b := append(make([]byte, 0, 48+len(p.next)+len(p.pairs)), byte(grid.FramePage))
+	b := append(make([]byte, 0, 64+len(p.Next)+len(p.Pairs)), byte(grid.FramePage))
 	b = wire.Fixed(wire.Bool(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.pressed), p.image)
-	b = wire.Bytes(wire.Bytes(b, p.next), p.pairs)
+	b = wire.Uint(wire.Bytes(wire.Bytes(wire.Uint(b, p.changedBytes), p.Pairs), p.Next), p.Index)
 	return wire.Fixed(b, xxh3.Hash(b[1:]))
 }
 
 func decodePage(content []byte) (page, error) {
 	r := wire.Read(content)
-	p := page{r.Fixed(), verdict(r.Uint()), r.Bool(), r.Fixed(), r.Bytes(), r.Bytes()}
+	p := page{r.Fixed(), verdict(r.Uint()), r.Bool(), r.Fixed(), int64(r.Uint()), store.Page{Pairs: r.Bytes(), Next: r.Bytes(), Index: r.Uint()}}
 	if sum := r.Fixed(); r.Err() != nil || r.More() || sum != xxh3.Hash(content[:len(content)-8]) {
 		return page{}, wire.ErrMalformed
 	}
-	if len(p.next) == 0 {
-		p.next = nil
+	if len(p.Next) == 0 {
+		p.Next = nil
 	}
 	return p, nil
 }

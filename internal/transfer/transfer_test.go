@@ -3,10 +3,12 @@ package transfer
 import (
 	"bytes"
 	"testing"
+
+	"meridian/internal/store"
 )
 
 func TestAPageWithAnyBitFlippedIsRefused(t *testing.T) {
-	content := (&page{nonce: 5, image: 9, next: []byte("k"), pairs: []byte("some pairs")}).frame()[1:]
+	content := (&page{nonce: 5, image: 9, Page: store.Page{Next: []byte("k"), Pairs: []byte("some pairs")}}).frame()[1:]
 	if _, err := decodePage(content); err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +36,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add((&page{nonce: 5, verdict: soon}).frame()[1:])
 	f.Add((&fetch{nonce: 5, move: 3, maxBytes: 1 << 30, from: []byte("k")}).frame()[1:])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if p, err := decodePage(content); err == nil && len(p.next) == 0 && p.next != nil {
+		if p, err := decodePage(content); err == nil && len(p.Next) == 0 && p.Next != nil {
 			t.Error("the end of a copy must be nil")
 		}
 		if f, err := decodeFetch(content); err == nil && (f.maxBytes < 0 || f.maxBytes > maxPageBytes) {

@@ -2,7 +2,7 @@
 
 import { ask } from "./api.js";
 import { does, empty, h, meter, render } from "./dom.js";
-import { counted, ms, num, size, time, word } from "./format.js";
+import { ms, num, size, time, word } from "./format.js";
 
 const rows = 200;
 
@@ -58,7 +58,7 @@ export function note(m) {
   const parts = [
     num(m.bytesPerSecond) > 0 && `${size(m.bytesPerSecond)}/s`,
     m.timeLeft && `${time(ms(m.timeLeft))} left`,
-    m.slowdown && `slowed by ${counted(m.slowdown, "step")}`,
+    m.slowed && "service slowed",
   ].filter(Boolean);
   return parts.length > 0 ? parts.join(" · ") : m.waitingFor ? `waiting for ${m.waitingFor}` : "";
 }

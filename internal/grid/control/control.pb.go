@@ -21,12 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Ready_Stage int32
+
+const (
+	Ready_NEAR     Ready_Stage = 0
+	Ready_COPIED   Ready_Stage = 1
+	Ready_VERIFIED Ready_Stage = 2
+)
+
+// Enum value maps for Ready_Stage.
+var (
+	Ready_Stage_name = map[int32]string{
+		0: "NEAR",
+		1: "COPIED",
+		2: "VERIFIED",
+	}
+	Ready_Stage_value = map[string]int32{
+		"NEAR":     0,
+		"COPIED":   1,
+		"VERIFIED": 2,
+	}
+)
+
+func (x Ready_Stage) Enum() *Ready_Stage {
+	p := new(Ready_Stage)
+	*p = x
+	return p
+}
+
+func (x Ready_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Ready_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_grid_control_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Ready_Stage) Type() protoreflect.EnumType {
+	return &file_internal_grid_control_control_proto_enumTypes[0]
+}
+
+func (x Ready_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Ready_Stage.Descriptor instead.
+func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10, 0}
+}
+
 type Progress_Stage int32
 
 const (
 	Progress_COPYING   Progress_Stage = 0 // from the destination
-	Progress_FOLLOWING Progress_Stage = 1 // from the source, as are the rest
+	Progress_FOLLOWING Progress_Stage = 1 // from the source, as is FROZEN
 	Progress_FROZEN    Progress_Stage = 2
+	Progress_VERIFYING Progress_Stage = 3 // from the destination
 )
 
 // Enum value maps for Progress_Stage.
@@ -35,11 +85,13 @@ var (
 		0: "COPYING",
 		1: "FOLLOWING",
 		2: "FROZEN",
+		3: "VERIFYING",
 	}
 	Progress_Stage_value = map[string]int32{
 		"COPYING":   0,
 		"FOLLOWING": 1,
 		"FROZEN":    2,
+		"VERIFYING": 3,
 	}
 )
 
@@ -54,11 +106,11 @@ func (x Progress_Stage) String() string {
 }
 
 func (Progress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_grid_control_control_proto_enumTypes[0].Descriptor()
+	return file_internal_grid_control_control_proto_enumTypes[1].Descriptor()
 }
 
 func (Progress_Stage) Type() protoreflect.EnumType {
-	return &file_internal_grid_control_control_proto_enumTypes[0]
+	return &file_internal_grid_control_control_proto_enumTypes[1]
 }
 
 func (x Progress_Stage) Number() protoreflect.EnumNumber {
@@ -67,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type BlockedService_Cause int32
@@ -106,11 +158,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_grid_control_control_proto_enumTypes[1].Descriptor()
+	return file_internal_grid_control_control_proto_enumTypes[2].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_grid_control_control_proto_enumTypes[1]
+	return &file_internal_grid_control_control_proto_enumTypes[2]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -119,7 +171,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -127,12 +179,14 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //
 // A move, from top to bottom:
 //
-//	registry -> source       Begin      the source starts its journal of changed keys
+//	registry -> source       Begin      from now on the source keeps what its checkpoints change
 //	source -> registry       Begun
-//	registry -> destination  Expect     each replica copies the state, outside the logs
-//	destination -> source    Ready      all live replicas, and a majority, have their copy
-//	source -> destination    Changes    the journal; when it first runs dry, with a digest to check
-//	destination -> source    Ready      checked: its replicas' copies match that digest
+//	registry -> destination  Expect     each replica copies the state in rounds, outside the logs
+//	destination -> source    Ready      NEAR: little is left to copy
+//	source -> destination    Mirror     the source records every write after this index
+//	destination -> source    Ready      COPIED: the copies have everything up to that index
+//	source -> destination    Changes    the recorded writes, and then each entry's
+//	destination -> source    Ready      VERIFIED: the copies have been read back, and match the digest
 //	source -> destination    Changes    with a seal: the FREEZE
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
@@ -163,6 +217,7 @@ type Message struct {
 	//	*Message_Progress
 	//	*Message_Pace
 	//	*Message_Retire
+	//	*Message_Mirror
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,6 +413,15 @@ func (x *Message) GetRetire() *Retire {
 	return nil
 }
 
+func (x *Message) GetMirror() *Mirror {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Mirror); ok {
+			return x.Mirror
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -430,6 +494,10 @@ type Message_Retire struct {
 	Retire *Retire `protobuf:"bytes,40,opt,name=retire,proto3,oneof"`
 }
 
+type Message_Mirror struct {
+	Mirror *Mirror `protobuf:"bytes,17,opt,name=mirror,proto3,oneof"`
+}
+
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -463,6 +531,8 @@ func (*Message_Progress) isMessage_Kind() {}
 func (*Message_Pace) isMessage_Kind() {}
 
 func (*Message_Retire) isMessage_Kind() {}
+
+func (*Message_Mirror) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -843,7 +913,7 @@ type Begun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Small         bool                   `protobuf:"varint,3,opt,name=small,proto3" json:"small,omitempty"` // all of the state travels as Changes
+	InRounds      bool                   `protobuf:"varint,3,opt,name=in_rounds,json=inRounds,proto3" json:"in_rounds,omitempty"` // otherwise the service is small enough to be mirrored before it is copied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,9 +962,9 @@ func (x *Begun) GetBytes() int64 {
 	return 0
 }
 
-func (x *Begun) GetSmall() bool {
+func (x *Begun) GetInRounds() bool {
 	if x != nil {
-		return x.Small
+		return x.InRounds
 	}
 	return false
 }
@@ -905,8 +975,9 @@ type Expect struct {
 	Service        uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Source         uint32                 `protobuf:"varint,3,opt,name=source,proto3" json:"source,omitempty"`
 	Bytes          int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Small          bool                   `protobuf:"varint,5,opt,name=small,proto3" json:"small,omitempty"`
+	InRounds       bool                   `protobuf:"varint,5,opt,name=in_rounds,json=inRounds,proto3" json:"in_rounds,omitempty"`
 	BytesPerSecond int64                  `protobuf:"varint,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"` // for each replica's copy; 0 is the default
+	Load           float64                `protobuf:"fixed64,7,opt,name=load,proto3" json:"load,omitempty"`                                            // the share of a core that the service used when the move was ordered
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -969,9 +1040,9 @@ func (x *Expect) GetBytes() int64 {
 	return 0
 }
 
-func (x *Expect) GetSmall() bool {
+func (x *Expect) GetInRounds() bool {
 	if x != nil {
-		return x.Small
+		return x.InRounds
 	}
 	return false
 }
@@ -979,6 +1050,13 @@ func (x *Expect) GetSmall() bool {
 func (x *Expect) GetBytesPerSecond() int64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Expect) GetLoad() float64 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -1044,10 +1122,11 @@ func (x *Pace) GetPaused() bool {
 	return false
 }
 
+// Ready says how far the destination's live replicas, and a majority, have got.
 type Ready struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
-	Checked       bool                   `protobuf:"varint,2,opt,name=checked,proto3" json:"checked,omitempty"`
+	Stage         Ready_Stage            `protobuf:"varint,2,opt,name=stage,proto3,enum=meridian.control.Ready_Stage" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,26 +1168,92 @@ func (x *Ready) GetMove() uint64 {
 	return 0
 }
 
-func (x *Ready) GetChecked() bool {
+func (x *Ready) GetStage() Ready_Stage {
 	if x != nil {
-		return x.Checked
+		return x.Stage
+	}
+	return Ready_NEAR
+}
+
+// Mirror says that every write after start.source_index will come as Changes.
+type Mirror struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Start         *Seal                  `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`                  // the state that those changes apply to
+	NoCopy        bool                   `protobuf:"varint,3,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"` // that state is empty: the service is so small that all of it comes as Changes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mirror) Reset() {
+	*x = Mirror{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mirror) ProtoMessage() {}
+
+func (x *Mirror) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
+func (*Mirror) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Mirror) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Mirror) GetStart() *Seal {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Mirror) GetNoCopy() bool {
+	if x != nil {
+		return x.NoCopy
 	}
 	return false
 }
 
+// Changes is a batch of writes, in the order in which the service made them.
 type Changes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
-	Pairs         []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"` // key, whether it is present, value; repeated
-	Seal          *Seal                  `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`   // if set, these are the last
-	Check         *Seal                  `protobuf:"bytes,4,opt,name=check,proto3" json:"check,omitempty"` // if set, the copy must now match it
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Move    uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Pairs   []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`      // as store.AppendChange writes them
+	Seal    *Seal                  `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`        // if set, these are the last
+	Through uint64                 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"` // with these, every write up to this index of the source's log has been sent
+	// What they add to the sum of the service's space.
+	Digest        uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Bytes         int64  `protobuf:"zigzag64,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Keys          int64  `protobuf:"zigzag64,7,opt,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1265,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1278,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -1157,14 +1302,35 @@ func (x *Changes) GetSeal() *Seal {
 	return nil
 }
 
-func (x *Changes) GetCheck() *Seal {
+func (x *Changes) GetThrough() uint64 {
 	if x != nil {
-		return x.Check
+		return x.Through
 	}
-	return nil
+	return 0
 }
 
-// A Seal describes the source's final state.
+func (x *Changes) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Changes) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Changes) GetKeys() int64 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+// A Seal describes a service's state at one index of the source's log.
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SourceIndex   uint64                 `protobuf:"varint,1,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
@@ -1177,7 +1343,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1355,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1368,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -1244,7 +1410,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1422,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1435,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1303,7 +1469,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1481,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1494,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -1355,7 +1521,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1533,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1546,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -1407,7 +1573,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1585,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1598,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -1459,7 +1625,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1637,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1650,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -1505,7 +1671,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1683,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1696,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -1553,16 +1719,16 @@ type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	Stage         Progress_Stage         `protobuf:"varint,2,opt,name=stage,proto3,enum=meridian.control.Progress_Stage" json:"stage,omitempty"`
-	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"` // copied by the slowest live replica, or sent as Changes
-	JournalKeys   int64                  `protobuf:"varint,4,opt,name=journal_keys,json=journalKeys,proto3" json:"journal_keys,omitempty"`
-	Slowdown      uint32                 `protobuf:"varint,5,opt,name=slowdown,proto3" json:"slowdown,omitempty"` // steps by which the service has been slowed
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                                   // that a majority has copied
+	BacklogBytes  int64                  `protobuf:"varint,4,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of writes that the source has yet to send
+	Slowed        bool                   `protobuf:"varint,5,opt,name=slowed,proto3" json:"slowed,omitempty"`                                 // the service has had to wait for that backlog
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1740,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1753,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -1611,18 +1777,18 @@ func (x *Progress) GetBytes() int64 {
 	return 0
 }
 
-func (x *Progress) GetJournalKeys() int64 {
+func (x *Progress) GetBacklogBytes() int64 {
 	if x != nil {
-		return x.JournalKeys
+		return x.BacklogBytes
 	}
 	return 0
 }
 
-func (x *Progress) GetSlowdown() uint32 {
+func (x *Progress) GetSlowed() bool {
 	if x != nil {
-		return x.Slowdown
+		return x.Slowed
 	}
-	return 0
+	return false
 }
 
 // Facts are what a leader has seen outside the state machine, and has put in the log so that every
@@ -1636,6 +1802,9 @@ type Facts struct {
 	// Moves whose copy all live replicas, and a majority, hold. A replica that lacks one waits here.
 	Copied  []uint64    `protobuf:"varint,3,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying []*Progress `protobuf:"bytes,4,rep,name=copying,proto3" json:"copying,omitempty"`
+	// Moves whose copy they have nearly fetched, and those whose copy they have verified.
+	Near     []uint64 `protobuf:"varint,10,rep,packed,name=near,proto3" json:"near,omitempty"`
+	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	// The index that all live replicas, and a majority, have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
@@ -1653,7 +1822,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1834,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1847,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -1705,6 +1874,20 @@ func (x *Facts) GetCopied() []uint64 {
 func (x *Facts) GetCopying() []*Progress {
 	if x != nil {
 		return x.Copying
+	}
+	return nil
+}
+
+func (x *Facts) GetNear() []uint64 {
+	if x != nil {
+		return x.Near
+	}
+	return nil
+}
+
+func (x *Facts) GetVerified() []uint64 {
+	if x != nil {
+		return x.Verified
 	}
 	return nil
 }
@@ -1753,16 +1936,19 @@ func (x *Facts) GetWall() int64 {
 
 // A Standing is what a replica tells its leader, which sums them up in Facts.
 type Standing struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Applied    uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Trace      uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
-	Sound      bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and lacks no copy
-	Compiled   [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
-	Copied     []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
-	Copying    []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
-	FreeBytes  int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Clock      int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                              // its wall clock
-	SteadyTime int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, as far as it knows; 0 if it doesn't
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
+	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and lacks no copy
+	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
+	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
+	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
+	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
+	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
+	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
+	FreeBytes     int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                              // its wall clock
+	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, as far as it knows; 0 if it doesn't
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
@@ -1777,7 +1963,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1975,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1988,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -1845,6 +2031,27 @@ func (x *Standing) GetCopying() []*Progress {
 		return x.Copying
 	}
 	return nil
+}
+
+func (x *Standing) GetNear() []uint64 {
+	if x != nil {
+		return x.Near
+	}
+	return nil
+}
+
+func (x *Standing) GetVerified() []uint64 {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *Standing) GetVerifiedBytes() int64 {
+	if x != nil {
+		return x.VerifiedBytes
+	}
+	return 0
 }
 
 func (x *Standing) GetFreeBytes() int64 {
@@ -1922,7 +2129,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2141,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2154,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2082,7 +2289,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2301,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2314,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2148,7 +2355,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2367,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2380,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2200,7 +2407,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2419,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2432,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2253,7 +2460,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2472,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2485,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2314,7 +2521,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2533,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2546,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2379,7 +2586,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2598,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2611,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetError() string {
@@ -2477,7 +2684,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2696,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2709,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Health) GetRole() string {
@@ -2608,7 +2815,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2827,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2840,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -2689,7 +2896,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2908,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2921,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -2836,7 +3043,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +3055,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +3068,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -2913,7 +3120,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3132,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3145,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -2996,7 +3203,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3215,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3228,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -3063,7 +3270,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\x8c\a\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xc0\a\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -3082,7 +3289,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06failed\x18\x0e \x01(\v2\x18.meridian.control.FailedH\x00R\x06failed\x128\n" +
 	"\bprogress\x18\x0f \x01(\v2\x1a.meridian.control.ProgressH\x00R\bprogress\x12,\n" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
-	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retireB\x06\n" +
+	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
+	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirrorB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -3108,30 +3316,43 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05Begin\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
-	"\vdestination\x18\x03 \x01(\rR\vdestination\"G\n" +
+	"\vdestination\x18\x03 \x01(\rR\vdestination\"N\n" +
 	"\x05Begun\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05small\x18\x03 \x01(\bR\x05small\"\xa4\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
+	"\tin_rounds\x18\x03 \x01(\bR\binRounds\"\xbf\x01\n" +
 	"\x06Expect\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\rR\x06source\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05small\x18\x05 \x01(\bR\x05small\x12(\n" +
-	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\"\\\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1b\n" +
+	"\tin_rounds\x18\x05 \x01(\bR\binRounds\x12(\n" +
+	"\x10bytes_per_second\x18\x06 \x01(\x03R\x0ebytesPerSecond\x12\x12\n" +
+	"\x04load\x18\a \x01(\x01R\x04load\"\\\n" +
 	"\x04Pace\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x03R\x0ebytesPerSecond\x12\x16\n" +
-	"\x06paused\x18\x03 \x01(\bR\x06paused\"5\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\"}\n" +
 	"\x05Ready\x12\x12\n" +
-	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
-	"\achecked\x18\x02 \x01(\bR\achecked\"\x8d\x01\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x123\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x1d.meridian.control.Ready.StageR\x05stage\"+\n" +
+	"\x05Stage\x12\b\n" +
+	"\x04NEAR\x10\x00\x12\n" +
+	"\n" +
+	"\x06COPIED\x10\x01\x12\f\n" +
+	"\bVERIFIED\x10\x02\"c\n" +
+	"\x06Mirror\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12,\n" +
+	"\x05start\x18\x02 \x01(\v2\x16.meridian.control.SealR\x05start\x12\x17\n" +
+	"\ano_copy\x18\x03 \x01(\bR\x06noCopy\"\xbb\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12*\n" +
-	"\x04seal\x18\x03 \x01(\v2\x16.meridian.control.SealR\x04seal\x12,\n" +
-	"\x05check\x18\x04 \x01(\v2\x16.meridian.control.SealR\x05check\"k\n" +
+	"\x04seal\x18\x03 \x01(\v2\x16.meridian.control.SealR\x04seal\x12\x18\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x12R\x05bytes\x12\x12\n" +
+	"\x04keys\x18\a \x01(\x12R\x04keys\"k\n" +
 	"\x04Seal\x12!\n" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
@@ -3154,23 +3375,27 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\"4\n" +
 	"\x06Failed\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xdc\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe9\x01\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x126\n" +
 	"\x05stage\x18\x02 \x01(\x0e2 .meridian.control.Progress.StageR\x05stage\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12!\n" +
-	"\fjournal_keys\x18\x04 \x01(\x03R\vjournalKeys\x12\x1a\n" +
-	"\bslowdown\x18\x05 \x01(\rR\bslowdown\"/\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12#\n" +
+	"\rbacklog_bytes\x18\x04 \x01(\x03R\fbacklogBytes\x12\x16\n" +
+	"\x06slowed\x18\x05 \x01(\bR\x06slowed\">\n" +
 	"\x05Stage\x12\v\n" +
 	"\aCOPYING\x10\x00\x12\r\n" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
-	"\x06FROZEN\x10\x02\"\xe3\x02\n" +
+	"\x06FROZEN\x10\x02\x12\r\n" +
+	"\tVERIFYING\x10\x03\"\x93\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
 	"\x06copied\x18\x03 \x03(\x04R\x06copied\x124\n" +
-	"\acopying\x18\x04 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x18\n" +
+	"\acopying\x18\x04 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
+	"\x04near\x18\n" +
+	" \x03(\x04R\x04near\x12\x1a\n" +
+	"\bverified\x18\v \x03(\x04R\bverified\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x12\"\n" +
 	"\n" +
@@ -3181,14 +3406,17 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04wall\x18\x1e \x01(\x03H\x02R\x04wall\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
 	"\a_scribeB\a\n" +
-	"\x05_wall\"\xa8\x03\n" +
+	"\x05_wall\"\xff\x03\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
 	"\x05sound\x18\x03 \x01(\bR\x05sound\x12\x1a\n" +
 	"\bcompiled\x18\x04 \x03(\fR\bcompiled\x12\x16\n" +
 	"\x06copied\x18\x05 \x03(\x04R\x06copied\x124\n" +
-	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x1d\n" +
+	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
+	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
+	"\bverified\x18\x0f \x03(\x04R\bverified\x12%\n" +
+	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\a \x01(\x03R\tfreeBytes\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
@@ -3322,90 +3550,94 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_grid_control_control_proto_rawDescData
 }
 
-var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_grid_control_control_proto_goTypes = []any{
-	(Progress_Stage)(0),       // 0: meridian.control.Progress.Stage
-	(BlockedService_Cause)(0), // 1: meridian.control.BlockedService.Cause
-	(*Message)(nil),           // 2: meridian.control.Message
-	(*Rows)(nil),              // 3: meridian.control.Rows
-	(*Row)(nil),               // 4: meridian.control.Row
-	(*Retire)(nil),            // 5: meridian.control.Retire
-	(*Module)(nil),            // 6: meridian.control.Module
-	(*ModuleReady)(nil),       // 7: meridian.control.ModuleReady
-	(*Begin)(nil),             // 8: meridian.control.Begin
-	(*Begun)(nil),             // 9: meridian.control.Begun
-	(*Expect)(nil),            // 10: meridian.control.Expect
-	(*Pace)(nil),              // 11: meridian.control.Pace
-	(*Ready)(nil),             // 12: meridian.control.Ready
-	(*Changes)(nil),           // 13: meridian.control.Changes
-	(*Seal)(nil),              // 14: meridian.control.Seal
-	(*Prepared)(nil),          // 15: meridian.control.Prepared
-	(*Left)(nil),              // 16: meridian.control.Left
-	(*Settled)(nil),           // 17: meridian.control.Settled
-	(*Release)(nil),           // 18: meridian.control.Release
-	(*Abort)(nil),             // 19: meridian.control.Abort
-	(*Failed)(nil),            // 20: meridian.control.Failed
-	(*Progress)(nil),          // 21: meridian.control.Progress
-	(*Facts)(nil),             // 22: meridian.control.Facts
-	(*Standing)(nil),          // 23: meridian.control.Standing
-	(*Question)(nil),          // 24: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 25: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 26: meridian.control.Timeline
-	(*Addresses)(nil),         // 27: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 28: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 29: meridian.control.ExportQuestion
-	(*Report)(nil),            // 30: meridian.control.Report
-	(*Health)(nil),            // 31: meridian.control.Health
-	(*Backlog)(nil),           // 32: meridian.control.Backlog
-	(*Load)(nil),              // 33: meridian.control.Load
-	(*BlockedService)(nil),    // 34: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 35: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 36: meridian.control.ExportPage
+	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
+	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
+	(BlockedService_Cause)(0), // 2: meridian.control.BlockedService.Cause
+	(*Message)(nil),           // 3: meridian.control.Message
+	(*Rows)(nil),              // 4: meridian.control.Rows
+	(*Row)(nil),               // 5: meridian.control.Row
+	(*Retire)(nil),            // 6: meridian.control.Retire
+	(*Module)(nil),            // 7: meridian.control.Module
+	(*ModuleReady)(nil),       // 8: meridian.control.ModuleReady
+	(*Begin)(nil),             // 9: meridian.control.Begin
+	(*Begun)(nil),             // 10: meridian.control.Begun
+	(*Expect)(nil),            // 11: meridian.control.Expect
+	(*Pace)(nil),              // 12: meridian.control.Pace
+	(*Ready)(nil),             // 13: meridian.control.Ready
+	(*Mirror)(nil),            // 14: meridian.control.Mirror
+	(*Changes)(nil),           // 15: meridian.control.Changes
+	(*Seal)(nil),              // 16: meridian.control.Seal
+	(*Prepared)(nil),          // 17: meridian.control.Prepared
+	(*Left)(nil),              // 18: meridian.control.Left
+	(*Settled)(nil),           // 19: meridian.control.Settled
+	(*Release)(nil),           // 20: meridian.control.Release
+	(*Abort)(nil),             // 21: meridian.control.Abort
+	(*Failed)(nil),            // 22: meridian.control.Failed
+	(*Progress)(nil),          // 23: meridian.control.Progress
+	(*Facts)(nil),             // 24: meridian.control.Facts
+	(*Standing)(nil),          // 25: meridian.control.Standing
+	(*Question)(nil),          // 26: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 27: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 28: meridian.control.Timeline
+	(*Addresses)(nil),         // 29: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 30: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 31: meridian.control.ExportQuestion
+	(*Report)(nil),            // 32: meridian.control.Report
+	(*Health)(nil),            // 33: meridian.control.Health
+	(*Backlog)(nil),           // 34: meridian.control.Backlog
+	(*Load)(nil),              // 35: meridian.control.Load
+	(*BlockedService)(nil),    // 36: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 37: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 38: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
-	3,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	6,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	7,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	8,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	9,  // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	10, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	12, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	13, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	15, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	16, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	17, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	18, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	19, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	20, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	21, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	11, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	5,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	4,  // 17: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	14, // 18: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	14, // 19: meridian.control.Changes.check:type_name -> meridian.control.Seal
-	14, // 20: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	0,  // 21: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	21, // 22: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	21, // 23: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	27, // 24: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	28, // 25: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	29, // 26: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	25, // 27: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	3,  // 28: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	31, // 29: meridian.control.Report.health:type_name -> meridian.control.Health
-	33, // 30: meridian.control.Report.load:type_name -> meridian.control.Load
-	36, // 31: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	26, // 32: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	32, // 33: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	35, // 34: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	34, // 35: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	1,  // 36: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	7,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	8,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	9,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	10, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	11, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	13, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	15, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	17, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	18, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	19, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	20, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	21, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	22, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	23, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	12, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	6,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	14, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	5,  // 18: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 19: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	16, // 20: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	16, // 21: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	16, // 22: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 23: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	23, // 24: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	23, // 25: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	29, // 26: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	30, // 27: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	31, // 28: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	27, // 29: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	4,  // 30: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	33, // 31: meridian.control.Report.health:type_name -> meridian.control.Health
+	35, // 32: meridian.control.Report.load:type_name -> meridian.control.Load
+	38, // 33: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	28, // 34: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	34, // 35: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	37, // 36: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	36, // 37: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	2,  // 38: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -3431,10 +3663,11 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Progress)(nil),
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
+		(*Message_Mirror)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[20].OneofWrappers = []any{}
 	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -3448,8 +3681,8 @@ func file_internal_grid_control_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   35,
+			NumEnums:      3,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

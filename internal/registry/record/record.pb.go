@@ -488,12 +488,13 @@ type Move struct {
 	Service       uint32                 `protobuf:"varint,2,opt,name=service,proto3" json:"service,omitempty"`
 	Admitted      bool                   `protobuf:"varint,3,opt,name=admitted,proto3" json:"admitted,omitempty"` // it holds room at both ends
 	Begun         bool                   `protobuf:"varint,4,opt,name=begun,proto3" json:"begun,omitempty"`       // the source has answered Begin
-	Small         bool                   `protobuf:"varint,5,opt,name=small,proto3" json:"small,omitempty"`
+	InRounds      bool                   `protobuf:"varint,5,opt,name=in_rounds,json=inRounds,proto3" json:"in_rounds,omitempty"`
 	Expected      bool                   `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"` // the destination has been told
 	Settled       bool                   `protobuf:"varint,7,opt,name=settled,proto3" json:"settled,omitempty"`
-	Heard         int64                  `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`                       // the clock when it last got on
-	CopiedAt      int64                  `protobuf:"varint,9,opt,name=copied_at,json=copiedAt,proto3" json:"copied_at,omitempty"` // the clock when view.copied was set
-	JournalKeys   int64                  `protobuf:"varint,10,opt,name=journal_keys,json=journalKeys,proto3" json:"journal_keys,omitempty"`
+	Heard         int64                  `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`                                    // the clock when it last got on
+	CopiedAt      int64                  `protobuf:"varint,9,opt,name=copied_at,json=copiedAt,proto3" json:"copied_at,omitempty"`              // the clock when view.copied was set
+	BacklogBytes  int64                  `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of writes that the source has yet to send
+	Load          float64                `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`                                    // the share of a core that the service used when the move was ordered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,9 +557,9 @@ func (x *Move) GetBegun() bool {
 	return false
 }
 
-func (x *Move) GetSmall() bool {
+func (x *Move) GetInRounds() bool {
 	if x != nil {
-		return x.Small
+		return x.InRounds
 	}
 	return false
 }
@@ -591,9 +592,16 @@ func (x *Move) GetCopiedAt() int64 {
 	return 0
 }
 
-func (x *Move) GetJournalKeys() int64 {
+func (x *Move) GetBacklogBytes() int64 {
 	if x != nil {
-		return x.JournalKeys
+		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *Move) GetLoad() float64 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -1158,19 +1166,20 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
-	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\x9b\x02\n" +
+	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\xb8\x02\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
 	"\badmitted\x18\x03 \x01(\bR\badmitted\x12\x14\n" +
-	"\x05begun\x18\x04 \x01(\bR\x05begun\x12\x14\n" +
-	"\x05small\x18\x05 \x01(\bR\x05small\x12\x1a\n" +
+	"\x05begun\x18\x04 \x01(\bR\x05begun\x12\x1b\n" +
+	"\tin_rounds\x18\x05 \x01(\bR\binRounds\x12\x1a\n" +
 	"\bexpected\x18\x06 \x01(\bR\bexpected\x12\x18\n" +
 	"\asettled\x18\a \x01(\bR\asettled\x12\x14\n" +
 	"\x05heard\x18\b \x01(\x03R\x05heard\x12\x1b\n" +
-	"\tcopied_at\x18\t \x01(\x03R\bcopiedAt\x12!\n" +
-	"\fjournal_keys\x18\n" +
-	" \x01(\x03R\vjournalKeys\"\xd0\x01\n" +
+	"\tcopied_at\x18\t \x01(\x03R\bcopiedAt\x12#\n" +
+	"\rbacklog_bytes\x18\n" +
+	" \x01(\x03R\fbacklogBytes\x12\x12\n" +
+	"\x04load\x18\v \x01(\x01R\x04load\"\xd0\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

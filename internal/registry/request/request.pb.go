@@ -482,6 +482,7 @@ type Size struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Load          float64                `protobuf:"fixed64,3,opt,name=load,proto3" json:"load,omitempty"` // the share of a core that it uses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +527,13 @@ func (x *Size) GetService() uint32 {
 func (x *Size) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Size) GetLoad() float64 {
+	if x != nil {
+		return x.Load
 	}
 	return 0
 }
@@ -1262,10 +1270,11 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\aback_of\x18\x02 \x01(\x04R\x06backOf\x12,\n" +
 	"\x05sizes\x18\x03 \x03(\v2\x16.meridian.request.SizeR\x05sizes\x12,\n" +
 	"\x0fautopilot_after\x18\x04 \x01(\x04H\x00R\x0eautopilotAfter\x88\x01\x01B\x12\n" +
-	"\x10_autopilot_after\"6\n" +
+	"\x10_autopilot_after\"J\n" +
 	"\x04Size\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"6\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xfa\x03\n" +

@@ -72,10 +72,20 @@ var mutants = []mutant{
 		"		if overdue {\n",
 		"		if overdue && k.flying < c.r.limits.FlightBytes.Get() {\n",
 	}}},
-	{"journal-misses-deletes", []edit{{
-		"internal/host/departure.go",
-		"		if key[0] != tagHead {\n			changes.Pairs",
-		"		if _, present := h.env.Store.Get(s.space, []byte(key)); present && key[0] != tagHead {\n			changes.Pairs",
+	{"mirror-misses-deletes", []edit{{
+		"internal/host/mirror.go",
+		"	m.open = store.AppendChange(m.open, key, value, present)\n",
+		"	if present {\n		m.open = store.AppendChange(m.open, key, value, present)\n	}\n",
+	}}},
+	{"rounds-miss-short-lived-keys", []edit{{
+		"internal/store/cache.go",
+		"	unborn = unborn && !(absent && tracks(c.tracked, sp))\n",
+		"",
+	}}},
+	{"rounds-miss-short-lived-records", []edit{{
+		"internal/host/records.go",
+		"r.size != 0 || s.tracked() {",
+		"r.size != 0 {",
 	}}},
 	{"cut-the-log-ahead-of-the-checkpoint", []edit{{
 		"internal/replica/replica.go",
@@ -104,7 +114,7 @@ var mutants = []mutant{
 	}}},
 	{"take-over-without-a-copy", []edit{{
 		"internal/host/arrival.go",
-		"	if a.hollow {\n		h.env.Fail(ErrMissedCopy)",
+		"	if a.copy != copyVerified {\n		h.env.Fail(ErrMissedCopy)",
 		"	if false {\n		h.env.Fail(ErrMissedCopy)",
 	}}},
 }

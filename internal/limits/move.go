@@ -1,0 +1,68 @@
+package limits
+
+// Move holds the limits of a move's two ends.
+type Move struct {
+	// SmallBytes is the size up to which a service moves through the logs, with no bulk copy.
+	SmallBytes DiskBytes `default:"48KiB" draw:"1B.."`
+	// RoundsAboveBytes is the size above which a service is copied in rounds before its mirror starts. It is also
+	// how little must be left to copy for the rounds to end.
+	RoundsAboveBytes DiskBytes `default:"32MiB" draw:"1B.."`
+	// KeptChangesBytes is how much of its checkpoints' changes a source keeps for such a service, unless the
+	// service is larger than that.
+	KeptChangesBytes DiskBytes `default:"512MiB" draw:"1B.."`
+	// StartRecords is how many records one entry spends on starting mirrors, so that an order of hundreds of moves
+	// is spread over many entries.
+	StartRecords Count `default:"1024" draw:"1.."`
+	// BatchBytes is the size at which a batch of a mirror's writes is closed.
+	BatchBytes Bytes `default:"48KiB" draw:"1B.."`
+	// WindowBytes is the backlog toward a destination at which its Changes are held back.
+	WindowBytes Bytes `default:"2MiB" draw:"1KiB.."`
+	// CreditWindows is how many of those a service's writes may run ahead of what is sent, before it is slowed.
+	CreditWindows Count `default:"16" draw:"1.."`
+	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs, beyond keeping up with new writes.
+	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"1B.."`
+	// DrainBurst is how much time's worth of that one entry may send.
+	DrainBurst Duration `default:"8ms" draw:"1us.."`
+	// DrainInterval is the longest time between entries while there is such a backlog, and room to send it.
+	DrainInterval Duration `default:"2ms" draw:"100us..20ms"`
+	// FreezeInterval is the longest time between entries while a move waits only for an answer from the registry
+	// and the destination.
+	FreezeInterval Duration `default:"20ms" draw:"1ms.."`
+	// ReportInterval is the time between a source's reports to the registry.
+	ReportInterval Duration `default:"250ms" draw:"5ms.."`
+	// MirrorBytes is the backlog at which a move is aborted, unless its service is larger than that.
+	MirrorBytes DiskBytes `default:"512MiB" draw:"1KiB.."`
+	// FollowTime is how long a move may send changes before it must have frozen its service, or is aborted.
+	FollowTime Duration `default:"2m" draw:"10ms.."`
+	// LingerTime is how long an old copy is kept for replicas that missed it.
+	LingerTime Duration `default:"35s" draw:"1ms.."`
+}
+
+// Transfer holds the limits of copies between replicas.
+type Transfer struct {
+	// MaxPulls is how many copies a replica fetches at a time.
+	MaxPulls Count `default:"4" draw:"1.."`
+	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail.
+	FetchTimeout Duration `default:"500ms" draw:"100ms.."`
+	// RetryInterval is the time before a fetch that was refused is tried again.
+	RetryInterval Duration `default:"10ms" draw:"1ms.."`
+	// CheckpointPatience is how long one replica is given to write the checkpoint that a page needs.
+	CheckpointPatience Duration `default:"3s" draw:"1ms.."`
+	// ImagePatience is how long the holder of a half-read image is given to come back.
+	ImagePatience Duration `default:"15s" draw:"3s.."`
+	// HopelessAfter is the time without a page after which a replica gives up a copy that its group has gone on
+	// without.
+	HopelessAfter Duration `default:"5s" draw:"100ms.."`
+	// StatusInterval is the time between a copy's reports of its progress.
+	StatusInterval Duration `default:"200ms" draw:"1us.."`
+	// ImageLease is how long an image stays pinned with nobody reading it.
+	ImageLease Duration `default:"40s" draw:"5s.."`
+	// MaxImages is how many images a replica pins.
+	MaxImages Count `default:"16" draw:"2.."`
+	// LiveBytes is the size up to which a space is read through the cache. An order of many such would otherwise
+	// have all replicas of its sources write their checkpoints at the same moment.
+	LiveBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A
+	// smaller one is read again after a restart.
+	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`
+}

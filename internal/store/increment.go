@@ -1,0 +1,345 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// ErrForgotten reports that the store no longer has, or never had, the changes that were asked for.
+var ErrForgotten = errors.New("the changes since that index are not kept")
+
+// IncrementSuffix ends the name of an increment's file.
+const IncrementSuffix = ".increment"
+
+const (
+	incrementName = "%x-%d-%d" + IncrementSuffix
+	// leastIncrementBytes is what an increment counts for at least, which bounds their number.
+	leastIncrementBytes = 64 << 10
+)
+
+// A Tracked space is one whose changes the store keeps, so that a copy of it can be brought up to date.
+type Tracked struct {
+	Space     SpaceID
+	KeepBytes int64 // of changes; the oldest are forgotten first
+}
+
+// Track sets the spaces that are tracked, on the machine lane. A key of theirs that is deleted from now on is in the
+// next increment even if it never reached this disk, because a copy may have it from another replica's checkpoint.
+func (s *Store) Track(spaces []Tracked) {
+	s.tracked = spaces
+	for _, in := range s.parts {
+		in.cache.tracked = spaces
+	}
+}
+
+func tracks(spaces []Tracked, sp SpaceID) bool {
+	return slices.ContainsFunc(spaces, func(t Tracked) bool { return t.Space == sp })
+}
+
+// An increment is what one checkpoint changed in one tracked space: the keys written after one index and up to
+// another, sorted, with their deletions. The checkpoint has to write just that anyway. So an increment is a second
+// name for one of its tables, which outlasts the table's compaction, and tracking writes nothing twice.
+// If nothing changed, the file is empty.
+type increment struct {
+	space    SpaceID
+	from, to uint64
+	bytes    int64
+}
+
+// increments lists the files, by space and then by index. A page is read under the lock, so that no file is
+// removed meanwhile.
+type increments struct {
+	sync.RWMutex
+	list []increment
+}
+
+func (a increment) compare(b increment) int {
+	return cmp.Or(cmp.Compare(a.space, b.space), cmp.Compare(a.to, b.to))
+}
+
+func (s *Store) pathOf(i increment) string {
+	return s.fs.PathJoin(s.dir, fmt.Sprintf(incrementName, uint64(i.space), i.from, i.to))
+}
+
+// savedIndex returns the index of the last checkpoint, or 0.
+func (s *Store) savedIndex() (uint64, error) {
+	head, closer, err := s.db.Get(savedKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, s.fail(err)
+	}
+	defer closer.Close()
+	index, _, err := decodeSaved(head)
+	return index, s.fail(err)
+}
+
+// loadIncrements finds the files at the start, and removes those whose checkpoint a crash prevented.
+func (s *Store) loadIncrements() error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	saved, err := s.savedIndex()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var i increment
+		if _, err := fmt.Sscanf(name, incrementName, &i.space, &i.from, &i.to); err != nil || s.fs.PathBase(s.pathOf(i)) != name {
+			continue
+		}
+		if i.to > saved {
+			err = s.fs.Remove(s.pathOf(i))
+		} else if err = s.measure(&i); err == nil {
+			s.increments.list = append(s.increments.list, i)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(s.increments.list, increment.compare)
+	return nil
+}
+
+func (s *Store) measure(i *increment) error {
+	info, err := s.fs.Stat(s.pathOf(*i))
+	if err == nil {
+		i.bytes = info.Size()
+	}
+	return err
+}
+
+// linkIncrements names a checkpoint's increments, before its ingest takes their tables and syncs the folder.
+func (s *Store) linkIncrements(tracked []Tracked, tables map[SpaceID]*table, index uint64) (added []increment, err error) {
+	if len(tracked) == 0 {
+		return nil, nil
+	}
+	previous, err := s.savedIndex()
+	if err != nil || previous >= index {
+		return nil, err
+	}
+	for _, t := range tracked {
+		i := increment{space: t.Space, from: previous, to: index}
+		if err := s.link(tables[t.Space], s.pathOf(i)); err != nil {
+			return nil, err
+		}
+		if err := s.measure(&i); err != nil {
+			return nil, err
+		}
+		added = append(added, i)
+	}
+	return added, nil
+}
+
+// link gives a table a second name. If there is no table, it makes an empty file.
+func (s *Store) link(t *table, path string) error {
+	if t == nil || t.path == "" {
+		f, err := s.fs.Create(path, CategoryCheckpoint)
+		if err != nil {
+			return err
+		}
+		return f.Close()
+	}
+	if err := t.finish(); err != nil {
+		return err
+	}
+	return s.fs.Link(t.path, path)
+}
+
+// keepIncrements adds the increments of a checkpoint that has landed, and removes those that are no longer wanted.
+func (s *Store) keepIncrements(tracked []Tracked, added []increment) (err error) {
+	s.increments.Lock()
+	defer s.increments.Unlock()
+	room := map[SpaceID]int64{}
+	for _, t := range tracked {
+		room[t.Space] = t.KeepBytes
+	}
+	all := append(s.increments.list, added...)
+	slices.SortFunc(all, increment.compare)
+	var kept []increment
+	for _, i := range slices.Backward(all) {
+		if room[i.space] > 0 {
+			room[i.space] -= max(i.bytes, leastIncrementBytes)
+			kept = append(kept, i)
+		} else if failure := s.fs.Remove(s.pathOf(i)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	slices.Reverse(kept)
+	s.increments.list = kept
+	return err
+}
+
+// after returns the increments of a space that end after an index, and the last index that its increments cover.
+// They are complete if there is no gap between those two.
+func (all *increments) after(sp SpaceID, since uint64) (found []increment, last uint64, complete bool) {
+	complete = true
+	for _, i := range all.list {
+		if i.space != sp {
+			continue
+		}
+		if i.to > since {
+			complete = complete && i.from <= max(since, last)
+			found = append(found, i)
+		}
+		last = i.to
+	}
+	return found, last, complete && last >= since
+}
+
+// ChangedBytes returns the size of the changes that are kept of a tracked space, since an index.
+func (s *Store) ChangedBytes(sp SpaceID, since uint64) (bytes int64) {
+	s.increments.RLock()
+	defer s.increments.RUnlock()
+	found, _, _ := s.increments.after(sp, since)
+	for _, i := range found {
+		bytes += i.bytes
+	}
+	return bytes
+}
+
+// ReadChanges is [Store.ReadPage] for only the keys of a tracked space that have been written or deleted since
+// an index. It may also give some that were written a little earlier.
+func (s *Store) ReadChanges(sp SpaceID, since uint64, from []byte, maxBytes int) (Page, error) {
+	if err := s.enter(); err != nil {
+		return Page{}, err
+	}
+	defer s.leave()
+	s.increments.RLock()
+	defer s.increments.RUnlock()
+	found, last, complete := s.increments.after(sp, since)
+	if !complete {
+		return Page{}, ErrForgotten
+	}
+	page := Page{Index: last}
+	// An increment can be had from any other replica, so one that can't be read is no reason to fail the store.
+	if err := s.mergeIncrements(found, appendDataKey(nil, sp, from), &page, maxBytes); err != nil {
+		return Page{}, fmt.Errorf("%w: %w", ErrForgotten, err)
+	}
+	return page, nil
+}
+
+// mergeIncrements fills a page with the newest change of each key, from a key on.
+func (s *Store) mergeIncrements(list []increment, from []byte, page *Page, maxBytes int) error {
+	var open cursors
+	for _, i := range list {
+		if i.bytes == 0 {
+			continue
+		}
+		c, err := s.openIncrement(i)
+		if err != nil {
+			return err
+		}
+		defer c.close()
+		if err := c.seek(from); err != nil {
+			return err
+		}
+		if c.key != nil {
+			open = append(open, c)
+		}
+	}
+	heap.Init(&open)
+	for taken := []byte(nil); len(open) > 0; {
+		c := open[0]
+		if !bytes.Equal(c.key, taken) {
+			if !page.add(c.key[dataPrefixBytes:], c.value, c.present, maxBytes) {
+				break
+			}
+			taken = append(taken[:0], c.key...)
+		}
+		if err := c.next(); err != nil {
+			return err
+		}
+		if c.key == nil {
+			heap.Pop(&open)
+		} else {
+			heap.Fix(&open, 0)
+		}
+	}
+	return nil
+}
+
+// A cursor is a position in an increment. Its key is nil at the end.
+type cursor struct {
+	to         uint64
+	reader     *sstable.Reader
+	iter       sstable.Iterator
+	key, value []byte
+	present    bool
+}
+
+// openIncrement reads past Pebble's block cache.
+func (s *Store) openIncrement(i increment) (*cursor, error) {
+	f, err := s.fs.Open(s.pathOf(i))
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	c := &cursor{to: i.to}
+	if c.reader, err = sstable.NewReader(context.Background(), readable, s.readOptions); err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	if c.iter, err = c.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err != nil {
+		return nil, errors.Join(err, c.reader.Close())
+	}
+	return c, nil
+}
+
+func (c *cursor) seek(key []byte) error {
+	if kv := c.iter.SeekGE(key, 0); kv != nil {
+		return c.take(kv.K, kv.Value)
+	}
+	return c.end()
+}
+
+func (c *cursor) next() error {
+	if kv := c.iter.Next(); kv != nil {
+		return c.take(kv.K, kv.Value)
+	}
+	return c.end()
+}
+
+func (c *cursor) take(key sstable.InternalKey, value func([]byte) ([]byte, bool, error)) (err error) {
+	c.key, c.present = key.UserKey, key.Kind() != pebble.InternalKeyKindDelete
+	c.value, _, err = value(nil)
+	return err
+}
+
+func (c *cursor) end() error {
+	c.key = nil
+	return c.iter.Error()
+}
+
+// close has no errors to report: the file was only read.
+func (c *cursor) close() { _, _ = c.iter.Close(), c.reader.Close() }
+
+// cursors is a heap whose top has the lowest key, and of those the newest change.
+type cursors []*cursor
+
+func (h cursors) Len() int      { return len(h) }
+func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *cursors) Push(c any)   { *h = append(*h, c.(*cursor)) }
+
+func (h cursors) Less(i, j int) bool {
+	return cmp.Or(bytes.Compare(h[i].key, h[j].key), cmp.Compare(h[j].to, h[i].to)) < 0
+}
+
+func (h *cursors) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,102 @@
+package transfer
+
+import (
+	"math"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/host"
+	"meridian/internal/limits"
+	"meridian/internal/store"
+)
+
+// A pull is one copy: of a move's space, or with Move 0 of the whole store.
+type pull struct {
+	host.Copy
+	Status
+	intake *store.Intake
+	at     store.Progress // with the page that is being written
+	needed bool           // the state machine is waiting for it
+
+	// Of a move:
+	roundBegan int64 // at.Bytes then
+	roundBytes int64 // that the last round was expected to have, or 0
+	lost       bool  // no replica has the changes since at.Since any more
+
+	// Of the whole store:
+	image   uint64
+	atLeast uint64
+
+	replica     int // of the source
+	refusals    int // since the last page
+	unknownTo   uint
+	forgottenBy uint
+	nonce       uint64 // of the fetch in flight, or 0
+	charged     int64  // bytes, for that fetch
+	askedAt     time.Duration
+	dueAt       time.Duration // of the next fetch, or of the timeout
+	heardAt     time.Duration // of the last page
+	turnedAt    time.Duration // to this replica
+}
+
+func (l *pull) resume(at store.Progress) {
+	l.at, l.Status.Bytes, l.Done, l.Near = at, at.Bytes, at.Done, at.Done
+}
+
+func (l *pull) close() {
+	if l.intake != nil {
+		l.intake.Close()
+		l.intake = nil
+	}
+}
+
+// active reports whether there is anything to fetch now. The last round has to wait for the mirror to start.
+func (l *pull) active() bool {
+	awaitsMirror := l.Near && l.Until == 0 && (l.lost || l.at.Next == nil && l.at.Since != 0)
+	return !l.Done && !l.Hopeless && !awaitsMirror && (!l.Paused || l.needed)
+}
+
+// until returns the index that ends the copy, once a round has reached it.
+func (l *pull) until() uint64 {
+	if l.Copy.Move != 0 && l.Until == 0 {
+		return math.MaxUint64
+	}
+	return l.Until
+}
+
+// oldestUseful returns the lowest index from which the next page may come.
+func (l *pull) oldestUseful() uint64 {
+	if l.Copy.Move == 0 {
+		return l.atLeast
+	}
+	if l.at.Next == nil || l.at.Oldest >= l.Until { // this round can be the last
+		return l.Until
+	}
+	return 0
+}
+
+// advance moves past a page. Rounds go on until little is left, or until they stop halving: a service that
+// writes half as fast as it is copied is left to its mirror, which can slow it.
+func (l *pull) advance(got page, nearBytes *limits.DiskBytes) {
+	expected := got.changedBytes
+	if l.at.Since == 0 {
+		expected += l.Copy.Bytes
+	}
+	if l.at.Next == nil {
+		l.Near = l.Near || l.roundBytes != 0 && expected > l.roundBytes/2
+		l.roundBegan, l.roundBytes = l.at.Bytes, expected
+	}
+	l.at = l.at.After(got.Page, l.until())
+	l.Near = l.Near || l.at.Done || !nearBytes.Exceeded(expected-(l.at.Bytes-l.roundBegan))
+}
+
+// left returns about how many bytes are still to come.
+func (l *pull) left() int64 { return max(0, l.Copy.Bytes-l.at.Bytes) }
+
+// priority is the relief that a copy brings for each byte that is left.
+func (l *pull) priority() float64 {
+	if l.needed {
+		return math.Inf(1)
+	}
+	return grid.Relief(l.Load, l.left())
+}

@@ -1,0 +1,55 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"meridian/internal/grid"
+	"meridian/internal/host"
+	"meridian/internal/limits"
+	"meridian/internal/store"
+	"meridian/internal/world"
+)
+
+// A Verifier reads copies back from the replica's own disk, and compares them with the sums that their sources
+// claim for them. That checks the whole path: the source's checkpoints, every page, the ingests and the changes.
+type Verifier struct {
+	Store     *store.Store
+	Lane      world.Lane
+	Limits    *limits.Transfer
+	StepBytes int // that it reads before it lets other work have the lane
+
+	read atomic.Int64
+}
+
+// BytesRead returns how much it has ever read. It may be called from any lane.
+func (v *Verifier) BytesRead() int64 { return v.read.Load() }
+
+// Verify checks claims against a snapshot of the state that they were made of, smallest first, and then closes
+// the snapshot. It may be called from any lane, and calls done on its own. If the store fails or is replaced
+// meanwhile, done is not called.
+func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done func(move grid.MoveID, matches bool)) {
+	slices.SortStableFunc(claims, func(a, b host.Claim) int { return cmp.Compare(a.Sum.Bytes, b.Sum.Bytes) })
+	var total store.Sum
+	var from []byte
+	var step func()
+	step = func() {
+		claim := claims[0]
+		sum, next, err := snapshot.Sum(claim.Space, from, v.StepBytes)
+		v.read.Add(sum.Bytes)
+		if total, from = total.Plus(sum), next; err == nil && next == nil {
+			done(claim.Move, total == claim.Sum)
+			if total == claim.Sum && v.Limits.RememberVerifiedBytes.Exceeded(total.Bytes) {
+				_ = v.Store.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
+			}
+			total, claims = store.Sum{}, claims[1:]
+		}
+		if err != nil || len(claims) == 0 {
+			snapshot.Close()
+			return
+		}
+		v.Lane.Do(step)
+	}
+	v.Lane.Do(step)
+}
