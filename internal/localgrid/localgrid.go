@@ -46,11 +46,14 @@ type Options struct {
 	Port int
 	// Detach lets the processes outlive this one.
 	Detach bool
+	// Proxied makes the nodes reach each other through this process, for CutLinks. Such a grid works only until Stop.
+	Proxied bool
 }
 
 // A Grid is a set of processes. Its methods may be called from any goroutine.
 type Grid struct {
 	options Options
+	proxies *proxies // nil unless options.Proxied
 
 	planning sync.Mutex // held while a group is added or a node replaced
 	plan     *provision.Plan
@@ -65,7 +68,11 @@ func Start(ctx context.Context, o Options) (*Grid, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.Proxied {
+		g.proxies = newProxies()
+	}
 	if err := g.start(ctx); err != nil {
+		g.proxies.close()
 		return nil, errors.Join(err, g.Unmount())
 	}
 	return g, nil
@@ -138,7 +145,10 @@ func (g *Grid) Node(id grid.NodeID) *Node {
 }
 
 // Stop ends every process, cleanly if it can. The disks stay.
-func (g *Grid) Stop() error { return each(g.Nodes(), (*Node).Stop) }
+func (g *Grid) Stop() error {
+	defer g.proxies.close()
+	return each(g.Nodes(), (*Node).Stop)
+}
 
 // each does something to all nodes at once.
 func each(nodes []*Node, do func(*Node) error) error {

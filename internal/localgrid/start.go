@@ -192,7 +192,11 @@ func (n *Node) prepare(ports *claims) error {
 		n.admin = "http://" + public
 		n.mu.Unlock()
 	}
-	if tuning == config.Tuning && public == config.Public {
+	if proxies := n.grid.proxies; proxies != nil {
+		if err := proxies.interpose(config, &n.grid.plan.Grid); err != nil {
+			return err
+		}
+	} else if tuning == config.Tuning && public == config.Public {
 		return nil
 	}
 	config.Tuning, config.Public = tuning, public
