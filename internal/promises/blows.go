@@ -66,14 +66,12 @@ func (t *target) strike(what string, nodes []*node, do func(*node) error) {
 	if t.struck == 0 {
 		t.struck = t.now()
 	}
-	var ids []grid.NodeID
 	var all sync.WaitGroup
 	for _, n := range nodes {
-		ids = append(ids, n.ID)
 		all.Go(func() { t.must(do(n)) })
 	}
 	all.Wait()
-	t.logf("%s:   %s %v", t.name, what, ids)
+	t.logf("%s:   %s %v", t.name, what, nodeIDs(nodes))
 }
 
 func (h *havoc) mark(marks map[grid.NodeID]bool, value bool, nodes ...*node) {

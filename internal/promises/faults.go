@@ -40,6 +40,10 @@ var groupFaults = []fault{
 	{"power-cut", powerCut},
 	{"laggards-first", laggardsFirst},
 	{"replace", replace},
+	{"cut-one-way", cutOneWay},
+	{"cut-gateway-link", cutGatewayLink},
+	{"restart-loaded", restartLoaded},
+	{"step-clocks", stepClocks},
 	{intolerable, rewindAll},
 }
 
@@ -50,14 +54,19 @@ var (
 
 // FaultNames returns the names that Options.Faults takes.
 func FaultNames() (names []string) {
-	for _, f := range slices.Concat(groupFaults, []fault{gatewayFault, gridFault}) {
-		names = append(names, f.name)
+	for _, f := range slices.Concat(groupFaults, []fault{gatewayFault, gridFault}, scenarios) {
+		if !slices.Contains(names, f.name) {
+			names = append(names, f.name)
+		}
 	}
 	return names
 }
 
-func knownFaults(names []string) error {
-	for _, name := range names {
+func (o Options) checkFaults() error {
+	for _, name := range o.Faults {
+		if o.DiskBytes == 0 && slices.Contains(diskFaults, name) {
+			return fmt.Errorf("the fault %q needs bounded disks", name)
+		}
 		if !slices.Contains(FaultNames(), name) {
 			return fmt.Errorf("no fault is named %q: there are %v", name, FaultNames())
 		}

@@ -26,6 +26,8 @@ type havoc struct {
 	close   func()
 	stuck   atomic.Bool // a replica hasn't recovered, so one more blow might be too many
 
+	hoardsUsed int // by the scenarios so far, which run one at a time
+
 	mu      sync.Mutex
 	held    map[grid.NodeID]bool // down on purpose
 	damaged map[grid.NodeID]bool // perhaps in a part of its disk that it hasn't read yet
@@ -47,6 +49,8 @@ type target struct {
 	rng    *rand.Rand
 	busy   sync.Mutex
 	struck time.Duration // when the current fault began to hurt
+	timed  bool          // no other fault overlaps the current one, so it is held to its time limits
+	undo   []func()      // what must be done to end the current fault, beyond healing the target's nodes
 }
 
 func newHavoc(r *run) *havoc {
@@ -140,6 +144,9 @@ func (h *havoc) every(stop context.Context, all *sync.WaitGroup, period time.Dur
 }
 
 func (h *havoc) wants(f fault) bool {
+	if h.DiskBytes == 0 && slices.Contains(diskFaults, f.name) {
+		return false
+	}
 	return len(h.Faults) == 0 && f.name != intolerable || slices.Contains(h.Faults, f.name)
 }
 
@@ -153,6 +160,10 @@ func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 	t.logf("%s: %s", t.name, f.name)
 	t.struck = 0
 	f.deal(t)
+	for _, undo := range t.undo {
+		undo()
+	}
+	t.undo = nil
 	healed := t.now()
 	if t.name == everything {
 		t.mend(t.grid.Nodes()...)
@@ -161,6 +172,9 @@ func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 	}
 	t.logf("%s: recovered from %s in %v", t.name, f.name, (t.now() - healed).Round(time.Millisecond))
 	t.write(func(rec *Record) { rec.Faults = append(rec.Faults, Fault{f.name, t.name, t.struck, healed, t.now()}) })
+	if t.timed {
+		t.expectOutcomes(f.name)
+	}
 	sleep(stop, upTo(t.rng, time.Second))
 }
 

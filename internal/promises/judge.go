@@ -32,7 +32,7 @@ func Judge(r *Record) []Violation {
 	}
 	addresses := slices.Sorted(maps.Keys(r.Services))
 	for _, address := range addresses {
-		if s := r.Services[address]; s.Read && (s.Kind == kindWitness || s.Kind == kindAnchor) {
+		if s := r.Services[address]; s.Read && s.hasLedger() {
 			j.ledgers[address] = j.index(address, s)
 		}
 	}
@@ -46,6 +46,8 @@ func Judge(r *Record) []Violation {
 	j.banks()
 	j.decisions()
 	j.owners(addresses)
+	j.deadlines()
+	j.statuses()
 	return j.violations
 }
 
@@ -58,7 +60,11 @@ func (j *judge) broken(p Promise, format string, args ...any) {
 // responses checks that the responses to one call tell one story.
 func (j *judge) responses(c *Call) {
 	first, service := c.outcome(), j.Services[c.Service]
-	if first == nil && c.Session != "" && !c.Ancient && !slices.ContainsFunc(c.Attempts, Attempt.isLast) {
+	if c.refusedForGood() {
+		if !(Period{c.sent(), c.end()}).overlapsAny(j.WrongClocks) {
+			j.broken(Progress, "refused for its stamp, though all clocks had been right for a minute: %v", c)
+		}
+	} else if first == nil && c.Session != "" && !c.Ancient && !slices.ContainsFunc(c.Attempts, Attempt.isLast) {
 		j.broken(OneOutcome, "no outcome, though it was resent until long after the last fault: %v", c)
 	}
 	for _, a := range c.Attempts {
@@ -71,7 +77,7 @@ func (j *judge) responses(c *Call) {
 			if a.Ended-c.sent() < outcomeLife && !service.doomedBy(a.Ended) {
 				j.broken(OneOutcome, "the outcome was dropped early: %v", c)
 			}
-		case a.Result == Reject && service.Kind == kindMortal && !service.doomedBy(a.Ended) && !strings.Contains(a.Body, witness.Excuse):
+		case a.Result == Reject && service.mayBeDeleted() && !service.doomedBy(a.Ended) && !strings.Contains(a.Body, witness.Excuse) && !j.lackedRoom(c):
 			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
 		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
@@ -81,6 +87,17 @@ func (j *judge) responses(c *Call) {
 			j.broken(OneOwner, "said to have run in two places, %+v and %+v: %v", *first, a, c)
 		}
 	}
+}
+
+// lackedRoom reports whether a client's call was rejected for a full disk, and could be.
+func (j *judge) lackedRoom(c *Call) bool {
+	o := c.outcome()
+	return o != nil && j.diskExcuses(c.Method, o.Body, Period{c.sent(), o.Ended})
+}
+
+// diskExcuses reports whether a call was under way while disks were full, writes, and was rejected for that reason.
+func (j *judge) diskExcuses(method, reason string, call Period) bool {
+	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
 }
 
 // outcomeLife is how long the documents say that an outcome is kept.

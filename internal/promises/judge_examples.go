@@ -28,6 +28,8 @@ func (j *judge) counter(address string) {
 		case o == nil && !c.inDoubt():
 			continue
 		case o == nil:
+		case o.Result == Reject && j.lackedRoom(c):
+			continue
 		case o.Result != Reply:
 			j.broken(NoReject, "a counter gave no reply: %v", c)
 			continue
@@ -67,7 +69,7 @@ func (j *judge) banks() {
 			case o.Result == Reply && o.Body == "sent":
 				want[address] -= amount
 				want[words[2]] += amount
-			case !strings.Contains(o.Body, "not enough money") && !strings.Contains(o.Body, "no such account"):
+			case !strings.Contains(o.Body, "not enough money") && !strings.Contains(o.Body, "no such account") && !j.lackedRoom(c):
 				j.broken(NoReject, "a transfer failed for no reason of the banks': %v", c)
 			}
 		}

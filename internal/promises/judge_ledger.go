@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"meridian/internal/promises/witness"
 )
@@ -102,12 +103,12 @@ func (j *judge) clientCall(l *ledger, c *Call) (position int, ok bool) {
 		}
 		return position, ok
 	}
-	j.outcome(l, c.ID, c.Method, o.Result, o.Body, c)
+	j.outcome(l, c.ID, c.Method, o.Result, o.Body, Period{c.sent(), o.Ended}, c)
 	return position, position != 0
 }
 
 // outcome checks what a caller, be it a client or a service, was told against the callee's ledger.
-func (j *judge) outcome(callee *ledger, id, method string, result Result, body string, call any) {
+func (j *judge) outcome(callee *ledger, id, method string, result Result, body string, during Period, call any) {
 	position := callee.ran[id]
 	doomed := method == "fail" || method == "trap"
 	claimed, held := callee.holds(body)
@@ -116,7 +117,7 @@ func (j *judge) outcome(callee *ledger, id, method string, result Result, body s
 		j.broken(Atomic, "a handler that failed left its entry at %d: %v", position, call)
 	case result == Reject && position != 0:
 		j.broken(HonestError, "rejected, and ran at %d: %v", position, call)
-	case result == Reject && !(doomed && strings.Contains(body, witness.Excuse)):
+	case result == Reject && !(doomed && strings.Contains(body, witness.Excuse)) && !j.diskExcuses(method, body, during):
 		j.broken(NoReject, "rejected, and not by the service: %v", call)
 	case result == Reject:
 	case position == 0:
@@ -132,7 +133,9 @@ func (j *judge) outcome(callee *ledger, id, method string, result Result, body s
 	}
 }
 
-func defers(method string) bool { return method == "later" || method == "relay" || method == "never" }
+func defers(method string) bool {
+	return method == "later" || method == "relay" || method == "bulk" || method == "never"
+}
 
 // goodTime, in nanoseconds of the service's clock, is well short of the deadline of a deferred reply.
 const goodTime = 5e9
@@ -213,7 +216,8 @@ func (j *judge) departures(l *ledger) {
 		if e.Kind == witness.Sent && l.ended[e.ID] == 0 {
 			j.broken(OneOutcome, "%s has %q at %d, and no outcome", l.address, e, i+1)
 		}
-		if e.Kind == witness.Refused && !strings.Contains(e.Detail, "no room") && j.Services[e.Peer].Doomed == 0 {
+		if e.Kind == witness.Refused && !strings.Contains(e.Detail, "no room") && j.Services[e.Peer].Doomed == 0 &&
+			!j.diskExcuses("", e.Detail, Period{j.timeOf(e), j.timeOf(e)}) {
 			j.broken(NoReject, "%s has %q at %d", l.address, e, i+1)
 		}
 		result, isOutcome := results[e.Kind]
@@ -223,10 +227,14 @@ func (j *judge) departures(l *ledger) {
 		if sent := l.sent[e.ID]; sent == 0 || l.at(sent).Kind != witness.Sent || l.at(sent).Peer != e.Peer {
 			j.broken(OneOutcome, "%s has %q at %d, the outcome of no call", l.address, e, i+1)
 		} else if callee := j.ledgers[e.Peer]; callee != nil {
-			j.outcome(callee, e.ID, l.at(sent).Detail, result, e.Detail, l.at(sent).String()+", then "+e.String())
+			during := Period{j.timeOf(l.at(sent)), j.timeOf(e)}
+			j.outcome(callee, e.ID, l.at(sent).Detail, result, e.Detail, during, l.at(sent).String()+", then "+e.String())
 		}
 	}
 }
+
+// timeOf returns an entry's time in the run, as far as its service's clock was right.
+func (j *judge) timeOf(e witness.Entry) time.Duration { return time.Unix(0, e.Time).Sub(j.Start) }
 
 func (j *judge) timers(l *ledger) {
 	for i, e := range l.service.Ledger {

@@ -24,7 +24,7 @@ type story struct {
 }
 
 func tell(t *testing.T) *story {
-	s := &story{t: t, grid: sdktest.New(), epoch: 1, named: map[string]*Call{}, Record: &Record{Services: map[string]*Service{
+	s := &story{t: t, grid: sdktest.New(), epoch: 1, named: map[string]*Call{}, Record: &Record{StatusLimit: statusLimit, Services: map[string]*Service{
 		"a": {Kind: kindWitness, Blocks: 4, Owner: 1, Read: true}, "b": {Kind: kindWitness, Read: true},
 		"n": {Kind: kindCounter, Read: true}, "east": {Kind: kindBank, Total: 70, Read: true}, "west": {Kind: kindBank, Total: 30, Read: true},
 	}}}
@@ -105,10 +105,41 @@ func (s *story) append(address string, e witness.Entry) {
 	s.Services[address].Ledger = append(s.Services[address].Ledger, e)
 }
 
+// expect gives the calls so far a second.
+func (s *story) expect(d Deadline) {
+	d.Until, d.Limit = s.clock, time.Second
+	s.Deadlines = append(s.Deadlines, d)
+}
+
+// stall makes a call wait for 15 s, in each of which status says whether the grid is healthy.
+func (s *story) stall(healthy func(second int) bool) {
+	s.add("stalled", "n", "get", "", Attempt{Result: Reply, Body: "5", Epoch: 1})
+	s.got("stalled").Ended += 15 * time.Second
+	for i := range 16 {
+		s.Statuses = append(s.Statuses, Status{time.Duration(i) * time.Second, healthy(i)})
+	}
+}
+
+func (s *story) refuseStamp(wrong Period) {
+	s.WrongClocks = []Period{wrong}
+	s.add("stamp", "a", "note", "", Attempt{Result: Refusal, Code: "bad_stamp"})
+	s.named["stamp"].Client = GoProbe
+}
+
+func (s *story) rejectForDisk(method string, full Period) {
+	s.FullDisks = []Period{full}
+	s.add("no room", "a", method, "", Attempt{Result: Reject, Body: "the disks are full", Group: 1, Epoch: 2})
+}
+
 func TestAFaultlessRecordPasses(t *testing.T) {
 	s := tell(t)
 	s.resend("first", func(*Attempt) {})
 	s.resend("second", func(a *Attempt) { a.Result = Refusal })
+	s.rejectForDisk("note", Period{0, time.Hour})
+	s.refuseStamp(Period{0, time.Hour})
+	s.expect(Deadline{})
+	s.stall(func(second int) bool { return second < 8 })
+	s.expect(Deadline{Client: HTTPProbe})
 	s.add("in doubt", "n", "add", "7", Attempt{Result: Doubt})
 	s.named["in doubt"].Session = ""
 	if violations := Judge(s.Record); len(violations) > 0 {
@@ -169,6 +200,17 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a cancelled move is done", Decisions, func(s *story) { s.Glimpses[0].Phase = apiv1.Phase_PHASE_ABORTED }},
 		{"an order is forgotten", Decisions, func(s *story) { s.Orders[0].Moves = []uint64{2} }},
 		{"an order is given twice", Decisions, func(s *story) { s.Orders[0].Again = 2 }},
+		{"a call is late", Progress, func(s *story) { s.expect(Deadline{}); s.got("third").Ended += 2 * time.Second }},
+		{"a call never ends", Progress, func(s *story) { s.expect(Deadline{}); s.got("third").Result = Doubt }},
+		{"a probe is late", Progress, func(s *story) {
+			s.expect(Deadline{Client: GoProbe, Service: "a"})
+			s.named["third"].Client = GoProbe
+			s.got("third").Ended += 2 * time.Second
+		}},
+		{"a stamp is refused with no wrong clock", Progress, func(s *story) { s.refuseStamp(Period{time.Hour, 2 * time.Hour}) }},
+		{"a call waits on a healthy grid", HonestStatus, func(s *story) { s.stall(func(int) bool { return true }) }},
+		{"a write is rejected for a disk that isn't full", NoReject, func(s *story) { s.rejectForDisk("note", Period{time.Hour, 2 * time.Hour}) }},
+		{"a read is rejected for a full disk", NoReject, func(s *story) { s.rejectForDisk("peek", Period{0, time.Hour}) }},
 		{"a move never ends", Recovery, func(s *story) { s.Moves[0].Phase = apiv1.Phase_PHASE_COMMITTED }},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -45,9 +45,7 @@ func (r *run) operate(stop context.Context) {
 		}
 	})
 	all.Go(func() { r.upgrade(stop) })
-	for _, address := range r.byKind[kindMortal] {
-		all.Go(func() { r.doom(stop, address) })
-	}
+	all.Go(func() { r.watchStatus(stop) })
 	for i := range 3 {
 		all.Go(func() {
 			rng := r.random(fmt.Sprint("operator", i))

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -18,6 +19,12 @@ type Record struct {
 	Glimpses []Glimpse
 	Lookups  []Lookup
 	Faults   []Fault
+
+	Deadlines   []Deadline
+	FullDisks   []Period      // in which some group's disks were made to be nearly full
+	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
+	Statuses    []Status      // in the order of asking
+	StatusLimit time.Duration // how long a call may wait while status says that all is well
 }
 
 // The kinds of service, which are also the beginnings of their addresses.
@@ -25,6 +32,8 @@ const (
 	kindWitness = "witness"
 	kindAnchor  = "anchor" // a witness that never moves, and shows what a fault costs its group's callers
 	kindMortal  = "mortal" // a witness that is deleted during the run, so its ledger is never read
+	kindBulk    = "bulk"   // a witness that never moves, and is one end of the heavy traffic between groups
+	kindHoard   = "hoard"  // a witness that fills its group's disks, and is then moved away or deleted
 	kindCounter = "counter"
 	kindBank    = "bank"
 )
@@ -47,6 +56,14 @@ type Service struct {
 	Owner   uint32
 }
 
+// hasLedger reports whether the service is a witness whose ledger is read at the end.
+func (s *Service) hasLedger() bool {
+	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard
+}
+
+// mayBeDeleted reports whether the service's ledger may be gone by the end.
+func (s *Service) mayBeDeleted() bool { return s.Kind == kindMortal || s.Doomed != 0 }
+
 // doomedBy reports whether the service may have been deleted by then.
 func (s *Service) doomedBy(t time.Duration) bool { return s.Doomed != 0 && s.Doomed < t }
 
@@ -58,8 +75,20 @@ type Call struct {
 	Acknowledges              bool // its session lets the service drop the outcomes that it has
 	Alone                     bool // its session makes one call at a time
 	Ancient                   bool // its stamp is older than any record is kept
+	Client                    Client
 	Attempts                  []Attempt
 }
+
+// A Client is the kind of client that made a call.
+type Client string
+
+// Probes make one call at a time to an anchor, and resend it at once, so their latency is the grid's doing.
+const (
+	AnyClient Client = ""
+	HTTPProbe Client = "http" // calls through the first gateway only
+	GoProbe   Client = "go"   // the client package, with all gateways to choose from
+	ReadProbe Client = "read" // like HTTPProbe, and only reads
+)
 
 // An Attempt is one request and its response.
 type Attempt struct {
@@ -145,6 +174,29 @@ type Fault struct {
 	Began, Healed, Mended time.Duration
 }
 
+// A Period is a part of the run.
+type Period struct{ From, To time.Duration }
+
+func (p Period) overlapsAny(others []Period) bool {
+	return slices.ContainsFunc(others, func(o Period) bool { return o.From <= p.To && p.From <= o.To })
+}
+
+// A Deadline is a promise of time. Each call that it covers, and that was sent by Until, must end within Limit of
+// From, or of its sending if that is later.
+type Deadline struct {
+	Name        string // what is promised, and after which fault
+	From, Until time.Duration
+	Limit       time.Duration
+	Client      Client // it covers only this kind's calls, unless that is AnyClient
+	Service     string // and only those to this service, unless that is empty
+}
+
+// A Status is an answer to "how is the grid?".
+type Status struct {
+	At      time.Duration
+	Healthy bool // it called each group healthy, and listed nothing as waiting
+}
+
 // A Violation is a broken promise, with the evidence.
 type Violation struct {
 	Promise  Promise
@@ -160,20 +212,22 @@ type Promise string
 
 // The promises that a run can find broken.
 const (
-	OneOutcome  Promise = "one-outcome"
-	NeverTwice  Promise = "never-twice"
-	InOrder     Promise = "in-order"
-	OneOwner    Promise = "one-owner"
-	OneHistory  Promise = "one-history"
-	Saved       Promise = "saved"
-	NeverStale  Promise = "never-stale"
-	HonestError Promise = "honest-errors"
-	NoReject    Promise = "no-needless-reject"
-	Atomic      Promise = "atomic"
-	Timers      Promise = "timers"
-	Clock       Promise = "clock"
-	Whole       Promise = "whole-state"
-	Decisions   Promise = "decisions-stand"
-	Recovery    Promise = "recovery"
-	Freed       Promise = "copies-freed"
+	OneOutcome   Promise = "one-outcome"
+	NeverTwice   Promise = "never-twice"
+	InOrder      Promise = "in-order"
+	OneOwner     Promise = "one-owner"
+	OneHistory   Promise = "one-history"
+	Saved        Promise = "saved"
+	NeverStale   Promise = "never-stale"
+	HonestError  Promise = "honest-errors"
+	NoReject     Promise = "no-needless-reject"
+	Atomic       Promise = "atomic"
+	Timers       Promise = "timers"
+	Clock        Promise = "clock"
+	Whole        Promise = "whole-state"
+	Decisions    Promise = "decisions-stand"
+	Progress     Promise = "progress"
+	HonestStatus Promise = "honest-status"
+	Recovery     Promise = "recovery"
+	Freed        Promise = "copies-freed"
 )

@@ -7,16 +7,15 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"meridian/internal/promises/witness"
 )
 
-// A Report is the result of a run. Times are figures, and no part of the verdict: they depend on the machine.
+// A Report is the result of a run. Of its times only the record's deadlines are part of the verdict.
 type Report struct {
 	Violations []Violation
 	Record     *Record
 	Freeing    time.Duration // from the end of the last move until no group had an old or partial copy
 	DiskBytes  int64         // of all replicas, at that moment
+	Backlog    int64         // the most bytes that one group was seen to hold for another
 
 	// Only a steady run has these.
 	Began, Duration time.Duration // of the faults
@@ -44,7 +43,9 @@ func (r *Report) Print(w io.Writer) {
 	for _, m := range r.Record.Moves {
 		if aborted(m.Phase) {
 			moves["aborted while "+strings.ToLower(m.Timeline[len(m.Timeline)-2].Phase.String()[len("PHASE_"):])]++
-		} else if moves["done"]++; m.Receipt.GetBytes() >= 256*witness.BlockSize {
+		} else if moves["done"]++; m.Receipt.GetBytes() >= 100<<20 {
+			moves["done with over 100 MiB"]++
+		} else if m.Receipt.GetBytes() >= 1<<20 {
 			moves["done with over 1 MiB"]++
 		}
 	}
@@ -53,7 +54,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "ledger entries:   %s\n", tally(entries))
 	fmt.Fprintf(w, "moves:            %d (%s)\n", len(r.Record.Moves), tally(moves))
 	fmt.Fprintf(w, "old copies freed: %.1f s after the last move (promised: 60 s); %d MiB on all disks\n", r.Freeing.Seconds(), r.DiskBytes>>20)
+	fmt.Fprintf(w, "largest backlog:  %.1f MiB that one group held for another\n", float64(r.Backlog)/(1<<20))
 	r.printFaults(w)
+	r.printDeadlines(w)
 	if r.Duration > 0 {
 		r.printTrend(w)
 	}
@@ -75,7 +78,7 @@ func tally(counts map[string]int) string {
 
 func (r *Report) printFaults(w io.Writer) {
 	probes := slices.DeleteFunc(slices.Clone(r.Record.Calls), func(c *Call) bool {
-		return r.Record.Services[c.Service].Kind != kindAnchor || c.outcome() == nil
+		return c.Client != HTTPProbe || c.outcome() == nil
 	})
 	waits, recovery := map[string][]int64{}, map[string]time.Duration{}
 	for _, f := range r.Record.Faults {
@@ -91,6 +94,18 @@ func (r *Report) printFaults(w io.Writer) {
 		if slices.Sort(waits[row]); len(waits[row]) > 0 {
 			fmt.Fprintf(w, "%-15s %5d %15.1f s  %v\n", row, len(waits[row]), recovery[row].Seconds(), waits[row])
 		}
+	}
+}
+
+func (r *Report) printDeadlines(w io.Writer) {
+	fmt.Fprintf(w, "%-60s %7s %7s %8s\n", "deadline", "limit", "slowest", "calls")
+	for _, d := range r.Record.Deadlines {
+		slowest, longest, calls := d.slowest(r.Record.Calls)
+		took := fmt.Sprintf("%.2f s", longest.Seconds())
+		if slowest != nil && slowest.end() == never {
+			took = "never"
+		}
+		fmt.Fprintf(w, "%-60s %5.0f s %7s %8d\n", d.Name, d.Limit.Seconds(), took, calls)
 	}
 }
 

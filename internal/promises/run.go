@@ -9,6 +9,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,9 +37,12 @@ type Options struct {
 	Binary           string // the meridian program; the default is to build it
 	Seed             uint64 // fixes what each client and fault chooses, though not how they interleave
 	Duration         time.Duration
+	Rounds           int     // how often each timed scenario is run, before the faults that overlap
+	Slack            float64 // multiplies each time limit, for a machine that is busy with other work; the default is 1
 	Groups, Replicas int
 	Rate             int      // clients' calls a second, while nothing holds them up
 	Largest          int      // bytes in the largest service; three more have a quarter of the one before
+	DiskBytes        int64    // bounds each replica's disk, as in localgrid.Options. Without that no disk is filled
 	Autopilot        bool     // on for the middle third of the run
 	Faults           []string // only those with these names; the default is all
 	Silences         bool     // some calls are never answered, so the run must outlast the deadline for replies
@@ -57,7 +61,7 @@ type run struct {
 	alive       context.Context // done when the check has given up
 	giveUp      context.CancelFunc
 	start       time.Time
-	lastSilence time.Duration // no call after this is left unanswered, lest the run have to wait for it
+	lastSilence atomic.Int64 // no call after this time is left unanswered, lest the run have to wait for it
 
 	grid      *localgrid.Grid
 	gateways  []string
@@ -68,6 +72,7 @@ type run struct {
 	byKind    map[string][]string
 	versions  [][]byte         // the hashes of two modules of the witness
 	steps     chan *apiv1.Move // moves that have just changed, for a fault that lies in wait
+	clients   sync.WaitGroup   // all that call the grid while it has faults
 
 	mu     sync.Mutex
 	record *Record
@@ -79,17 +84,19 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if o.Groups < 2 || o.Replicas < 3 || o.Rate < 1 {
 		return nil, errors.New("a run needs at least 2 groups, 3 replicas in each, and 1 call a second")
 	}
-	if err := knownFaults(o.Faults); err != nil {
+	if err := o.checkFaults(); err != nil {
 		return nil, err
 	}
+	o.Slack = cmp.Or(o.Slack, 1)
 	r := &run{Options: o, start: time.Now(), byKind: map[string][]string{}, steps: make(chan *apiv1.Move),
 		record: &Record{Services: map[string]*Service{}}}
-	r.record.Start = r.start
+	r.record.Start, r.record.StatusLimit = r.start, r.limit(statusLimit)
 	r.alive, r.giveUp = context.WithCancel(ctx)
 	defer r.giveUp()
 	if err := r.open(); err != nil {
 		return nil, err
 	}
+	defer r.grid.Unmount()
 	defer r.grid.Stop()
 	defer r.http.CloseIdleConnections()
 	if err := r.patiently(r.deploy); err != nil {
@@ -114,7 +121,7 @@ func (r *run) open() (err error) {
 	}
 	ctx, cancel := context.WithTimeout(r.alive, patience)
 	defer cancel()
-	o := localgrid.Options{Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3}
+	o := localgrid.Options{Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3, Proxied: true, DiskBytes: r.DiskBytes}
 	if r.Seed%2 == 0 {
 		if err := json.Unmarshal([]byte(tight), &o.Tuning); err != nil {
 			return err
@@ -137,17 +144,23 @@ func (r *run) patiently(step func() error) error {
 	return step()
 }
 
-// storm runs clients, moves and faults together. The clients outlast the last fault's recovery.
+// storm runs clients, moves and faults together: first the timed scenarios, one at a time, and then faults that
+// overlap. The clients outlast the last fault's recovery.
 func (r *run) storm(h *havoc) {
+	load, endLoad := context.WithCancel(r.alive)
+	all := &r.clients
+	all.Go(func() { r.traffic(load) })
+	all.Go(func() { r.operate(load) })
+	h.runScenarios()
+
 	if r.Silences {
-		r.lastSilence = r.now() + max(r.Duration/4, r.Duration-2*time.Minute)
+		r.lastSilence.Store(int64(r.now() + max(r.Duration/4, r.Duration-2*time.Minute)))
 	}
 	faults, endFaults := context.WithTimeout(r.alive, r.Duration)
 	defer endFaults()
-	load, endLoad := context.WithCancel(r.alive)
-	var all sync.WaitGroup
-	all.Go(func() { r.traffic(load) })
-	all.Go(func() { r.operate(load) })
+	for _, address := range r.byKind[kindMortal] {
+		all.Go(func() { r.doom(load, address) })
+	}
 	if r.Autopilot {
 		all.Go(func() { r.fly(faults) })
 	}
@@ -157,6 +170,7 @@ func (r *run) storm(h *havoc) {
 		all.Go(func() { r.sample(faults) })
 	}
 	h.wreak(faults)
+	r.expectOutcomes("the last fault")
 	endLoad()
 	r.logf("the faults are over")
 	_ = r.patiently(func() error { all.Wait(); return nil }) // Judge reports the calls that were given up

@@ -4,12 +4,22 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"meridian/internal/localgrid"
 )
 
-func TestPromisesHoldOnRealProcesses(t *testing.T) { shortRun(t, false) }
+// testSlack keeps the time limits from depending on the machine. A grid that is stuck misses them all the same.
+const testSlack = 10
+
+func TestMain(m *testing.M) {
+	localgrid.EnterMountNamespace()
+	m.Run()
+}
+
+func TestPromisesHoldOnRealProcesses(t *testing.T) { shortRun(t, Options{Duration: 15 * time.Second}) }
 
 func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
-	report := shortRun(t, true)
+	report := shortRun(t, Options{Duration: 15 * time.Second, Steady: true})
 	if report.Record.Services["anchor-0"].Dropped == 0 {
 		t.Error("no entry was dropped")
 	}
@@ -18,13 +28,24 @@ func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
 	}
 }
 
-func shortRun(t *testing.T, steady bool) *Report {
+func TestCallsGoOnAfterEachScenario(t *testing.T) {
+	o := Options{Rounds: 1, Faults: []string{"cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded"}}
+	report := shortRun(t, o)
+	if got := len(report.Record.Faults); got != len(o.Faults) {
+		t.Errorf("%d of the scenarios %v were run", got, o.Faults)
+	}
+	if report.Backlog < fullBacklog {
+		t.Errorf("at most %d bytes waited for the group that was down, which fills no stream", report.Backlog)
+	}
+}
+
+func shortRun(t *testing.T, o Options) *Report {
 	if testing.Short() {
 		t.Skip("starts a grid")
 	}
-	report, err := Run(t.Context(), Options{
-		Dir: t.TempDir(), Seed: 1, Duration: 15 * time.Second, Groups: 2, Replicas: 3, Rate: 200, Largest: 4 << 20, Steady: steady, Log: t.Output(),
-	})
+	o.Dir, o.Seed, o.Slack, o.Log = t.TempDir(), 1, testSlack, t.Output()
+	o.Groups, o.Replicas, o.Rate, o.Largest = 2, 3, 200, 4<<20
+	report, err := Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
 	}

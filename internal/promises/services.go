@@ -1,11 +1,13 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,12 +41,12 @@ func build(ctx context.Context, pkg, out string, wasm bool) error {
 
 // deploy creates the services, and gives them their first state.
 func (r *run) deploy() error {
-	counts := map[string]int{kindAnchor: r.Groups, kindWitness: 4 * r.Groups, kindMortal: 2 * r.Groups, kindCounter: r.Groups, kindBank: r.Groups + 1}
+	counts := map[string]int{kindAnchor: r.Groups, kindBulk: r.Groups, kindHoard: 2 * r.Rounds, kindWitness: 4 * r.Groups, kindMortal: 2 * r.Groups, kindCounter: r.Groups, kindBank: r.Groups + 1}
 	for _, module := range []struct {
 		pkg   string
 		kinds []string
 	}{
-		{"meridian/internal/promises/witness/module", []string{kindAnchor, kindWitness, kindMortal}},
+		{"meridian/internal/promises/witness/module", []string{kindAnchor, kindBulk, kindHoard, kindWitness, kindMortal}},
 		{"meridian/examples/counter", []string{kindCounter}},
 		{"meridian/examples/bank", []string{kindBank}},
 	} {
@@ -68,7 +70,8 @@ func (r *run) deploy() error {
 			return fmt.Errorf("deploying %s: %w", module.pkg, err)
 		}
 	}
-	if _, err := invoke(r.alive, r, apiv1connect.GridClient.Pin, &apiv1.PinRequest{Addresses: r.byKind[kindAnchor], Pinned: true}); err != nil {
+	pin := &apiv1.PinRequest{Addresses: slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk]), Pinned: true}
+	if _, err := invoke(r.alive, r, apiv1connect.GridClient.Pin, pin); err != nil {
 		return err
 	}
 	return r.eachService(r.endow)
@@ -123,7 +126,7 @@ func (r *run) endow(address string, s *Service) error {
 func (r *run) quiet() error {
 	for last := ""; ; {
 		heads, waiting := "", ""
-		for _, address := range append(r.byKind[kindAnchor], r.byKind[kindWitness]...) {
+		for _, address := range slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk], r.byKind[kindWitness]) {
 			for method, into := range map[string]*string{"pending": &waiting, "peek": &heads} {
 				c, err := r.ask(address, method, "")
 				if err != nil {
@@ -143,10 +146,10 @@ func (r *run) quiet() error {
 
 // readBack reads a service's final state.
 func (r *run) readBack(address string, s *Service) error {
-	if s.Kind == kindMortal {
+	if s.mayBeDeleted() {
 		return nil
 	}
-	c, err := r.ask(address, map[string]string{kindCounter: "get", kindBank: "total", kindWitness: "peek", kindAnchor: "peek"}[s.Kind], "")
+	c, err := r.ask(address, cmp.Or(map[string]string{kindCounter: "get", kindBank: "total"}[s.Kind], "peek"), "")
 	if err != nil {
 		return err
 	}

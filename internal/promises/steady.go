@@ -25,7 +25,7 @@ type reader func(method, args string) (string, error)
 // trim keeps every witness's ledger short, until stop is done.
 func (r *run) trim(stop context.Context) {
 	var all sync.WaitGroup
-	for _, address := range slices.Concat(r.byKind[kindAnchor], r.byKind[kindWitness], r.byKind[kindMortal]) {
+	for _, address := range slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk], r.byKind[kindWitness], r.byKind[kindMortal]) {
 		all.Go(func() {
 			err, doomed := r.trimRounds(stop, address), false
 			r.write(func(rec *Record) { doomed = rec.Services[address].doomedBy(r.now()) })

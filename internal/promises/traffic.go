@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"meridian/internal/promises/witness"
 )
 
 // A session is one client's numbered calls to one service. It has up to window of them under way.
@@ -16,11 +18,16 @@ type session struct {
 	window        int
 	acknowledges  bool
 	plain         bool // it plays no tricks, so its waits are the grid's doing
+	client        Client
+	script        func(*rand.Rand) (method, args string) // chooses its calls, if the kind of its service shouldn't
 
 	mu       sync.Mutex
 	received uint64          // all numbers up to this have their outcome
 	ahead    map[uint64]bool // and so have these
 }
+
+// probeGap is the mean time between a probe's calls, and so how much of a stall its latency may miss.
+const probeGap = 10 * time.Millisecond
 
 // traffic runs all clients until stop is done, and returns when each of their calls has ended.
 func (r *run) traffic(stop context.Context) {
@@ -36,17 +43,20 @@ func (r *run) traffic(stop context.Context) {
 	var all sync.WaitGroup
 	gap := time.Duration(len(sessions)) * time.Second / time.Duration(r.Rate)
 	for _, s := range sessions {
-		all.Go(func() { s.drive(stop, gap) })
+		if s.plain {
+			s.client = HTTPProbe
+			all.Go(func() { s.drive(stop, probeGap) })
+		} else {
+			all.Go(func() { s.drive(stop, gap) })
+		}
 	}
+	all.Go(func() { r.probeWithGoClient(stop) })
 	all.Wait()
 }
 
 func (s *session) drive(stop context.Context, gap time.Duration) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	if s.plain {
-		gap = 10 * time.Millisecond // how much of a stall its waits may miss
-	}
 	rng, slots := s.random(s.name), make(chan struct{}, s.window)
 	for number := uint64(1); ; number++ {
 		if int(number)%s.window == 0 { // a burst, whose calls overtake each other
@@ -60,11 +70,11 @@ func (s *session) drive(stop context.Context, gap time.Duration) {
 		case <-stop.Done():
 			return
 		}
-		c := &Call{ID: fmt.Sprint(s.name, "/", number), Service: s.service, Session: s.name, Number: number, Acknowledges: s.acknowledges, Alone: s.window == 1}
+		c := &Call{ID: fmt.Sprint(s.name, "/", number), Service: s.service, Session: s.name, Number: number, Acknowledges: s.acknowledges, Alone: s.window == 1, Client: s.client}
 		c.Method, c.Args = s.choose(rng)
 		mine := rand.New(rand.NewPCG(rng.Uint64(), number))
 		calls.Go(func() { s.call(stop, c, mine, func() { <-slots }) })
-		if s.record.Services[s.service].Kind == kindWitness && rng.IntN(20) == 0 {
+		if s.record.Services[s.service].Kind == kindWitness && !s.plain && rng.IntN(20) == 0 {
 			mine := rand.New(rand.NewPCG(rng.Uint64(), number))
 			calls.Go(func() { s.stray(c.ID+"x", mine) })
 		}
@@ -78,6 +88,9 @@ func (s *session) forsaken() (yes bool) {
 }
 
 func (s *session) choose(rng *rand.Rand) (method, args string) {
+	if s.script != nil {
+		return s.script(rng)
+	}
 	switch s.record.Services[s.service].Kind {
 	case kindAnchor:
 		return pick(rng, []string{"note", "peek"}), ""
@@ -181,7 +194,7 @@ func (s *session) stray(id string, rng *rand.Rand) {
 	case n < 2:
 		c.Session, c.Number, c.Ancient = strconv.FormatUint(rng.Uint64(), 36), 1, true
 		q = own.request(c, rng, time.Now().Add(-time.Hour))
-	case n == 2 && s.now() < s.lastSilence:
+	case n == 2 && s.now() < time.Duration(s.lastSilence.Load()):
 		c.Session, c.Number, c.Method, c.Args = strconv.FormatUint(rng.Uint64(), 36), 1, "never", ""
 		if rng.IntN(2) == 0 {
 			c.Method, c.Args = "relay", pick(rng, s.byKind[kindWitness])+" 2 never"
@@ -206,8 +219,12 @@ func (r *run) attempt(c *Call, q request) Attempt {
 		c.Attempts = append(c.Attempts, Attempt{Sent: sent, Result: Doubt})
 	})
 	q.service, q.method, q.body = c.Service, c.Method, c.Args
+	if c.Method == "carry" || c.Method == "hoard" { // the record has only the payload's size
+		size, _ := strconv.Atoi(c.Args)
+		q.body = string(witness.Payload(size))
+	}
 	if kind := r.record.Services[c.Service].Kind; kind != kindCounter && kind != kindBank {
-		q.body = fmt.Sprint(c.ID, " ", n, " ", c.Args)
+		q.body = fmt.Sprint(c.ID, " ", n, " ", q.body)
 	}
 	a := r.post(r.alive, q)
 	a.Sent, a.Ended = sent, r.now()

@@ -19,12 +19,16 @@ import (
 	"syscall"
 	"time"
 
+	"meridian/internal/localgrid"
 	"meridian/internal/promises"
 )
 
 func main() {
+	localgrid.EnterMountNamespace()
 	var o promises.Options
-	flag.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long the faults go on")
+	flag.DurationVar(&o.Duration, "duration", 2*time.Minute, "how long the faults that overlap go on")
+	flag.IntVar(&o.Rounds, "rounds", 1, "how often each timed scenario is run before that")
+	flag.Float64Var(&o.Slack, "slack", 1, "multiplies each time limit, for a machine that is busy with other work")
 	flag.Uint64Var(&o.Seed, "seed", 1, "chooses the calls, moves and faults")
 	flag.IntVar(&o.Groups, "groups", 3, "groups that run services")
 	flag.IntVar(&o.Replicas, "replicas", 7, "replicas in each group, and in the registry")
@@ -33,10 +37,11 @@ func main() {
 	flag.BoolVar(&o.Steady, "steady", false, "keep the services' data level, and report sizes and times by thirds of the run")
 	flag.StringVar(&o.Binary, "binary", "", "the meridian program to check (default: build it)")
 	largest := flag.Int("largest", 50, "MiB in the largest service")
+	disk := flag.Int64("disk", 0, "MiB on each replica's disk, which is then in memory; full-disk and shrink-disk need this")
 	faults := flag.String("faults", "", "only these, separated by commas: "+strings.Join(promises.FaultNames(), ", "))
 	keep := flag.Bool("keep", false, "keep the logs, disks and record even if every promise held")
 	flag.Parse()
-	o.Largest, o.Silences = *largest<<20, true
+	o.Largest, o.DiskBytes, o.Silences = *largest<<20, *disk<<20, true
 	o.Faults = strings.FieldsFunc(*faults, func(r rune) bool { return r == ',' })
 	if err := check(o, *keep); err != nil {
 		fmt.Fprintln(os.Stderr, "check:", err)

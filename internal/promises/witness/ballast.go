@@ -51,6 +51,15 @@ func content(block, version int) []byte {
 	return b
 }
 
+// Payload returns incompressible bytes that depend on their number.
+func Payload(size int) []byte {
+	b := make([]byte, 0, size+BlockSize)
+	for block := 0; len(b) < size; block++ {
+		b = append(b, content(block, size)...)
+	}
+	return b[:size]
+}
+
 // fill takes "FROM TO", and writes those blocks at version 0. It is called in order, before anything else.
 func fill(c *sdk.Context, body []byte) ([]byte, error) {
 	from, to := span(body)

@@ -9,9 +9,13 @@
 //	later  MS                            replies from a timer
 //	never                                defers its reply, and gives none
 //	relay  ADDRESS COUNT METHOD [MORE]   makes COUNT calls, and replies on the outcome of the last
+//	bulk   ADDRESS COUNT BYTES           likewise, and each call is a "carry" with a payload of that size
+//	carry  PAYLOAD                       enters the call, and rejects it if the payload has changed on its way
+//	hoard  PAYLOAD                       likewise, and stores the payload
 package witness
 
 import (
+	"bytes"
 	"errors"
 	"strconv"
 	"strings"
@@ -23,6 +27,7 @@ import (
 var Service = sdk.Service{
 	Calls: sdk.Calls{
 		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
+		"bulk": bulk, "carry": carry, "hoard": hoard,
 		"fill": fill, "audit": audit, "read": read, "drop": drop, "pending": pending,
 	},
 	Outcomes: sdk.Outcomes{"outcome": outcome},
@@ -99,11 +104,37 @@ func fire(c *sdk.Context, body []byte) error {
 	return nil
 }
 
-// relay names each call after the position of its entry, so the names of one caller's calls give their order.
 func relay(c *sdk.Context, body []byte) ([]byte, error) {
 	_, receipt, more := begin(c, body)
-	to, method := more[0], more[2]
 	count, _ := strconv.Atoi(more[1])
+	send(c, receipt, more[0], more[2], count, strings.Join(more[3:], " "))
+	return nil, nil
+}
+
+func bulk(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, more := begin(c, body)
+	count, _ := strconv.Atoi(more[1])
+	size, _ := strconv.Atoi(more[2])
+	send(c, receipt, more[0], "carry", count, string(Payload(size)))
+	return nil, nil
+}
+
+func carry(c *sdk.Context, body []byte) ([]byte, error) {
+	words := bytes.SplitN(body, []byte(" "), 3)
+	if !bytes.Equal(words[2], Payload(len(words[2]))) {
+		return nil, errors.New("the payload has changed")
+	}
+	return note(c, body[:len(body)-len(words[2])])
+}
+
+func hoard(c *sdk.Context, body []byte) ([]byte, error) {
+	c.Put(key("h", head(c).Position), body)
+	return carry(c, body)
+}
+
+// send makes so many calls, and gives the current call its receipt on the outcome of the last. It names each call
+// after the position of its entry, so the names of one caller's calls give their order.
+func send(c *sdk.Context, receipt, to, method string, count int, args string) {
 	promise := postpone(c, receipt)
 	for i := 1; i <= count; i++ {
 		id := c.Self() + "#" + strconv.Itoa(head(c).Position+1)
@@ -111,7 +142,7 @@ func relay(c *sdk.Context, body []byte) ([]byte, error) {
 		if i == count {
 			mine = promise
 		}
-		err := c.Call(to, method, []byte(id+" 0 "+strings.Join(more[3:], " ")), "outcome", []byte(id+" "+mine))
+		err := c.Call(to, method, []byte(id+" 0 "+args), "outcome", []byte(id+" "+mine))
 		if err != nil {
 			enter(c, Refused, id, to, err.Error())
 			answer(c, mine)
@@ -120,7 +151,6 @@ func relay(c *sdk.Context, body []byte) ([]byte, error) {
 		enter(c, Sent, id, to, method)
 		c.Put("p"+id, nil)
 	}
-	return nil, nil
 }
 
 func outcome(c *sdk.Context, o sdk.Outcome) error {

@@ -1,0 +1,138 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+)
+
+// diskFaults need Options.DiskBytes.
+var diskFaults = []string{"full-disk", "shrink-disk"}
+
+const (
+	roomShrunk = 64 << 20 // bytes that are free on each disk once it has shrunk under a move
+
+	hoardBytes   = 1<<20 - 1024     // of a write: the most that a call can carry
+	hoardCallers = 4                // for each of two services
+	retryTime    = 30 * time.Second // for which the callers go on once their writes are rejected
+)
+
+// shrinkDisks leaves so many bytes free on each of the group's disks, until the fault ends. With again, it
+// also takes what the replicas free beyond that, as another program on their machines might.
+func (t *target) shrinkDisks(free int64, again bool) {
+	var period int
+	t.write(func(rec *Record) {
+		period, rec.FullDisks = len(rec.FullDisks), append(rec.FullDisks, Period{t.now(), never})
+	})
+	ctx, cancel := context.WithCancel(t.alive)
+	var takers sync.WaitGroup
+	t.strike(fmt.Sprintf("leave %d MiB free on", free>>20), t.nodes(), func(n *node) error {
+		size := t.DiskBytes
+		shrink := func() error {
+			size -= max(0, n.FreeBytes()-free)
+			return n.ResizeDisk(size)
+		}
+		err := shrink()
+		takers.Go(func() {
+			for again && sleep(ctx, 100*time.Millisecond) {
+				t.must(shrink())
+			}
+		})
+		return err
+	})
+	t.undo = append(t.undo, func() {
+		cancel()
+		takers.Wait()
+		t.strike("restore the disks of", t.nodes(), func(n *node) error { return n.ResizeDisk(t.DiskBytes) })
+		t.write(func(rec *Record) { rec.FullDisks[period].To = t.now() + t.limit(outcomeLimit) })
+	})
+}
+
+// fullDisk writes 1 MiB a call to two services until that is rejected, and goes on trying. The group must answer
+// reads throughout, give one of the services away, delete the other, and then take writes again.
+func fullDisk(t *target) {
+	kept, deleted := t.byKind[kindHoard][t.hoardsUsed], t.byKind[kindHoard][t.hoardsUsed+1]
+	t.hoardsUsed += 2
+	for _, address := range []string{kept, deleted} {
+		t.awaitMove(t.orderMove(address, t.id), nil) // the order is refused if it is there already
+	}
+	t.shrinkDisks(t.DiskBytes/4, false)
+	t.startReader()
+	hoard := func(address string) (stop func()) {
+		return t.startLoad(load{service: address, window: hoardCallers, script: always("hoard", fmt.Sprint(hoardBytes))})
+	}
+	stopKept, stopDeleted := hoard(kept), hoard(deleted)
+	if !t.awaitCall(patience, func(c *Call, o *Attempt) bool { return c.Method == "hoard" && o.Result == Reject }) {
+		t.broken(Progress, "no write to group %s was rejected within %v, so its disks were never seen to be full", t.name, patience)
+		return
+	}
+	t.logf("%s:   the disks are full, with %v MiB free", t.name, t.freeMiB())
+	sleep(t.alive, retryTime)
+	t.logf("%s:   after the retries %v MiB are free", t.name, t.freeMiB())
+
+	stopKept()
+	other := t.targets[(int(t.id)+1)%t.Groups]
+	if m := t.awaitMove(t.orderMove(kept, other.id), nil); m.GetPhase() != apiv1.Phase_PHASE_DONE {
+		t.broken(Progress, "group %s, whose disks are full, didn't give %s away: %v", t.name, kept, m)
+	}
+	t.write(func(rec *Record) { rec.Services[deleted].Doomed = t.now() })
+	if _, err := invoke(t.alive, t.run, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: deleted}); err != nil {
+		t.broken(Progress, "group %s, whose disks are full, didn't delete %s: %v", t.name, deleted, err)
+	}
+	stopDeleted()
+	anchor, freed := t.byKind[kindAnchor][t.id], t.now()
+	if !t.awaitCall(t.limit(freeingLimit), func(c *Call, o *Attempt) bool { return c.Service == anchor && c.Method == "note" && o.Result == Reply }) {
+		t.broken(Progress, "group %s takes no writes %v after it lost the services that filled it; %v MiB are free", t.name, t.limit(freeingLimit), t.freeMiB())
+	}
+	t.logf("%s:   %v after the deletion %v MiB are free", t.name, (t.now() - freed).Round(time.Millisecond), t.freeMiB())
+	t.expectServed("full-disk: reads are answered", ReadProbe, t.struck, outcomeLimit)
+}
+
+// shrinkDisk takes nearly all free space from a group while the largest service is copied to it. The move may end
+// either way, and the group must answer reads throughout.
+func shrinkDisk(t *target) {
+	m, destination := t.moveLargest()
+	destination.asPartOf(t, func() {
+		destination.startReader()
+		m = t.awaitMove(m, func(m *apiv1.Move) bool { return m.Copied > 0 })
+		destination.shrinkDisks(roomShrunk, true)
+		m = t.awaitMove(m, nil)
+		t.logf("%s:   the move is %v (%s), and %v MiB are free", t.name, m.GetPhase(), m.GetAbortReason(), destination.freeMiB())
+		t.hold(spell)
+		destination.expectServed("shrink-disk: reads are answered", ReadProbe, destination.struck, outcomeLimit)
+	})
+}
+
+func (t *target) startReader() {
+	t.startLoad(load{service: t.byKind[kindAnchor][t.id], client: ReadProbe, window: 1, gap: probeGap, script: always("peek", "")})
+}
+
+func (t *target) freeMiB() (free []int64) {
+	for _, n := range t.nodes() {
+		free = append(free, n.FreeBytes()>>20)
+	}
+	return free
+}
+
+// awaitCall reports whether a call that is sent from now on gets an outcome that meets a condition, within the limit.
+func (r *run) awaitCall(limit time.Duration, holds func(*Call, *Attempt) bool) (found bool) {
+	var pending []*Call
+	var seen int
+	r.write(func(rec *Record) { seen = len(rec.Calls) })
+	for deadline := r.now() + limit; !found && r.now() < deadline && sleep(r.alive, 50*time.Millisecond); {
+		r.write(func(rec *Record) {
+			pending, seen = append(pending, rec.Calls[seen:]...), len(rec.Calls)
+			pending = slices.DeleteFunc(pending, func(c *Call) bool {
+				o := c.outcome()
+				found = found || o != nil && holds(c, o)
+				return o != nil
+			})
+		})
+	}
+	return found
+}

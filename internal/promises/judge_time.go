@@ -1,0 +1,110 @@
+package promises
+
+import (
+	"math"
+	"sort"
+	"strings"
+	"time"
+)
+
+// The time limits that the grid is held to. Options.Slack multiplies them.
+const (
+	outcomeLimit  = 10 * time.Second // from the end of all faults until each call sent before then has its outcome
+	failoverLimit = 3 * time.Second  // for a restarted group to serve, and for calls to get around a cut link
+	clockLimit    = time.Minute      // from when a wrong clock is put right until calls are served as before
+	freeingLimit  = time.Minute      // from a deletion until its space can be used again
+	statusLimit   = 10 * time.Second // for status to report a group that is down or stuck, or a wrong clock
+)
+
+// never is the end of a call that had none.
+const never = time.Duration(math.MaxInt64)
+
+// end returns when the client first had an answer after which resending could tell it no more.
+func (c *Call) end() time.Duration {
+	end := never
+	for _, a := range c.Attempts {
+		if a.isLast() || c.refusedForGood() {
+			end = min(end, a.Ended)
+		}
+	}
+	return end
+}
+
+// refusedForGood reports whether the Go client has returned the refusal of a stamp. It doesn't resend after that,
+// and the call was never accepted, so no outcome is owed. The HTTP clients do resend.
+func (c *Call) refusedForGood() bool {
+	return c.Client == GoProbe && c.Attempts[0].Result == Refusal && c.Attempts[0].Code == "bad_stamp"
+}
+
+// awaited reports whether the call's client resends it until it ends, and its service means to answer it.
+func (c *Call) awaited() bool {
+	return c.Session != "" && !c.Ancient && c.Method != "never" && !strings.Contains(c.Args, "never")
+}
+
+func (d Deadline) covers(c *Call) bool {
+	return (d.Client == AnyClient || d.Client == c.Client) && (d.Service == "" || d.Service == c.Service) &&
+		c.sent() <= d.Until && c.end() > d.From && c.awaited()
+}
+
+// slowest returns the covered call that used most of its time, how much that was, and the number of covered calls.
+func (d Deadline) slowest(calls []*Call) (slowest *Call, longest time.Duration, covered int) {
+	for _, c := range calls {
+		if d.covers(c) {
+			covered++
+			if took := c.end() - max(d.From, c.sent()); took >= longest {
+				slowest, longest = c, took
+			}
+		}
+	}
+	return slowest, longest, covered
+}
+
+func (j *judge) deadlines() {
+	for _, d := range j.Deadlines {
+		switch c, took, _ := d.slowest(j.Calls); {
+		case c == nil || took <= d.Limit:
+		case c.end() == never:
+			j.broken(Progress, "%s: the limit is %v from %v, and a call never ended: %v", d.Name, d.Limit, d.From, c)
+		default:
+			j.broken(Progress, "%s: the limit is %v from %v, and a call took %v: %v", d.Name, d.Limit, d.From, took, c)
+		}
+	}
+}
+
+// statuses checks that no call waited for longer than StatusLimit while every answer of status said that all was well.
+// Time in which a gateway had a fault doesn't count, as the call may then have waited for that gateway.
+func (j *judge) statuses() {
+	var spans []Period // in which status answered at least once a second, and always said healthy
+	extends := false
+	for _, s := range j.Statuses {
+		if healthy := s.Healthy && !j.gatewayFaultAt(s.At); !healthy {
+			extends = false
+		} else if last := len(spans) - 1; extends && s.At-spans[last].To <= time.Second {
+			spans[last].To = s.At
+		} else {
+			spans, extends = append(spans, Period{s.At, s.At}), true
+		}
+	}
+	reported := map[int]bool{}
+	for _, c := range j.Calls {
+		sent, end := c.sent(), c.end()
+		if end-sent <= j.StatusLimit || !c.awaited() {
+			continue
+		}
+		for i := sort.Search(len(spans), func(i int) bool { return spans[i].To > sent }); i < len(spans) && spans[i].From < end; i++ {
+			if from, to := max(spans[i].From, sent), min(spans[i].To, end); to-from > j.StatusLimit && !reported[i] {
+				reported[i] = true
+				j.broken(HonestStatus, "status said that all was well from %v to %v, while this call waited: %v", from, to, c)
+			}
+		}
+	}
+}
+
+func (r *Record) gatewayFaultAt(t time.Duration) bool {
+	for _, f := range r.Faults {
+		if f.Group == gateways && f.Began <= t && t <= f.Mended {
+			return true
+		}
+	}
+	return false
+}
