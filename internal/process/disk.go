@@ -57,8 +57,13 @@ func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) ti
 
 func (d *disk) Unwrap() vfs.FS { return d.FS }
 
+// isTable also covers the files that a store clears away as it opens. Freeing those at once can take many seconds.
+func isTable(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".staged")
+}
+
 func (d *disk) Remove(name string) error {
-	if (strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, store.IncrementSuffix)) && d.reaper.take(name) {
+	if (isTable(name) || strings.HasSuffix(name, store.IncrementSuffix)) && d.reaper.take(name) {
 		return nil
 	}
 	return d.FS.Remove(name)
@@ -66,7 +71,7 @@ func (d *disk) Remove(name string) error {
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := d.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".staged") {
+	if err != nil || !isTable(name) {
 		return f, err
 	}
 	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(f, tableBufferBytes), restedAt: time.Now()}, nil

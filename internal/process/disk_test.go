@@ -40,6 +40,26 @@ func TestATableIsWholeOnceSyncedAndGoneSoonAfterItsRemoval(t *testing.T) {
 	})
 }
 
+func TestAStoreOpensWithoutWaitingForItsLeftoversToBeFreed(t *testing.T) {
+	dir := t.TempDir()
+	leftovers := []string{"7.staged", "8.sst" + doomedSuffix}
+	for _, name := range leftovers {
+		must(t, os.WriteFile(filepath.Join(dir, name), make([]byte, reapFloor), 0o600))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s, err := store.Open(Disk(), dir, store.Options{})
+		must(t, err)
+		must(t, s.Close())
+		if left, _ := filepath.Glob(filepath.Join(dir, "*.staged")); len(left) != len(leftovers) {
+			t.Errorf("only %v are left to be freed later", left)
+		}
+		time.Sleep(reapSteps * reapInterval)
+		if left, _ := filepath.Glob(filepath.Join(dir, "*.staged")); len(left) > 0 {
+			t.Errorf("%v are never freed", left)
+		}
+	})
+}
+
 func expectWhole(t *testing.T, name string, block []byte) {
 	t.Helper()
 	got, err := os.ReadFile(name)

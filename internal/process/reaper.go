@@ -2,6 +2,7 @@ package process
 
 import (
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -26,15 +27,17 @@ type reaper struct {
 	step   int64
 }
 
-// take reports whether it will see to a file, which then no longer has its name.
+// take reports whether it will see to a file, which then no longer has its name, unless an earlier process
+// had already begun on it.
 func (r *reaper) take(name string) bool {
 	size, alone := sizeIfAlone(name)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !alone || size < reapFloor/4 || len(r.doomed) >= maxDoomed || os.Rename(name, name+doomedSuffix) != nil {
+	doomed := strings.TrimSuffix(name, doomedSuffix) + doomedSuffix
+	if !alone || size < reapFloor/4 || len(r.doomed) >= maxDoomed || doomed != name && os.Rename(name, doomed) != nil {
 		return false
 	}
-	r.doomed, r.bytes = append(r.doomed, name+doomedSuffix), r.bytes+size
+	r.doomed, r.bytes = append(r.doomed, doomed), r.bytes+size
 	if r.step = max(reapFloor, r.bytes/reapSteps); len(r.doomed) == 1 {
 		time.AfterFunc(reapInterval, r.reap)
 	}
