@@ -32,6 +32,16 @@ func (h *Host) Work() time.Duration {
 	return time.Duration(h.meters.fuel/sandbox.FuelPerMicrosecond) * time.Microsecond
 }
 
+// Runs reports whether a space is that of a service which runs here.
+func (h *Host) Runs(space store.SpaceID) bool {
+	for s := range h.services {
+		if s.space == space {
+			return true
+		}
+	}
+	return false
+}
+
 // smoothing is the weight of the newest sample.
 const smoothing = 0.5
 

@@ -66,10 +66,24 @@ type Replica struct {
 	// MaxDirtyBytes is the unwritten state at which a checkpoint is due, unless a third of the cache is less. A
 	// checkpoint for every entry would only make a run slow.
 	MaxDirtyBytes Bytes `default:"32MiB" draw:"4KiB.."`
+	// ReplayTime is how long the entries since the last checkpoint may take to apply after a restart, before the next
+	// is due. A checkpoint for every entry would only make a run slow.
+	ReplayTime Duration `default:"1s" draw:"1ms.."`
+	// ColdRead is what a replay is taken to spend on a key that is not in the cache.
+	ColdRead Duration `default:"20us" draw:"1us..100us"`
 	// TidyInterval is the time between the steps in which records are written back before a checkpoint.
 	TidyInterval Duration `default:"500us" draw:"1us..10ms"`
 	// TailBytes is how much of the log stays in memory, for the entries that are on their way to followers.
 	TailBytes Bytes `default:"2MiB" draw:"1B.."`
+
+	// Filling the cache.
+
+	// PrefetchAfter is how many of a service's keys must miss the cache between two checkpoints for all to be read.
+	PrefetchAfter Count `default:"2048" draw:"1.."`
+	// PrefetchPageBytes is how much of that is added to the cache at a time.
+	PrefetchPageBytes Bytes `default:"1MiB" draw:"1B.."`
+	// PrefetchPages is how many such pages may be under way, and so come between two long entries.
+	PrefetchPages Count `default:"16" draw:"1.."`
 
 	// Sending streams.
 

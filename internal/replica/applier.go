@@ -18,14 +18,16 @@ import (
 
 // An applier owns the state machine, and with it the machine lane.
 type applier struct {
-	r        *Replica
-	lane     world.Lane
-	compiler world.Lane
+	r          *Replica
+	lane       world.Lane
+	compiler   world.Lane
+	prefetcher prefetcher
 
 	generation int
 	machine    *machine.Machine // nil while the state is being restored
 	host       *host.Host       // nil in the registry
 	queue      []wal.Entry
+	replayTo   uint64  // the commit index that the log held at the start
 	leader     *leader // to whom output goes; only compared and handed back here
 	blocked    bool
 	clearAt    grid.Time // when an entry last left no call waiting
@@ -55,6 +57,7 @@ type progress struct {
 	blocked    bool
 	work       time.Duration // of all handlers so far, by their fuel
 	busy       time.Duration // spent applying so far
+	replay     time.Duration // to replay the entries since the last report
 	chores     *host.Chores  // if they have changed
 	leader     *leader
 	output     *machine.Output
@@ -67,6 +70,7 @@ func newApplier(r *Replica) *applier {
 	}
 	a.times.recorder = r.cfg.Timeline
 	a.writer = r.world.NewLane("checkpoint", world.Background)
+	a.prefetcher = prefetcher{a: a, reader: r.world.NewLane("prefetch", world.Background)}
 	return a
 }
 
@@ -189,14 +193,16 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	if reported = chores != nil || a.leader != nil || a.r.audited(index); reported {
 		a.report(chores, &output)
 	}
-	a.applied(size)
+	a.prefetcher.consider()
+	a.applied(size, entry.Facts)
 	return reported
 }
 
 // chooseHands lets an entry have several cores if calls are waiting for it, or if this replica is behind.
 func (a *applier) chooseHands() {
 	var hands host.Hands
-	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || a.r.limits.FeedEntries.Exceeded(uint64(len(a.queue)))) {
+	behind := a.machine.Index() < a.replayTo || a.r.limits.FeedEntries.Exceeded(uint64(len(a.queue)))
+	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || behind) {
 		hands = host.Hands{Spread: a.r.world.Spread, Above: above}
 	}
 	if a.host != nil {
@@ -211,7 +217,7 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, a.takeReplayCost(), chores, a.leader, output}
 	if a.host != nil {
 		p.work = a.host.Work()
 	}
@@ -340,6 +346,7 @@ func (a *applier) drop() {
 	a.saved, a.sound, a.transcripts = 0, false, transcripts{}
 	clear(a.compiling)
 	clear(a.verifying)
+	a.prefetcher.stop()
 	a.stock()
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"meridian/internal/grid/control"
 	"meridian/internal/world"
 )
 
@@ -11,6 +12,11 @@ const entryOverheadBytes = 2048
 
 // checkpoints is the applier's record of what is on disk. A checkpoint is cut between two entries, and
 // written by another lane while the machine goes on.
+//
+// One is due by its age, by the bytes of log or of unwritten state, or by the time that a restart would spend
+// replaying the log. The bytes say little of that time: a short call may compute for long, or use many keys
+// that a restarted replica must read from its disk. Only the leader can estimate it, because followers skip most
+// handlers. So the leader puts its estimate in the log (takeReplayCost), and each replica adds that up.
 type checkpoints struct {
 	writer  world.Lane
 	saved   uint64 // the index of the last one written
@@ -19,8 +25,10 @@ type checkpoints struct {
 	tidying bool
 	writing bool
 
-	bytesLeft int64 // of log, until the next is due
-	dueAt     time.Duration
+	bytesLeft  int64         // of log, until the next is due
+	replayLeft time.Duration // the same in the time to replay
+	dueAt      time.Duration
+	replayCost time.Duration // of all entries up to the last report
 }
 
 // schedule sets when the next checkpoint is due. The replicas of a group apply the same entries, so
@@ -28,6 +36,7 @@ type checkpoints struct {
 func (a *applier) schedule() {
 	share := 0.6 + 0.4*float64(a.r.world.Random()%1024)/1024
 	a.bytesLeft = int64(share * float64(a.r.cfg.CheckpointBytes))
+	a.replayLeft = time.Duration(share * float64(a.r.limits.ReplayTime.Get()))
 	a.dueAt = a.r.world.Elapsed() + time.Duration(share*float64(a.r.cfg.CheckpointAge))
 }
 
@@ -39,7 +48,17 @@ func (a *applier) needCheckpoint(index uint64) {
 	})
 }
 
-func (a *applier) applied(bytes int) {
+// takeReplayCost estimates how long the entries since its last call would take with an empty cache.
+func (a *applier) takeReplayCost() time.Duration {
+	before := a.replayCost
+	a.replayCost = a.busy + time.Duration(a.r.store.SparedReads())*a.r.limits.ColdRead.Use()
+	return max(a.replayCost-before, 0) // a restore resets the store's count
+}
+
+func (a *applier) applied(bytes int, facts *control.Facts) {
+	if a.replayLeft -= time.Duration(facts.GetReplayMicros()) * time.Microsecond; a.replayLeft <= 0 {
+		a.r.limits.ReplayTime.Use()
+	}
 	a.bytesLeft -= int64(bytes + entryOverheadBytes)
 	a.provideMemory()
 	a.maybeCheckpoint()
@@ -64,7 +83,7 @@ func (a *applier) maybeCheckpoint() {
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case dirty > a.dirtyLimit()*3/2:
 		a.cut()
-	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.bytesLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
+	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.bytesLeft <= 0 || a.replayLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
 		a.tidying = true
 		a.tidy()
 	}

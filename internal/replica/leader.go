@@ -40,6 +40,7 @@ type leader struct {
 	timerAt     time.Duration
 
 	budget       budget
+	replayCost   time.Duration // of the entries that we have applied, and that is not yet in the log
 	handedOverAt time.Duration
 }
 
@@ -164,6 +165,9 @@ func (l *leader) propose() bool {
 	if facts.GetWall() != 0 {
 		l.facts.wall.logged = l.wallOffset()
 	}
+	if facts.GetReplayMicros() > 0 {
+		l.replayCost = 0
+	}
 	l.facts.proposed()
 	l.courier.acksProposed()
 	l.recordProposal(last+1, len(batch))
@@ -256,6 +260,9 @@ func (l *leader) wakeAt(at time.Duration) {
 	l.r.control.After(at-now, l.r.settle)
 }
 
+// replaySteps is in about how many steps the log counts up to ReplayTime. Most entries then need no figure.
+const replaySteps = 32
+
 func (l *leader) gatherFacts() *control.Facts {
 	f := l.facts.news
 	note := func() *control.Facts {
@@ -272,6 +279,9 @@ func (l *leader) gatherFacts() *control.Facts {
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		note().WorkMicros = uint32(l.budget.work.Microseconds())
+	}
+	if l.replayCost >= l.r.limits.ReplayTime.Get()/replaySteps {
+		note().ReplayMicros = uint32(min(l.replayCost, time.Hour).Microseconds())
 	}
 	return f
 }

@@ -134,6 +134,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		r.markDamage(err)
 		return nil, errors.Join(formatError(err), r.Close())
 	}
+	r.applier.replayTo = r.node.Commit()
 	r.state = state{fed: index, applied: index, checkpoint: index}
 	r.publishHealth()
 	r.control.Do(func() {
@@ -361,6 +362,7 @@ func (r *Replica) onProgress(p progress) {
 	if r.leader != nil && p.leader == r.leader {
 		r.leader.onOutput(p.output)
 		r.leader.scribes.work, r.leader.budget.busy = p.work, p.busy
+		r.leader.replayCost += p.replay
 	}
 	if news {
 		r.stand()

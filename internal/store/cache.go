@@ -29,8 +29,10 @@ type cache struct {
 	tracked []Tracked
 	dirty   *generation
 	frozen  *generation // nil unless a checkpoint is running
-	fetched uint32      // keeps the compiler from dropping the reads of fetch
-	retired []int       // swept chunks that the checkpoint may still be reading
+	spared  int64       // see Store.SparedReads
+	sweeps  Ticket
+	fetched uint32 // keeps the compiler from dropping the reads of fetch
+	retired []int  // swept chunks that the checkpoint may still be reading
 }
 
 // A generation lists the records written between two cuts.
@@ -59,6 +61,15 @@ func newGeneration(epoch uint32, expected int) *generation {
 
 func (c *cache) isDirty(r *record) bool  { return r.epoch == c.dirty.epoch }
 func (c *cache) isFrozen(r *record) bool { return c.frozen != nil && r.epoch == c.frozen.epoch }
+
+// use marks a record as hot. Its first use since the last cut is one that a replay would need the disk for.
+func (c *cache) use(r *record) {
+	if tag := uint8(c.dirty.epoch%255 + 1); r.usedIn != tag {
+		if r.usedIn = tag; !c.isDirty(r) {
+			c.spared++
+		}
+	}
+}
 
 // A place is the result of a lookup. It is valid until the cache next changes.
 type place struct {
@@ -132,7 +143,11 @@ func (c *cache) mustDelete(p place, sp SpaceID) bool {
 func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn bool) {
 	g := c.dirty
 	var position uint32
-	cached := p.record != nil
+	cached, usedIn := p.record != nil, uint8(0)
+	if cached && !absent {
+		c.use(p.record)
+		usedIn = p.usedIn
+	}
 	switch {
 	case cached && c.isDirty(p.record):
 		position, unborn = p.change, p.unborn
@@ -157,7 +172,7 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	} else {
 		p = c.replace(p, sp, key, value)
 	}
-	p.absent, p.unborn, p.hot, p.epoch = absent, unborn, cached && !absent, 0
+	p.absent, p.unborn, p.usedIn, p.epoch = absent, unborn, usedIn, 0
 	if !absent || !unborn { // otherwise it is the same as the disk again
 		if position == 0 {
 			position = g.add(sp)
@@ -219,6 +234,7 @@ func (c *cache) mustKeep() int {
 
 // sweep empties a chunk: records that stay go to the ring's tail, and the rest are forgotten.
 func (c *cache) sweep(number int, keepHot bool) {
+	c.sweeps++
 	inCheckpoint := false
 	for offset, used := 0, c.chunks[number].used; offset < used; {
 		a := c.address(number, offset)
@@ -229,7 +245,7 @@ func (c *cache) sweep(number int, keepHot bool) {
 			continue
 		}
 		p := place{r, a, c.index.hash(r.space, r.key())}
-		if !c.isDirty(r) && !c.isFrozen(r) && !(r.hot && keepHot) {
+		if !c.isDirty(r) && !c.isFrozen(r) && !(r.hot() && keepHot) {
 			c.index.of(p.hash).remove(p.hash, a)
 			continue
 		}

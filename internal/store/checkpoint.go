@@ -47,6 +47,7 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, tracked: s.tracked}
 	for i, in := range s.parts {
 		s.running.parts[i] = frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}}
+		clear(in.misses)
 	}
 	s.drops = nil
 	return s.running

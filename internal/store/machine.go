@@ -28,6 +28,9 @@ type part struct {
 	store *Store
 	cache *cache
 
+	misses     map[SpaceID]int // since the last cut
+	mostMissed SpaceID
+
 	// Opening an iterator costs more than a seek, so these two are kept until the disk changes.
 	points, ranges *pebble.Iterator
 	opened         uint64 // Store.ingests when they were
@@ -50,7 +53,7 @@ func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
 	in := s.partOf(sp)
 	p := in.cache.find(sp, key)
 	if p.record != nil {
-		p.hot = true
+		in.cache.use(p.record)
 		if p.absent {
 			return nil, false
 		}
@@ -112,7 +115,7 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 	c := s.partOf(sp).cache
 	var keys [FetchKeys]Key
 	var values [FetchKeys][]byte
-	for ok := true; ok && c.room.free() > c.room.budget/8; {
+	for ok := true; ok && s.hasSpareRoom(); {
 		n := 0
 		for ; n < FetchKeys; n++ {
 			if keys[n].Name, values[n], page, ok = cutPair(page); !ok {
@@ -143,6 +146,15 @@ func (s *Store) Dirty() int {
 		bytes += in.cache.dirty.bytes
 	}
 	return bytes
+}
+
+// SparedReads counts the times that the cache has held a key at its first use after a cut. Each would be
+// a read of the disk for a store that was opened at that cut, and given the same work again.
+func (s *Store) SparedReads() (n int64) {
+	for _, in := range s.parts {
+		n += in.cache.spared
+	}
+	return n
 }
 
 // Trim keeps a little of the cache free, at the cost of the part that has the oldest records. A part that
@@ -199,6 +211,7 @@ func (in *part) readDisk(sp SpaceID, key []byte) (value []byte, found bool) {
 	}
 	in.key = appendDataKey(in.key[:0], sp, key)
 	if it.SeekPrefixGE(in.key) {
+		in.countMiss(sp)
 		value, err := it.ValueAndErr()
 		return value, in.store.fail(err) == nil
 	}

@@ -27,9 +27,11 @@ type record struct {
 	change   uint32 // its position among that generation's changes
 	absent   bool   // the key has no value
 	unborn   bool   // the disk has no value, so deleting this one needs no write
-	hot      bool   // used since it was last at the ring's head
+	usedIn   uint8  // the tag of the generation in which it was last used, or 0 if not since it was at the ring's head
 	dead     bool   // replaced by another record
 }
+
+func (r *record) hot() bool { return r.usedIn != 0 }
 
 func recordSize(keyLen, valueLen int) int {
 	return (recordHeader + keyLen + valueLen + recordAlignment - 1) &^ (recordAlignment - 1)

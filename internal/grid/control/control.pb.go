@@ -1814,6 +1814,8 @@ type Facts struct {
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	// The follower that runs this entry's handlers beside the leader, and tells the others what they did.
 	Scribe *uint32 `protobuf:"varint,9,opt,name=scribe,proto3,oneof" json:"scribe,omitempty"`
+	// How long the entries since the last such figure would take to apply after a restart. It makes checkpoints due.
+	ReplayMicros uint32 `protobuf:"varint,20,opt,name=replay_micros,json=replayMicros,proto3" json:"replay_micros,omitempty"`
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
 	Wall          *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1923,6 +1925,13 @@ func (x *Facts) GetWorkMicros() uint32 {
 func (x *Facts) GetScribe() uint32 {
 	if x != nil && x.Scribe != nil {
 		return *x.Scribe
+	}
+	return 0
+}
+
+func (x *Facts) GetReplayMicros() uint32 {
+	if x != nil {
+		return x.ReplayMicros
 	}
 	return 0
 }
@@ -3387,7 +3396,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\x93\x03\n" +
+	"\tVERIFYING\x10\x03\"\xb8\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -3402,7 +3411,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
 	"workMicros\x12\x1b\n" +
-	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01\x12\x17\n" +
+	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01\x12#\n" +
+	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
 	"\x04wall\x18\x1e \x01(\x03H\x02R\x04wall\x88\x01\x01B\r\n" +
 	"\v_free_bytesB\t\n" +
 	"\a_scribeB\a\n" +

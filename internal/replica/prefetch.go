@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"meridian/internal/store"
+	"meridian/internal/world"
+)
+
+// A prefetcher reads the state of a service that keeps missing the cache into that cache, one service at a time.
+// It belongs to the machine lane, where its pages take turns with entries.
+type prefetcher struct {
+	a      *applier
+	reader world.Lane
+	active *store.Prefetch
+}
+
+// consider is called after each entry.
+func (p *prefetcher) consider() {
+	a := p.a
+	if p.active != nil || a.host == nil {
+		return
+	}
+	space, misses := a.r.store.MostMissed()
+	if !a.r.limits.PrefetchAfter.Reached(misses) {
+		return
+	}
+	if p.active = a.r.store.Prefetch(space); !a.host.Runs(space) {
+		p.stop() // it is still arriving
+		return
+	}
+	a.r.cfg.Event("prefetch begun")
+	for range a.r.limits.PrefetchPages.Use() {
+		p.fetchPage()
+	}
+}
+
+func (p *prefetcher) fetchPage() {
+	prefetch, ticket := p.active, p.active.Ticket()
+	p.reader.Do(func() {
+		pairs := prefetch.Read(p.a.r.limits.PrefetchPageBytes.Use())
+		p.a.lane.Do(func() {
+			switch {
+			case p.active != prefetch:
+			case pairs != nil && prefetch.Add(pairs, ticket):
+				p.a.provideMemory()
+				p.fetchPage()
+			default:
+				p.stop()
+			}
+		})
+	})
+}
+
+func (p *prefetcher) stop() {
+	if p.active != nil {
+		p.active.End()
+		p.active = nil
+	}
+}
