@@ -134,7 +134,8 @@ func (s *Store) open(o Options) (err error) {
 	if err := s.prepareDir(); err != nil {
 		return err
 	}
-	options := s.pebbleOptions(o)
+	options, compactions := s.pebbleOptions(o), new(scheduler)
+	options.Experimental.CompactionScheduler = compactions
 	if s.db, err = openPebble(s.dir, options); err != nil {
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
@@ -144,6 +145,7 @@ func (s *Store) open(o Options) (err error) {
 	if _, err := s.db.SSTables(pebble.WithProperties()); err != nil {
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
+	compactions.Done()
 	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
 	s.readOptions = options.MakeReaderOptions()
 	if err := s.loadIncrements(); err != nil {
