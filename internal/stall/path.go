@@ -1,6 +1,7 @@
 package stall
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -184,22 +185,31 @@ func (p *path) run(s Service, stamp grid.Epoch) bool {
 	return p.lost || g.route(s, p.entry.index).Owner == g.id
 }
 
-// waitInMailbox places a message between the spans of a backlog. Each ends when all that was waiting at its
-// start has run, so a message that came during one runs during the next.
+// waitInMailbox places a message among the spans of a backlog. Each ends when all that was waiting at its
+// start has run. So the message ran after the end of the last span that began before it came, and by the end
+// of the next.
 func (p *path) waitInMailbox(service grid.ServiceID) {
 	g, t := p.group, p.entry.applied
 	slowed := g.leader[timeline.Slowed].of(service)
 	all := append(g.leader[timeline.Backlog].of(service), slowed...)
-	all.sort()
-	current, ok := all.first(func(s span) bool { return s.Start <= t && t < s.End })
-	if _, continued := all.first(func(s span) bool { return s.End == t }); !ok || current.Start == t && !continued && !p.late {
+	slices.SortFunc(all, func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
+	i, exact := slices.BinarySearchFunc(all, t, func(s span, t grid.Time) int { return cmp.Compare(s.Start, t) })
+	until := t
+	if i > 0 {
+		until = max(t, all[i-1].End)
+	}
+	switch {
+	case !p.late:
+	case exact:
+		until = all[i].End
+	case i > 0 && i < len(all) && all[i].Start <= until:
+		before, next := all[i-1], all[i]
+		until += grid.Time(float64(next.End-before.End) * float64(t-before.Start) / float64(next.Start-before.Start))
+	}
+	if until <= t {
 		return
 	}
-	until := current.End
-	if next, ok := all.first(func(s span) bool { return s.Start == current.End }); ok && p.late {
-		until = until.Add(time.Duration(float64(next.Length()) * float64(t-current.Start) / float64(current.Length())))
-	}
-	p.waitFor(g.appliedFrom(until), blame(Mailbox, current.node, "behind earlier messages").
+	p.waitFor(g.appliedFrom(until), blame(Mailbox, p.entry.leader, "behind earlier messages").
 		exceptAs(slowed, Mailbox, "slowed by its move").exceptStopped(g.leader))
 }
 

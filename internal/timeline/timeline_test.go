@@ -50,12 +50,15 @@ func TestAFullRingForgetsOnlyItsOwnOldestSpans(t *testing.T) {
 func TestABacklogEndsWhenWhatWasWaitingHasRun(t *testing.T) {
 	r := recorderAt(new(grid.Time))
 	var m Mailboxes
-	for i, handled := range []uint64{0, 6, 12, 18} {
+	for i, handled := range []uint64{0, 2, 6, 12} {
 		m.Note(r, grid.Time(i+1)*ms, Mailbox{Service: 1, Why: Backlog, Handled: handled, Waiting: 10})
 		m.EndEntry(r, grid.Time(i+1)*ms)
 	}
 	m.EndEntry(r, 5*ms)
-	want := []Span{{Kind: Backlog, Start: ms, End: 3 * ms, Service: 1}, {Kind: Backlog, Start: 3 * ms, End: 5 * ms, Service: 1}}
+	var want []Span
+	for _, times := range [][2]grid.Time{{1, 4}, {3, 5}, {4, 5}} { // too few came in the second entry to begin a span
+		want = append(want, Span{Kind: Backlog, Start: times[0] * ms, End: times[1] * ms, Service: 1})
+	}
 	if got := read(r, Query{To: grid.Never, Services: []grid.ServiceID{1}}); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
