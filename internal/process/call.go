@@ -20,10 +20,24 @@ func (l *lane) call(f func()) {
 		f()
 		return
 	}
+	var thread int
+	var delayed time.Duration
+	if l.busy == timeline.MachineBusy {
+		thread, delayed = l.delays.read()
+	}
 	start := r.Now()
 	f()
-	if end := r.Now(); end.Sub(start) >= noticeable {
-		name := path.Base(runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name())
-		r.Add(timeline.Span{Kind: l.busy, Start: start, End: end, Note: strings.TrimSuffix(name, "-fm")})
+	end := r.Now()
+	if end.Sub(start) < noticeable {
+		return
+	}
+	name := path.Base(runtime.FuncForPC(reflect.ValueOf(f).Pointer()).Name())
+	r.Add(timeline.Span{Kind: l.busy, Start: start, End: end, Note: strings.TrimSuffix(name, "-fm")})
+	if thread == 0 {
+		return
+	}
+	// Nothing is known if the goroutine has changed its thread.
+	if same, delay := l.delays.read(); same == thread && delay-delayed >= end.Sub(start)/4 {
+		r.Add(timeline.Span{Kind: timeline.Preempted, Start: start, End: end, Number: uint64(delay - delayed)})
 	}
 }

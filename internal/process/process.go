@@ -125,7 +125,8 @@ type lane struct {
 	running bool
 	queue   []func()
 
-	taken []func() // the runner's share of the queue; the two swap their arrays
+	delays threadDelays
+	taken  []func() // the runner's share of the queue; the two swap their arrays
 }
 
 func (l *lane) After(d time.Duration, f func()) {
@@ -172,6 +173,7 @@ func (l *lane) do(f func(), here bool) {
 
 // serve is the goroutine of a lane that doesn't run inline.
 func (l *lane) serve() {
+	defer l.delays.close()
 	for {
 		l.mu.Lock()
 		for len(l.queue) == 0 && !l.world.stopped.Load() {

@@ -65,7 +65,9 @@ type Replica struct {
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
 	leaving    bool
 	ticks      int
-	advanced   struct { // when it last applied an entry, or had none to apply
+
+	timelineLane world.Lane // made for the first question about the timeline
+	advanced     struct {   // when it last applied an entry, or had none to apply
 		index uint64
 		at    time.Duration
 	}

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
 	"meridian/internal/timeline"
+	"meridian/internal/world"
 )
 
 // This file records the replica's part of its node's timeline. Nothing else in the replica reads it.
@@ -113,13 +114,16 @@ func (t *applyTimes) Answered(c host.TimedCall) {
 	t.recorder.Call(c.Caller, c.Callee, c.Wait)
 }
 
-// readTimeline answers on a lane that no call waits for.
+// readTimeline answers on a lane of its own, which waits neither for calls nor for the disk.
 func (r *Replica) readTimeline(q *control.TimelineQuestion, done func(*control.Report)) {
 	query := timeline.Query{From: grid.Time(q.From), To: grid.Time(q.To), SlowCalls: q.SlowCalls}
 	for _, id := range q.Services {
 		query.Services = append(query.Services, grid.ServiceID(id))
 	}
-	r.chore.Do(func() {
+	if r.timelineLane == nil {
+		r.timelineLane = r.world.NewLane("timeline", world.Background)
+	}
+	r.timelineLane.Do(func() {
 		done(&control.Report{Timeline: &control.Timeline{Spans: r.cfg.Timeline.Read(query), Now: int64(r.cfg.Timeline.Now())}})
 	})
 }

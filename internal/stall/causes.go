@@ -108,7 +108,7 @@ func (g *group) committing(e *entry) rule {
 
 // applying charges a wait for the leader's machine lane to whatever that lane was doing.
 func (g *group) applying(leader *node) rule {
-	return blame(Apply, leader, "waiting to be applied").exceptLeader(g, Apply).
+	working := blame(Apply, leader, "waiting to be applied").exceptLeader(g, Apply).
 		exceptAs(g.leader[timeline.AwaitCheckpoint], Apply, "waiting for a checkpoint").
 		exceptAs(g.leader[timeline.AwaitCopy], Apply, "waiting for a copy").
 		exceptBusy(g.leader[timeline.MachineBusy], Apply).
@@ -118,7 +118,14 @@ func (g *group) applying(leader *node) rule {
 			}
 			return blame(Apply, s.node, "applying entries")
 		}).
-		exceptAs(g.leader[timeline.Collected], GarbageCollection, "").exceptStopped(g.leader)
+		exceptAs(g.leader[timeline.Collected], GarbageCollection, "")
+	// Only the sum of a function's waits for a CPU is known, so it is placed at the function's end.
+	return working.exceptStopped(g.leader).except(g.leader[timeline.Preempted], func(s span) rule {
+		return func(l *ledger, until grid.Time) {
+			working(l, min(s.End-grid.Time(s.Number), until))
+			blame(NotRunning, s.node, "the thread that applies entries was waiting for a CPU")(l, until)
+		}
+	})
 }
 
 // unknown charges a time in which the call's place is not known, but which ends or begins in a group.

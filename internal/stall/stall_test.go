@@ -70,6 +70,10 @@ func TestExplain(t *testing.T) {
 			alone(logged(1, 100, 102, 104, 200), spans{during(timeline.AwaitCheckpoint, 104, 199), during(timeline.Collected, 110, 140)}),
 			map[Stage]int{Queue: 2, Flush: 2, Apply: 66, GarbageCollection: 30},
 		},
+		"a thread that shares its CPU": {
+			alone(logged(1, 100, 102, 104, 200), spans{{Kind: timeline.Preempted, Start: at(104), End: at(200), Number: uint64(at(60))}}),
+			map[Stage]int{Queue: 2, Flush: 2, Apply: 36, NotRunning: 60},
+		},
 		"a full window of uncommitted entries": {
 			alone(logged(1, 90, 91, 190, 191), logged(2, 95, 190, 199, 200), spans{during(timeline.AwaitCommit, 91, 190)}),
 			map[Stage]int{Flush: 99, Apply: 1},
@@ -93,7 +97,7 @@ func TestSharesAddUpWhateverTheTimelinesSay(t *testing.T) {
 	span := rapid.Custom(func(t *rapid.T) timeline.Span {
 		small := func(most int) int { return rapid.IntRange(0, most).Draw(t, "") }
 		start := small(60)
-		s := during(timeline.Kind(1+small(int(timeline.MachineBusy))), start, start+small(20))
+		s := during(timeline.Kind(1+small(int(timeline.Preempted))), start, start+small(20))
 		s.Entry, s.Number, s.Service, s.Peer = uint64(small(4)), uint64(small(3)), grid.ServiceID(small(2)), grid.GroupID(small(1))
 		return s
 	})

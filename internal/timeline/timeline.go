@@ -90,6 +90,8 @@ const (
 	// ControlBusy and MachineBusy are one long function, named in Note, on a brief or a computing lane.
 	ControlBusy
 	MachineBusy
+	// Preempted is a MachineBusy in which the thread waited for a CPU, for Number nanoseconds in all.
+	Preempted
 )
 
 // Each class of spans has its own ring, so that a flood of one doesn't erase the others.

@@ -8,6 +8,7 @@ import { fetchWaits, showMove } from "./move.js";
 import { fetchMoves, showMoves } from "./moves.js";
 import { planBack, planMove, planRebalance, showPlan } from "./plan.js";
 import { fetchServices, showServices, steady } from "./services.js";
+import { fetchSlowest } from "./waits.js";
 
 const state = {
   status: undefined,
@@ -21,6 +22,7 @@ const state = {
   moves: undefined,
   move: undefined, // the move in view
   waits: undefined, // its callers'
+  slowest: undefined, // the slowest call of that move, or of the one in view before
 };
 
 function show() {
@@ -74,6 +76,11 @@ const refreshMoves = feed(500, async () => {
   if (!move) return;
   const waits = await fetchWaits(move, state.waits);
   if (move.id === state.move.id) state.waits = waits;
+});
+
+// This has its own feed because it waits for replicas that are down, and the list of moves must not.
+feed(500, async () => {
+  if (state.move) state.slowest = await fetchSlowest(state.move, state.slowest);
 });
 
 function signOut(why = "") {

@@ -4,7 +4,7 @@ import { ask } from "./api.js";
 import { $, empty, figures, h, render, svg } from "./dom.js";
 import { count, counted, ms, num, size, time, word } from "./format.js";
 import { ended, note, phaseTag } from "./moves.js";
-import { fetchSlowest, slowestCall } from "./waits.js";
+import { slowestCall } from "./waits.js";
 
 // The chart shows this much before the order and after the end, to compare with.
 const marginMs = 3000;
@@ -18,22 +18,20 @@ function span(m) {
   return { start, end, from: start - marginMs, to: end + marginMs };
 }
 
-// fetchWaits returns the spells of calls around a move, and the slowest call. Once the chart is full they
-// are kept, as the gateway forgets them after a while.
+// fetchWaits returns the spells of calls around a move. Once the chart is full they are kept, as the
+// gateway forgets them after a while.
 export async function fetchWaits(m, known) {
-  const { end, from, to } = span(m), now = Date.now();
-  const slowest = await fetchSlowest(m, ended(m) ? end : Infinity, known?.slowest);
-  if (known?.final) return { ...known, slowest };
+  if (known?.final) return known;
+  const { from, to } = span(m), now = Date.now();
   const { spells = [], length } = await ask("Waits", { address: m.address, last: `${Math.ceil((now - from) / 1000) + 1}s` });
   return {
-    slowest,
     final: ended(m) && now > to,
     spells: spells.map((s) => ({ at: Date.parse(s.at), length: ms(length), calls: num(s.calls), longest: ms(s.longest) }))
       .filter((s) => s.at >= from && s.at < to),
   };
 }
 
-export function showMove({ move: m, waits }) {
+export function showMove({ move: m, waits, slowest }) {
   if (!m) return render("move", h("div.title", {}, h("h2", {}, "Timeline")), empty("Choose a move to see what its callers saw."));
   const { start, end } = span(m);
   render("move",
@@ -43,7 +41,7 @@ export function showMove({ move: m, waits }) {
     h("div.scroll", {},
       chart(m, waits?.spells ?? []),
       h("ul.key", {}, phases(m).map((p) => h(`li.${p.phase}`, {}, `${p.phase} ${time(p.until - p.at)}`))),
-      slowestCall(waits?.slowest),
+      slowest?.move === m.id && slowestCall(slowest),
       m.receipt ? h("dl.receipt", {}, figures(receipt(m.receipt)))
         : h("p.quiet", {}, [note(m), m.waitingFor && !note(m).startsWith("waiting") && `waiting for ${m.waitingFor}`].filter(Boolean).join(" · "))));
 }

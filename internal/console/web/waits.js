@@ -3,6 +3,7 @@
 import { ask } from "./api.js";
 import { h } from "./dom.js";
 import { ms, percent, time } from "./format.js";
+import { ended } from "./moves.js";
 
 // A move's calls count until this long after its end.
 const afterMoveMs = 5000;
@@ -10,15 +11,16 @@ const afterMoveMs = 5000;
 const askEveryMs = 3000;
 const rows = 4;
 
-// fetchSlowest returns the grid's account of the slowest call around a move that ended at a time, if it
-// has. The longest so far is kept, as nodes forget after a while.
-export async function fetchSlowest(m, endedAt, known) {
-  const now = Date.now();
+// fetchSlowest returns the grid's account of the slowest call around a move. The longest so far is kept,
+// as nodes forget after a while.
+export async function fetchSlowest(m, before) {
+  const now = Date.now(), known = before?.move === m.id ? before : undefined;
   if (known && (known.final || now - known.askedAt < askEveryMs)) return known;
   const { calls: [call] = [], rememberedFrom } = await ask("SlowCalls", { move: m.id, limit: 1 });
   return {
+    move: m.id,
     askedAt: now,
-    final: now > endedAt + afterMoveMs,
+    final: ended(m) && now > Date.parse(m.timeline.at(-1).at) + afterMoveMs,
     forgotten: Boolean(rememberedFrom),
     call: ms(call?.wait) > ms(known?.call?.wait) ? call : known?.call,
   };
@@ -26,9 +28,7 @@ export async function fetchSlowest(m, endedAt, known) {
 
 const tone = (stage) => `stage-${stage.replaceAll(" ", "-")}`;
 
-export function slowestCall(slowest) {
-  if (!slowest) return undefined;
-  const { call, forgotten } = slowest;
+export function slowestCall({ call, forgotten }) {
   if (!call) return h("p.slowest.quiet", {}, forgotten ? "The nodes no longer remember the calls of that time." : "No slow call to or from the service is on record.");
   const wait = ms(call.wait), stages = new Map();
   for (const s of call.shares) stages.set(s.stage, (stages.get(s.stage) ?? 0) + ms(s.time));

@@ -1,0 +1,46 @@
+package process
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// threadDelays reads how long threads have been runnable without getting a CPU. It keeps each thread's file
+// open, which makes a reading cost about a microsecond. It belongs to one lane.
+type threadDelays struct {
+	files  map[int]*os.File // nil for a thread whose figures can't be read
+	buffer [80]byte
+}
+
+// read returns the calling thread and its delay so far, or a thread of 0 if the kernel doesn't say.
+func (d *threadDelays) read() (thread int, delay time.Duration) {
+	thread = syscall.Gettid()
+	file, known := d.files[thread]
+	if !known {
+		if file, _ = os.Open(fmt.Sprintf("/proc/self/task/%d/schedstat", thread)); d.files == nil {
+			d.files = map[int]*os.File{}
+		}
+		d.files[thread] = file
+	}
+	if file == nil {
+		return 0, 0
+	}
+	n, _ := syscall.Pread(int(file.Fd()), d.buffer[:], 0)
+	_, rest, _ := bytes.Cut(d.buffer[:max(n, 0)], []byte(" "))
+	field, _, _ := bytes.Cut(rest, []byte(" "))
+	nanos, err := strconv.ParseInt(string(field), 10, 64)
+	if err != nil {
+		return 0, 0
+	}
+	return thread, time.Duration(nanos)
+}
+
+func (d *threadDelays) close() {
+	for _, file := range d.files {
+		file.Close()
+	}
+}
