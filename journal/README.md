@@ -49,6 +49,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 - [replacing-a-machine](replacing-a-machine.md): shutting out a machine that may not be dead.
 - [command-line](command-line.md): what the commands print, and how they wait.
+- [explaining-stalls](explaining-stalls.md): saying where a slow call's time went, without tracing calls.
 - [console](console.md): a console with no build step.
 - [local-ports](local-ports.md): ports for many local grids at once.
 
