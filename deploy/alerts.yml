@@ -75,6 +75,14 @@ groups:
           summary: "{{ $labels.instance }} can't be scraped"
           description: "Restart it, or use `meridian replace`."
 
+      - alert: MeridianWrongClock
+        expr: abs(meridian_clock_seconds - timestamp(meridian_clock_seconds)) > 10
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
+          description: "Put it right. Calls are refused while a gateway's clock, or most of a group's, are more than a minute off."
+
       - alert: MeridianLeadersFlapping
         expr: max by (group) (changes(meridian_replica_term[10m])) > 5
         for: 5m

@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -83,24 +84,26 @@ type Problem int32
 
 const (
 	Problem_PROBLEM_UNSPECIFIED      Problem = 0
-	Problem_PROBLEM_NO_QUORUM        Problem = 1 // down: fewer than a majority of its replicas are ready
-	Problem_PROBLEM_CALLS_STALLED    Problem = 2 // stalled: its log doesn't advance, or a service has calls that it can't run
-	Problem_PROBLEM_STREAM_STALLED   Problem = 3 // stalled: a stream between it and another live group delivers nothing
-	Problem_PROBLEM_MOVE_STALLED     Problem = 4 // stalled: a move between it and another live group makes no progress
-	Problem_PROBLEM_REPLICAS_MISSING Problem = 5 // degraded: some of its replicas are not ready, or don't answer
-	Problem_PROBLEM_PEER_DOWN        Problem = 6 // degraded: a stream or a move of its waits for a group that is down
+	Problem_PROBLEM_NO_QUORUM        Problem = 1  // down: fewer than a majority of its replicas are ready
+	Problem_PROBLEM_CALLS_STALLED    Problem = 2  // stalled: its log doesn't advance, or a service has calls that it can't run
+	Problem_PROBLEM_STREAM_STALLED   Problem = 3  // stalled: a stream between it and another live group delivers nothing
+	Problem_PROBLEM_MOVE_STALLED     Problem = 4  // stalled: a move between it and another live group makes no progress
+	Problem_PROBLEM_REPLICAS_MISSING Problem = 5  // degraded: some of its replicas are not ready, or don't answer
+	Problem_PROBLEM_PEER_DOWN        Problem = 6  // degraded: a stream or a move of its waits for a group that is down
+	Problem_PROBLEM_WRONG_CLOCK      Problem = 30 // degraded: the clock of one of its replicas is wrong; for the registry, also that of a gateway
 )
 
 // Enum value maps for Problem.
 var (
 	Problem_name = map[int32]string{
-		0: "PROBLEM_UNSPECIFIED",
-		1: "PROBLEM_NO_QUORUM",
-		2: "PROBLEM_CALLS_STALLED",
-		3: "PROBLEM_STREAM_STALLED",
-		4: "PROBLEM_MOVE_STALLED",
-		5: "PROBLEM_REPLICAS_MISSING",
-		6: "PROBLEM_PEER_DOWN",
+		0:  "PROBLEM_UNSPECIFIED",
+		1:  "PROBLEM_NO_QUORUM",
+		2:  "PROBLEM_CALLS_STALLED",
+		3:  "PROBLEM_STREAM_STALLED",
+		4:  "PROBLEM_MOVE_STALLED",
+		5:  "PROBLEM_REPLICAS_MISSING",
+		6:  "PROBLEM_PEER_DOWN",
+		30: "PROBLEM_WRONG_CLOCK",
 	}
 	Problem_value = map[string]int32{
 		"PROBLEM_UNSPECIFIED":      0,
@@ -110,6 +113,7 @@ var (
 		"PROBLEM_MOVE_STALLED":     4,
 		"PROBLEM_REPLICAS_MISSING": 5,
 		"PROBLEM_PEER_DOWN":        6,
+		"PROBLEM_WRONG_CLOCK":      30,
 	}
 )
 
@@ -190,7 +194,9 @@ func (TopRequest_By) EnumDescriptor() ([]byte, []int) {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The asker's time, against which the nodes' clocks are checked. The default is the gateway's.
+	Now           *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +229,13 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_groups_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *StatusRequest) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
 }
 
 type StatusResponse struct {
@@ -1675,8 +1688,9 @@ var File_api_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xaa\x02\n" +
+	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
+	"\rStatusRequest\x12,\n" +
+	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xaa\x02\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1804,7 +1818,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +
 	"\x12CONDITION_DEGRADED\x10\x02\x12\x12\n" +
 	"\x0eCONDITION_DOWN\x10\x03\x12\x15\n" +
-	"\x11CONDITION_STALLED\x10(*\xbf\x01\n" +
+	"\x11CONDITION_STALLED\x10(*\xd8\x01\n" +
 	"\aProblem\x12\x17\n" +
 	"\x13PROBLEM_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PROBLEM_NO_QUORUM\x10\x01\x12\x19\n" +
@@ -1812,7 +1826,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x16PROBLEM_STREAM_STALLED\x10\x03\x12\x18\n" +
 	"\x14PROBLEM_MOVE_STALLED\x10\x04\x12\x1c\n" +
 	"\x18PROBLEM_REPLICAS_MISSING\x10\x05\x12\x15\n" +
-	"\x11PROBLEM_PEER_DOWN\x10\x06B\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
+	"\x11PROBLEM_PEER_DOWN\x10\x06\x12\x17\n" +
+	"\x13PROBLEM_WRONG_CLOCK\x10\x1eB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_groups_proto_rawDescOnce sync.Once
@@ -1829,55 +1844,57 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_v1_groups_proto_goTypes = []any{
-	(Condition)(0),              // 0: meridian.v1.Condition
-	(Problem)(0),                // 1: meridian.v1.Problem
-	(TopRequest_By)(0),          // 2: meridian.v1.TopRequest.By
-	(*StatusRequest)(nil),       // 3: meridian.v1.StatusRequest
-	(*StatusResponse)(nil),      // 4: meridian.v1.StatusResponse
-	(*GroupStatus)(nil),         // 5: meridian.v1.GroupStatus
-	(*ReplicaStatus)(nil),       // 6: meridian.v1.ReplicaStatus
-	(*GroupLoad)(nil),           // 7: meridian.v1.GroupLoad
-	(*Backlog)(nil),             // 8: meridian.v1.Backlog
-	(*TopRequest)(nil),          // 9: meridian.v1.TopRequest
-	(*TopResponse)(nil),         // 10: meridian.v1.TopResponse
-	(*ServiceLoad)(nil),         // 11: meridian.v1.ServiceLoad
-	(*DirectoryRequest)(nil),    // 12: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),   // 13: meridian.v1.DirectoryResponse
-	(*Group)(nil),               // 14: meridian.v1.Group
-	(*Replica)(nil),             // 15: meridian.v1.Replica
-	(*AddGroupRequest)(nil),     // 16: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),    // 17: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),        // 18: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),       // 19: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),  // 20: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil), // 21: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),   // 22: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),  // 23: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),   // 24: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),  // 25: meridian.v1.TrustDisksResponse
-	(*durationpb.Duration)(nil), // 26: google.protobuf.Duration
-	(*PlanResponse)(nil),        // 27: meridian.v1.PlanResponse
+	(Condition)(0),                // 0: meridian.v1.Condition
+	(Problem)(0),                  // 1: meridian.v1.Problem
+	(TopRequest_By)(0),            // 2: meridian.v1.TopRequest.By
+	(*StatusRequest)(nil),         // 3: meridian.v1.StatusRequest
+	(*StatusResponse)(nil),        // 4: meridian.v1.StatusResponse
+	(*GroupStatus)(nil),           // 5: meridian.v1.GroupStatus
+	(*ReplicaStatus)(nil),         // 6: meridian.v1.ReplicaStatus
+	(*GroupLoad)(nil),             // 7: meridian.v1.GroupLoad
+	(*Backlog)(nil),               // 8: meridian.v1.Backlog
+	(*TopRequest)(nil),            // 9: meridian.v1.TopRequest
+	(*TopResponse)(nil),           // 10: meridian.v1.TopResponse
+	(*ServiceLoad)(nil),           // 11: meridian.v1.ServiceLoad
+	(*DirectoryRequest)(nil),      // 12: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),     // 13: meridian.v1.DirectoryResponse
+	(*Group)(nil),                 // 14: meridian.v1.Group
+	(*Replica)(nil),               // 15: meridian.v1.Replica
+	(*AddGroupRequest)(nil),       // 16: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),      // 17: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),          // 18: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),         // 19: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),    // 20: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil),   // 21: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),     // 22: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),    // 23: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),     // 24: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),    // 25: meridian.v1.TrustDisksResponse
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
+	(*PlanResponse)(nil),          // 28: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	5,  // 0: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
-	0,  // 1: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
-	0,  // 2: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
-	6,  // 3: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
-	7,  // 4: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
-	8,  // 5: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
-	1,  // 6: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
-	26, // 7: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	2,  // 8: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	11, // 9: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	14, // 10: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	15, // 11: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	27, // 12: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	15, // 13: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
+	5,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
+	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
+	0,  // 3: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
+	6,  // 4: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
+	7,  // 5: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
+	8,  // 6: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
+	1,  // 7: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
+	27, // 8: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 9: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	11, // 10: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	14, // 11: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	15, // 12: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	28, // 13: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	15, // 14: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }

@@ -66,10 +66,16 @@ func (s *Server) knownGroups(ctx context.Context) ([]*apiv1.Group, *request.Surv
 }
 
 // Status asks everyone at once, and waits for nobody for long. Package health judges the answers.
-func (s *Server) Status(ctx context.Context, _ *connect.Request[apiv1.StatusRequest]) (*connect.Response[apiv1.StatusResponse], error) {
+func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequest]) (*connect.Response[apiv1.StatusResponse], error) {
+	var askerAhead time.Duration
+	if r.Msg.Now != nil {
+		askerAhead = r.Msg.Now.AsTime().Sub(s.cfg.Router.Now())
+	}
 	groups, survey := s.knownGroups(ctx)
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
-		return s.observe(ctx, g)
+		o := s.observe(ctx, g)
+		o.At = o.At.Add(askerAhead)
+		return o
 	})
 	if survey == nil && observed[len(groups)].HasQuorum() { // the registry was electing a leader
 		survey, _ = s.survey(ctx, false, glanceTimeout)
@@ -88,13 +94,13 @@ func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {
 // observe asks a group's replicas how they are, and again while they may be in an ordinary election.
 func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation {
 	for began := time.Now(); ; {
-		loads := make(chan *control.Load, 1)
+		at, loads := s.cfg.Router.Now(), make(chan *control.Load, 1)
 		go func() { loads <- s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout) }()
 		replicas := inParallel(s.replicasOf(grid.GroupID(g.Group)), func(node grid.NodeID) *control.Health {
 			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
 			return report.GetHealth()
 		})
-		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads}
+		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads, At: at}
 		if !o.MayBeElecting() || time.Since(began) >= electionTime || !process.Sleep(ctx, electionPoll) {
 			return o
 		}

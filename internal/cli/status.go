@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "meridian/api/v1"
 )
@@ -23,8 +24,9 @@ func statusCommand() *cobra.Command {
 		Long: `Status shows every group, or the replicas and streams of one.
 
 A group is "down" without a leader and a majority, "stalled" if some of its calls, streams
-or moves don't advance, and "degraded" if it lacks replicas or waits for a group that is
-down. Status exits with 0 whenever it has an answer; with --check, only if all is healthy.
+or moves don't advance, and "degraded" if it lacks replicas, waits for a group that is
+down, or has a clock that is more than 10 s from this machine's.
+Status exits with 0 whenever it has an answer; with --check, only if all is healthy.
 
 CPU is the share of its time that a group spends running calls: near 100%, calls queue.
 WAITING counts the calls that have not run yet: a group that is more than a second
@@ -47,7 +49,7 @@ the age of the oldest.`,
 }
 
 func showStatus(ctx context.Context, r *remote, args []string, check bool) error {
-	status, err := ask(ctx, r, r.api.Status, &apiv1.StatusRequest{})
+	status, err := ask(ctx, r, r.api.Status, &apiv1.StatusRequest{Now: timestamppb.Now()})
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ var checks = []func(*view, *group){
 	checkServices,
 	checkStreams,
 	checkMoves,
+	checkClocks,
 	checkWaits,
 }
 

@@ -41,6 +41,7 @@ var problems = map[apiv1.Problem]apiv1.Condition{
 	apiv1.Problem_PROBLEM_STREAM_STALLED:   stalled,
 	apiv1.Problem_PROBLEM_MOVE_STALLED:     stalled,
 	apiv1.Problem_PROBLEM_REPLICAS_MISSING: degraded,
+	apiv1.Problem_PROBLEM_WRONG_CLOCK:      degraded,
 	apiv1.Problem_PROBLEM_PEER_DOWN:        degraded,
 }
 

@@ -15,6 +15,7 @@ type Observation struct {
 	Group    *apiv1.Group      // as the registry lists it
 	Replicas []*control.Health // by index; nil for one that has not answered
 	Load     *control.Load     // nil if the leader has not answered
+	At       time.Time         // when they were asked, by the clock of whoever wants the status
 }
 
 // HasQuorum reports whether a majority of the replicas are ready, which means that they follow a leader.

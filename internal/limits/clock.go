@@ -10,7 +10,7 @@ type Clock struct {
 	MaxDrift Duration `default:"1s" draw:"200ms.."`
 	// WallPrecision is how far the wall time in the log may be from the leader's before the next entry corrects it.
 	WallPrecision Duration `default:"1ms" draw:"1us..100ms"`
-	// ReadingLife is how long a leader counts a replica's reading of its clock, since a dead replica can't correct
+	// ReadingLife is how long a leader counts another node's reading of its clock, since a dead node can't correct
 	// one. It must outlast Replica.StandingInterval.
 	ReadingLife Duration `default:"3s" draw:"1500ms.."`
 }

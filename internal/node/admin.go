@@ -22,7 +22,7 @@ import (
 func (k *keeper) adminServer() *http.Server {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	prometheus.WrapRegistererWith(k.labels(), registry).MustRegister(replicaMetrics{k}, transportMetrics{k.transport})
+	prometheus.WrapRegistererWith(k.labels(), registry).MustRegister(replicaMetrics{k}, transportMetrics{k.transport}, k.clockMetric())
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })

@@ -65,7 +65,7 @@ func (n *node) gatewayConfig() (gateway.Config, error) {
 	config := gateway.Config{
 		Groups: n.config.Grid.Groups()[:n.config.Grid.FirstGroups], Replicas: n.config.Grid.Replicas,
 		Dir: string(n.folder), Log: n.log, Console: console.Handler(),
-		Metrics: []prometheus.Collector{transportMetrics{n.transport}},
+		Metrics: []prometheus.Collector{transportMetrics{n.transport}, n.clockMetric()},
 	}
 	key, err := os.ReadFile(n.folder.Path(topology.TokenKeyFile))
 	if err != nil {

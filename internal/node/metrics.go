@@ -91,6 +91,12 @@ func (s sheet) load(l *control.Load) {
 	s.counter("replica_forwarded_total", "Messages sent on to a service's new owner.", l.Forwarded)
 }
 
+// clockMetric lets Prometheus hold each node's clock against its own, however many of the grid's are wrong.
+func (n *node) clockMetric() prometheus.Collector {
+	opts := prometheus.GaugeOpts{Name: "meridian_clock_seconds", Help: "The node's wall clock, in seconds since 1970."}
+	return prometheus.NewGaugeFunc(opts, func() float64 { return time.Duration(n.clock.Now()).Seconds() })
+}
+
 type transportMetrics struct{ *transport.Transport }
 
 func (m transportMetrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }

@@ -3,8 +3,10 @@ package replica
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 )
 
 const maxGateways = 1024
@@ -14,6 +16,9 @@ type gateway struct {
 	// path is the one by which its last calls or command came, and so the one for outcomes. Only the gateway
 	// chooses paths: see router/path.go.
 	path grid.Path
+
+	clock   grid.Time // its wall clock, as it last told of it
+	clockAt time.Duration
 }
 
 // A sender is the node that a frame is from, and the path by which it came.
@@ -38,6 +43,23 @@ func (r *Replica) noteGateway(from sender, kind grid.FrameKind) {
 		g.path = from.path
 	}
 	r.gateways[from.Index] = g
+}
+
+func (r *Replica) noteGatewayClock(index uint16, clock grid.Time) {
+	g := r.gateways[index]
+	g.clock, g.clockAt = clock, r.world.Elapsed()
+	r.gateways[index] = g
+}
+
+// gatewayClocks returns what the clocks of the gateways that have lately told of them show now.
+func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
+	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
+		g := r.gateways[index]
+		if age := r.world.Elapsed() - g.clockAt; g.clock != 0 && !r.cfg.Limits.Clock.ReadingLife.Exceeded(age) {
+			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), WallClock: int64(g.clock.Add(age))})
+		}
+	}
+	return clocks
 }
 
 // announceToGateways tells them of a new leader.

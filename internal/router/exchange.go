@@ -50,6 +50,9 @@ func (r *Router) Leader(of grid.GroupID, done func(grid.Leadership)) {
 }
 
 func (r *Router) ask(e *exchange, q *control.Question, timeout time.Duration, done func(*control.Report, error)) {
+	if e.leaderOf != nil && e.leaderOf.id == grid.Registry {
+		q = &control.Question{Kind: q.Kind, WallClock: int64(r.world.Now())}
+	}
 	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(q)
 	if err != nil {
 		done(nil, err)

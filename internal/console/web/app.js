@@ -62,7 +62,7 @@ function feed(pauseMs, refresh) {
 
 takeTokenFromURL();
 
-const refreshStatus = feed(1000, async () => { state.status = await ask("Status"); });
+const refreshStatus = feed(1000, async () => { state.status = await ask("Status", { now: new Date().toISOString() }); });
 
 const refreshServices = feed(1500, async () => {
   const { group, search, measure } = state;

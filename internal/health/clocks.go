@@ -1,0 +1,71 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+)
+
+// clockTolerance is how far a wall clock may be off. It is well above the time that an answer takes, and well
+// below the minute at which calls are refused for their stamps.
+const clockTolerance = 10 * time.Second
+
+// checkClocks names the nodes whose clocks are wrong. Most of a grid's clocks may be wrong together, so they are
+// held against the asker's, unless no replica agrees with that.
+func checkClocks(v *view, g *group) {
+	reference, agreed := v.referenceClock()
+	report := func(node string, clock int64) {
+		if off := g.offset(clock) - reference; off.Abs() > clockTolerance {
+			g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "the clock of %s is %s", node, describeOffset(off))
+		}
+	}
+	for i, h := range g.Replicas {
+		if h.GetWallClock() != 0 {
+			report(fmt.Sprint("replica ", i), h.WallClock)
+		}
+	}
+	if grid.GroupID(g.Group.Group) != grid.Registry {
+		return
+	}
+	leader, _ := g.leader() // every gateway asks it something about once a second
+	for _, c := range leader.GetGatewayClocks() {
+		report(fmt.Sprint("gateway ", c.Index), c.WallClock)
+	}
+	if !agreed {
+		g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "by the clock of the machine that asks, every replica's is wrong, and their median is %s", describeOffset(reference))
+	}
+}
+
+// offset returns how far a reading of a clock is ahead of the asker's.
+func (o Observation) offset(clock int64) time.Duration { return time.Unix(0, clock).Sub(o.At) }
+
+// referenceClock returns 0 if any replica agrees with the asker's clock, and otherwise their median offset from it.
+func (v *view) referenceClock() (offset time.Duration, agreed bool) {
+	var offsets []time.Duration
+	for _, g := range v.groups {
+		for _, h := range g.Replicas {
+			if h.GetWallClock() == 0 {
+				continue
+			}
+			if offset = g.offset(h.WallClock); offset.Abs() <= clockTolerance {
+				return 0, true
+			}
+			offsets = append(offsets, offset)
+		}
+	}
+	if len(offsets) == 0 {
+		return 0, true
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2], false
+}
+
+func describeOffset(d time.Duration) string {
+	if d < 0 {
+		return fmt.Sprint(-d.Round(time.Second), " behind")
+	}
+	return fmt.Sprint(d.Round(time.Second), " ahead")
+}

@@ -1,0 +1,43 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+func TestWrongClocksAreNamed(t *testing.T) {
+	const h = time.Hour
+	now := time.Unix(1_800_000_000, 0)
+	for name, c := range map[string]struct {
+		replicas [3]time.Duration // the same in group 0 and in the registry
+		gateway  time.Duration
+		want     []string
+	}{
+		"a little drift": {replicas: [3]time.Duration{0, time.Second, -time.Second}},
+		"a gateway":      {gateway: -h, want: []string{"the registry: the clock of gateway 2 is 1h0m0s behind"}},
+		"a majority": {replicas: [3]time.Duration{h, h, 0}, want: []string{
+			"group 0: the clock of replica 0 is 1h0m0s ahead", "group 0: the clock of replica 1 is 1h0m0s ahead",
+			"the registry: the clock of replica 0 is 1h0m0s ahead", "the registry: the clock of replica 1 is 1h0m0s ahead",
+		}},
+		"all, or the asker's": {replicas: [3]time.Duration{h, h, h}, gateway: h, want: []string{
+			"the registry: by the clock of the machine that asks, every replica's is wrong, and their median is 1h0m0s ahead",
+		}},
+	} {
+		p := newPair()
+		p.groups[1].Group.Group = uint32(grid.Registry)
+		p.groups[1].Replicas[0].GatewayClocks = []*control.GatewayClock{{Index: 2, WallClock: now.Add(c.gateway).UnixNano()}}
+		for g := range p.groups {
+			p.groups[g].At = now
+			for i, offset := range c.replicas {
+				p.groups[g].Replicas[i].WallClock = now.Add(offset).UnixNano()
+			}
+		}
+		if status := Judge(p.groups, p.survey); !slices.Equal(status.Stuck, c.want) || (status.Condition == healthy) != (c.want == nil) {
+			t.Errorf("%s: %v, %q", name, status.Condition, status.Stuck)
+		}
+	}
+}
