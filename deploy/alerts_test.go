@@ -66,11 +66,18 @@ func failGroupsAndLinks(d drill) []string {
 	d.each((*localgrid.Node).Pause, group(4)...)
 	d.each(cutFrom(1), group(0)...)
 	d.each(cutFrom(0), group(grid.Gateways)[1])
+	d.each(setClock(time.Hour), group(1)[:2]...)
 	move := d.move("spare", 1)
 	pages := d.awaitPages(
 		"MeridianGroupDown 2", "MeridianGroupDown 3", "MeridianGroupDown 4", "MeridianGatewayCutOff",
 		"MeridianStreamStuck 0", "MeridianStreamStuck 1", "MeridianMoveStuck 0", "MeridianMoveStuck 1")
 
+	eventually(d.T, "there is a ticket for just the wrong clocks", func() (string, bool) {
+		wrong := must(d.prometheus.query(`ALERTS{alertname="MeridianWrongClock", alertstate="firing"}`))
+		return fmt.Sprint(wrong), len(wrong) == 2 && wrong[0]["group"] == "1" && wrong[1]["group"] == "1"
+	})
+
+	d.each(setClock(0), group(1)...)
 	d.each((*localgrid.Node).Heal, d.grid.Nodes()...)
 	d.each((*localgrid.Node).Resume, group(4)...)
 	d.each((*localgrid.Node).Restart, group(3)...)
@@ -178,6 +185,10 @@ func (d drill) each(do func(*localgrid.Node) error, nodes ...*localgrid.Node) {
 
 func cutFrom(group grid.GroupID) func(*localgrid.Node) error {
 	return func(n *localgrid.Node) error { return n.Cut(group) }
+}
+
+func setClock(offset time.Duration) func(*localgrid.Node) error {
+	return func(n *localgrid.Node) error { return n.SetClock(offset) }
 }
 
 func (d drill) status() *apiv1.StatusResponse {

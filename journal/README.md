@@ -42,6 +42,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
+- [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.
+- [wrong-clocks](wrong-clocks.md): two times for each group, and running no call twice whatever they show.
 - [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
 

@@ -38,3 +38,7 @@ because what a seed does changes with the code.
 | 2 seeds in 20,000 | After a power cut the only two states were one entry apart, and the one ahead had forgotten its earlier traces. Neither could be vouched for, so neither was served, and the group waited for ever. | A checkpoint keeps the last 256 traces. | `TestTwoStatesOneEntryApartCanVouchForEachOther` |
 | real processes | Replacing a machine was refused, because the other replicas were asked once, 40 ms after it was killed, and three weren't ready. It had been the leader. | They are asked for up to 5 s. | `internal/localgrid`: `TestAReplacementWaitsOutAnElection` |
 | reading, then a story | Three of seven returned from a cut and were told to fetch a state as of the leader's commit index. The leader died before the other three heard of that commit. They were too few to commit anything, so they never applied the entry, and the group waited for ever with six replicas up. | Followers tell the leader what they know to be committed. That replaces the 256 traces in a checkpoint. | `TestACommitThatOnlyReplicasWithoutAStateKnowIsShared`, `TestTwoStatesOneEntryApartCanVouchForEachOther` |
+| real processes | Four of seven clocks were an hour ahead for 3 s. The group's time could not go back, so every fresh call was `expired`. The simulation hid that: it healed by putting all clocks forward. | [Steady time and wall time](wrong-clocks.md). | `TestABriefStepOfMostClocksCostsNothing`, `TestALongStepOfMostClocksCostsOnlyTime` |
+| real processes | With three of seven replicas down, the "median" of the clocks was the slowest, and the dead replicas' last readings still counted. | The median of those that are heard from. | `TestOneWrongClockIsOutvotedWithThreeReplicasDown` |
+| real processes | One cut link between a leader and a gateway made the group unavailable there for as long as it lasted. | [A relay](a-cut-from-a-gateway.md). | `TestTheOnlyGatewayReachesLeadersThroughTheirFollowers` |
+| replaying seeds twice | A store whose tables were all overwritten could open, and a goroutine of Pebble's then found the damage at a moment of its own. One seed gave three different logs in six runs. | Every table's properties are read when the store opens. | `TestASeedReplaysExactly` |

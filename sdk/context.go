@@ -17,7 +17,7 @@ func (c *Context) Self() string { return c.self }
 // client did. In an outcome's handler it returns the callee.
 func (c *Context) Caller() string { return c.caller }
 
-// Now returns the group's time in Unix nanoseconds. It stands still during a handler.
+// Now returns the service's time in Unix nanoseconds. It stands still during a handler, and never goes back.
 func (c *Context) Now() int64 { return c.now }
 
 // Random returns the next number of a sequence that differs for each message

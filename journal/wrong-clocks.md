@@ -1,0 +1,63 @@
+# Wrong clocks
+
+**The problem.** A group had one time: the median of its replicas' wall clocks, which was never allowed to go back. Four of seven
+clocks that were an hour ahead for 3 s left it an hour ahead, and it then ran at half speed. Every fresh call looked an hour old
+and was `expired`, for two hours by calculation. A move didn't help, because the service took its time along. With three replicas
+down, the "median" was the slowest of the other four.
+
+That time couldn't go back for a reason. A session was forgotten when it was old, and a resend was refused when it was old, so
+"never twice" rested on what was old staying old. One number did three jobs: it measured durations, it was compared with clients'
+stamps, and it was the handlers' `Now`.
+
+The simulation had stepped clocks all along, but one replica at a time, and it healed by putting all clocks forward to the furthest.
+Its comment even said why.
+
+## The choice
+
+Give each job its own time, and take safety away from all of them.
+
+| | comes from | goes back | used for |
+|---|---|---|---|
+| steady time | the leaders' monotonic clocks | never | lives of records, deadlines, pacing, the registry's timeouts |
+| wall time | the median of the live replicas' wall clocks | may | refusing a stamp that is out of step; times that people read |
+| a service's calendar | the wall time, or else steady time at 15/16 | never | handlers' `Now`, and timers |
+
+A service keeps the newest stamp of any session that it has forgotten, and runs nothing at or below it. That is the whole argument
+for "never twice" ([`host/clients.go`](../internal/host/clients.go)). The wall time is a fact in the entry, logged only when it
+has moved a millisecond against steady time, so most entries are no larger.
+
+## Options that were reasoned through, and not built
+
+- **Limit how fast the one time may advance.** A forward step can't be told from a group having been down, so after an hour's
+  power cut every fresh stamp would be in the future.
+- **Keep one time, and let it go back.** With the watermark that is safe. But a forward step would still drop every saved outcome
+  and end every deferred reply at once, which costs answers and not just time. And handlers' time would go back.
+- **Only the watermark.** This was the first plan, and it has a hole. If a gateway is as wrong as the group, its calls run with
+  stamps from the future. Forgetting those puts the watermark in the future, and the outage is back. So forgetting goes by the
+  *settled* wall time, which leaves out the forward jumps of the last 12 to 24 hours. Erring that way costs only memory.
+- **Raise the watermark to the wall time less 5 minutes**, which is simpler than raising it to real stamps. A group that was made
+  under a wrong clock would then shut out callers whose clocks were always right.
+- **Remember forgotten stamps as intervals.** The outage would only be put off until the true time reached the wrong interval.
+
+A calendar that never goes back can't also be right a minute after a long forward step. So each node ignores a step of its own
+clock until it has lasted 20 s. It can tell a step from downtime, which the group can't, because its monotonic clock runs through
+the first. The price is that a correction also takes 20 s. What is left is in [the guarantees](../docs/guarantees.md#wrong-clocks).
+
+## Figures
+
+Real processes, one group of 7 and two gateways, on a machine with a load average above 100 on 32 cores. One run of each.
+
+| four replicas of the group and of the registry, and both gateways | before | after |
+|---|---|---|
+| an hour ahead, and put right within a few seconds | the next call from either client was `expired` | 200 calls served, the longest in 42 ms |
+| restarted an hour ahead, and then put right | not reached | served again after 20.6 s |
+| one clock an hour behind, three replicas down | not reached | 200 calls served, the longest in 11 ms |
+
+Random seeds catch the mutants `wall-time-never-goes-back` and `expire-calls-by-an-unsettled-clock`, each at seed 6 when this was
+written. Eight further edits, each of which took out one rule of this design, were tried against the scenarios. Seven failed one at
+once. The eighth, not shifting a service's steady time when it arrives, passed: the scenario's deadline happened to fall while the
+service was back in its first group. It now falls in the other.
+
+**The simulation changed too.** Its fault "time passes" used to move wall clocks only, which no longer expires anything. It now moves
+the monotonic clocks as well. A call may be told `expired` only if it is truly old, and no longer if it is old by any clock. A client
+gives up on a call that is truly old and is refused for its stamp, as the Go client does.
