@@ -166,7 +166,7 @@ func TestWrongClocksCostOnlyTime(t *testing.T) {
 	r.totals.Store("http0", 1)
 
 	r.setClocks(time.Hour, most...)
-	r.statusSays("group 0: the clock of replica 3 is .* ahead", "the registry: the clock of replica 0 is", "the clock of gateway 1 is")
+	r.statusSays("group 0: the clock of node 0/3 is .* ahead", "the registry: the clock of node registry/0 is", "the clock of node gateway/1 is")
 	r.setClocks(0, most...)
 	r.serves("after a brief step", "go0", "http0")
 
@@ -183,21 +183,30 @@ func TestWrongClocksCostOnlyTime(t *testing.T) {
 	for _, n := range group[4:] {
 		must(t, n.Kill())
 	}
-	r.statusSays("group 0: the clock of replica 0 is .* behind")
+	r.statusSays("group 0: the clock of node 0/0 is .* behind")
 	r.await("the group has a leader", func() bool { return r.add("go0") && r.add("http0") })
 	r.serves("with one slow clock and three replicas down", "go0", "http0")
 }
 
+// Each cut is of one link, and silent.
 func TestTheOnlyGatewayIsCutFromTheLeaders(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, localgrid.Options{Groups: 2, Replicas: 3})
-	r.serves("before the cut", "go0", "http0")
-	for _, group := range []grid.GroupID{0, grid.Registry} {
-		leader, err := r.grid.Leader(t.Context(), group)
+	r := newRig(t, localgrid.Options{Groups: 3, Replicas: 3, Proxied: true})
+	gateway := r.grid.Group(grid.Gateways)
+	leader := func(group grid.GroupID) []*localgrid.Node {
+		n, err := r.grid.Leader(t.Context(), group)
 		must(t, err)
-		must(t, leader.Cut(grid.Gateways))
+		return []*localgrid.Node{n}
 	}
-	r.serves("during the cut", "go0", "http0", "go1")
+	r.serves("before any cut", "go0", "http0", "go1", "http1", "go2", "http2")
+	must(t, r.grid.CutLinks(gateway, leader(0)))
+	r.serves("with a cut toward the leader", "go0", "http0")
+	must(t, r.grid.CutLinks(leader(1), gateway))
+	r.serves("with a cut toward the gateway", "go1", "http1")
+	both := append(leader(2), leader(grid.Registry)...)
+	must(t, errors.Join(r.grid.CutLinks(gateway, both), r.grid.CutLinks(both, gateway)))
+	r.serves("with a cut both ways", "go2", "http2")
+
 	order := &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "go1", Group: 0}}}
 	_, err := r.client.Grid().Order(t.Context(), connect.NewRequest(order))
 	must(t, err)
@@ -206,6 +215,7 @@ func TestTheOnlyGatewayIsCutFromTheLeaders(t *testing.T) {
 	for export.Receive() {
 	}
 	must(t, export.Err())
+	r.serves("after a move", "go1")
 }
 
 // The client has one connection, to the first gateway, and outcomes from the other group keep coming on it.

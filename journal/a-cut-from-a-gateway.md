@@ -29,4 +29,4 @@ should not get that on top. A question about a replica's health takes no relay, 
 | the only gateway, cut from the leader | timed out after 60 s, and after 30 s | 1.1 to 1.2 s for both |
 | one of two gateways, cut from the whole group | 10.1 s, and timed out after 30 s | 1.1 to 1.2 s for both |
 
-In the simulation the first call takes 1.17 s, whichever way the link is cut.
+On real processes a cut only toward the leader cost 1.04 s, and one only toward the gateway 1.02 s. In the simulation the first call takes 1.17 s, whichever way the link is cut.

@@ -17,14 +17,14 @@ const clockTolerance = 10 * time.Second
 // held against the asker's, unless no replica agrees with that.
 func checkClocks(v *view, g *group) {
 	reference, agreed := v.referenceClock()
-	report := func(node string, clock int64) {
+	report := func(node grid.NodeID, clock int64) {
 		if off := g.offset(clock) - reference; off.Abs() > clockTolerance {
-			g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "the clock of %s is %s", node, describeOffset(off))
+			g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "the clock of node %v is %s", node, describeOffset(off))
 		}
 	}
 	for i, h := range g.Replicas {
 		if h.GetWallClock() != 0 {
-			report(fmt.Sprint("replica ", i), h.WallClock)
+			report(grid.NodeID{Group: grid.GroupID(g.Group.Group), Index: uint16(i)}, h.WallClock)
 		}
 	}
 	if grid.GroupID(g.Group.Group) != grid.Registry {
@@ -32,7 +32,7 @@ func checkClocks(v *view, g *group) {
 	}
 	leader, _ := g.leader() // every gateway asks it something about once a second
 	for _, c := range leader.GetGatewayClocks() {
-		report(fmt.Sprint("gateway ", c.Index), c.WallClock)
+		report(grid.NodeID{Group: grid.Gateways, Index: uint16(c.Index)}, c.WallClock)
 	}
 	if !agreed {
 		g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "by the clock of the machine that asks, every replica's is wrong, and their median is %s", describeOffset(reference))

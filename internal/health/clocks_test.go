@@ -18,10 +18,10 @@ func TestWrongClocksAreNamed(t *testing.T) {
 		want     []string
 	}{
 		"a little drift": {replicas: [3]time.Duration{0, time.Second, -time.Second}},
-		"a gateway":      {gateway: -h, want: []string{"the registry: the clock of gateway 2 is 1h0m0s behind"}},
+		"a gateway":      {gateway: -h, want: []string{"the registry: the clock of node gateway/2 is 1h0m0s behind"}},
 		"a majority": {replicas: [3]time.Duration{h, h, 0}, want: []string{
-			"group 0: the clock of replica 0 is 1h0m0s ahead", "group 0: the clock of replica 1 is 1h0m0s ahead",
-			"the registry: the clock of replica 0 is 1h0m0s ahead", "the registry: the clock of replica 1 is 1h0m0s ahead",
+			"group 0: the clock of node 0/0 is 1h0m0s ahead", "group 0: the clock of node 0/1 is 1h0m0s ahead",
+			"the registry: the clock of node registry/0 is 1h0m0s ahead", "the registry: the clock of node registry/1 is 1h0m0s ahead",
 		}},
 		"all, or the asker's": {replicas: [3]time.Duration{h, h, h}, gateway: h, want: []string{
 			"the registry: by the clock of the machine that asks, every replica's is wrong, and their median is 1h0m0s ahead",
