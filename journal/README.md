@@ -7,6 +7,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 - [changes-through-the-log](changes-through-the-log.md): how a copy made while the service writes is put right, so that the freeze is short.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
+- [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.

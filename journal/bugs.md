@@ -42,3 +42,7 @@ because what a seed does changes with the code.
 | real processes | With three of seven replicas down, the "median" of the clocks was the slowest, and the dead replicas' last readings still counted. | The median of those that are heard from. | `TestOneWrongClockIsOutvotedWithThreeReplicasDown` |
 | real processes | One cut link between a leader and a gateway made the group unavailable there for as long as it lasted. | [A relay](a-cut-from-a-gateway.md). | `TestTheOnlyGatewayReachesLeadersThroughTheirFollowers` |
 | replaying seeds twice | A store whose tables were all overwritten could open, and a goroutine of Pebble's then found the damage at a moment of its own. One seed gave three different logs in six runs. | Every table's properties are read when the store opens. | `TestASeedReplaysExactly` |
+| writing the model of consensus | An acknowledgement that a replica gave while it was recovering counted in full, if it arrived after the news that the replica had been admitted. With one old disk, a leader that had been replaced committed an entry, and replicas diverged. A vote could be raised in the same way. | Such a message is dropped. | `TestAnAcknowledgementFromBeforeAdmissionCommitsNothing` |
+| the same | Restarts one after another, with a majority up throughout, added up to a power cut for a replaced leader's fence. It then admitted a replica with an old disk. | A life that doesn't count holds no fence that is older than its own. | `TestRestartsOneAfterAnotherDoNotMakeAPowerCut` |
+| the same | They added up in an election too, if its requests were delayed across the restarts, and a term had two leaders. | Such a life votes only on a request that is addressed to it. | `internal/consensus`: `TestARecoveringReplicaVotesOnlyOnARequestForItsPresentLife` |
+| the same | A vote was addressed when its flush ended. If the candidate had come back with an older log by then, its new life got the vote. | A vote goes to the life that asked, or to nobody. | `internal/consensus`: `TestAVoteIsNotSentToALaterLifeOfTheCandidate` |

@@ -7,8 +7,8 @@ import (
 )
 
 // This is a model of one group's elections and recovery. This file has its states, model_steps_test.go its
-// steps, model_rules_test.go the rules that it takes from the real code, and model_test.go the searches.
-// journal/consensus-model.md says what it leaves out.
+// steps, model_settle_test.go its counting and invariants, model_rules_test.go the rules that it takes from the
+// real code, and model_test.go the searches. journal/consensus-model.md says what it leaves out.
 //
 // The model has no queue of messages. A request for a vote, or to append an entry, stays in flight for ever
 // and may reach any replica at any time, any number of times. An answer is recorded at the replica that gave
@@ -113,7 +113,7 @@ type shared struct {
 	committed set // in their own term; all that is before one in its log goes with it
 	left      budget
 	finding   finding
-	wonBy     reason // the latest term; kept only if a goal asks about it
+	wonBy     reason // why the latest election was won; kept only if a goal asks about it
 }
 
 // The entries form a tree, since two logs that share an entry share all before it. That holds as long as no
