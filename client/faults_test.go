@@ -176,6 +176,7 @@ func TestWrongClocksCostOnlyTime(t *testing.T) {
 	r.serves("while the gateways are as wrong as the group", "http0")
 	resendFirst()
 	r.setClocks(0, most...)
+	r.statusSays("the clock of node 0/3 was", "the clock of node gateway/1 was")
 	r.await("calls are served again", func() bool { return r.add("go0") && r.add("http0") })
 	resendFirst()
 

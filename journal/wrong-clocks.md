@@ -58,6 +58,11 @@ written. Eight further edits, each of which took out one rule of this design, we
 once. The eighth, not shifting a service's steady time when it arrives, passed: the scenario's deadline happened to fall while the
 service was back in its first group. It now falls in the other.
 
+**What the check from outside found.** `status` first reported only what a machine's clock shows. So for the 20 s after a correction it
+called the grid healthy while calls were still refused. It now also names a node that has yet to follow its clock. The check also saw
+a call with an hour-old stamp run, once, while most clocks were an hour behind. That can't be prevented: to the group it is the same
+history as having been made with clocks that were an hour ahead and are now right, in which the call is fresh and must be served.
+
 **The simulation changed too.** Its fault "time passes" used to move wall clocks only, which no longer expires anything. It now moves
 the monotonic clocks as well. A call may be told `expired` only if it is truly old, and no longer if it is old by any clock. A client
 gives up on a call that is truly old and is refused for its stamp, as the Go client does.

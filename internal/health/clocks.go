@@ -7,6 +7,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 )
 
 // clockTolerance is how far a wall clock may be off. It is well above the time that an answer takes, and well
@@ -17,22 +18,24 @@ const clockTolerance = 10 * time.Second
 // held against the asker's, unless no replica agrees with that.
 func checkClocks(v *view, g *group) {
 	reference, agreed := v.referenceClock()
-	report := func(node grid.NodeID, clock int64) {
-		if off := g.offset(clock) - reference; off.Abs() > clockTolerance {
-			g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "the clock of node %v is %s", node, describeOffset(off))
+	report := func(node grid.NodeID, clock *control.Clock) {
+		switch shown, followed := g.offset(clock.GetShown())-reference, g.offset(clock.GetFollowed())-reference; {
+		case clock == nil:
+		case shown.Abs() > clockTolerance:
+			g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "the clock of node %v is %s", node, describeOffset(shown))
+		case followed.Abs() > clockTolerance:
+			g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "the clock of node %v was %s, and the node will soon follow its correction", node, describeOffset(followed))
 		}
 	}
 	for i, h := range g.Replicas {
-		if h.GetWallClock() != 0 {
-			report(grid.NodeID{Group: grid.GroupID(g.Group.Group), Index: uint16(i)}, h.WallClock)
-		}
+		report(grid.NodeID{Group: grid.GroupID(g.Group.Group), Index: uint16(i)}, h.GetClock())
 	}
 	if grid.GroupID(g.Group.Group) != grid.Registry {
 		return
 	}
 	leader, _ := g.leader() // every gateway asks it something about once a second
 	for _, c := range leader.GetGatewayClocks() {
-		report(grid.NodeID{Group: grid.Gateways, Index: uint16(c.Index)}, c.WallClock)
+		report(grid.NodeID{Group: grid.Gateways, Index: uint16(c.Index)}, c.Clock)
 	}
 	if !agreed {
 		g.report(apiv1.Problem_PROBLEM_WRONG_CLOCK, "by the clock of the machine that asks, every replica's is wrong, and their median is %s", describeOffset(reference))
@@ -47,10 +50,10 @@ func (v *view) referenceClock() (offset time.Duration, agreed bool) {
 	var offsets []time.Duration
 	for _, g := range v.groups {
 		for _, h := range g.Replicas {
-			if h.GetWallClock() == 0 {
+			if h.GetClock() == nil {
 				continue
 			}
-			if offset = g.offset(h.WallClock); offset.Abs() <= clockTolerance {
+			if offset = g.offset(h.Clock.Shown); offset.Abs() <= clockTolerance {
 				return 0, true
 			}
 			offsets = append(offsets, offset)

@@ -12,28 +12,34 @@ import (
 func TestWrongClocksAreNamed(t *testing.T) {
 	const h = time.Hour
 	now := time.Unix(1_800_000_000, 0)
+	reading := func(shown, followed time.Duration) *control.Clock {
+		return &control.Clock{Shown: now.Add(shown).UnixNano(), Followed: now.Add(followed).UnixNano()}
+	}
 	for name, c := range map[string]struct {
-		replicas [3]time.Duration // the same in group 0 and in the registry
-		gateway  time.Duration
-		want     []string
+		replicas          [3]time.Duration // the same in group 0 and in the registry
+		gateway, followed time.Duration
+		want              []string
 	}{
 		"a little drift": {replicas: [3]time.Duration{0, time.Second, -time.Second}},
 		"a gateway":      {gateway: -h, want: []string{"the registry: the clock of node gateway/2 is 1h0m0s behind"}},
+		"one that has just been put right": {followed: h, want: []string{
+			"the registry: the clock of node gateway/2 was 1h0m0s ahead, and the node will soon follow its correction",
+		}},
 		"a majority": {replicas: [3]time.Duration{h, h, 0}, want: []string{
 			"group 0: the clock of node 0/0 is 1h0m0s ahead", "group 0: the clock of node 0/1 is 1h0m0s ahead",
 			"the registry: the clock of node registry/0 is 1h0m0s ahead", "the registry: the clock of node registry/1 is 1h0m0s ahead",
 		}},
-		"all, or the asker's": {replicas: [3]time.Duration{h, h, h}, gateway: h, want: []string{
+		"all, or the asker's": {replicas: [3]time.Duration{h, h, h}, gateway: h, followed: h, want: []string{
 			"the registry: by the clock of the machine that asks, every replica's is wrong, and their median is 1h0m0s ahead",
 		}},
 	} {
 		p := newPair()
 		p.groups[1].Group.Group = uint32(grid.Registry)
-		p.groups[1].Replicas[0].GatewayClocks = []*control.GatewayClock{{Index: 2, WallClock: now.Add(c.gateway).UnixNano()}}
+		p.groups[1].Replicas[0].GatewayClocks = []*control.GatewayClock{{Index: 2, Clock: reading(c.gateway, c.followed)}}
 		for g := range p.groups {
 			p.groups[g].At = now
 			for i, offset := range c.replicas {
-				p.groups[g].Replicas[i].WallClock = now.Add(offset).UnixNano()
+				p.groups[g].Replicas[i].Clock = reading(offset, offset)
 			}
 		}
 		if status := Judge(p.groups, p.survey); !slices.Equal(status.Stuck, c.want) || (status.Condition == healthy) != (c.want == nil) {

@@ -17,7 +17,7 @@ type gateway struct {
 	// chooses paths: see router/path.go.
 	path grid.Path
 
-	clock   grid.Time // its wall clock, as it last told of it
+	clock   *control.Clock // its wall clock, as it last told of it
 	clockAt time.Duration
 }
 
@@ -45,7 +45,7 @@ func (r *Replica) noteGateway(from sender, kind grid.FrameKind) {
 	r.gateways[from.Index] = g
 }
 
-func (r *Replica) noteGatewayClock(index uint16, clock grid.Time) {
+func (r *Replica) noteGatewayClock(index uint16, clock *control.Clock) {
 	g := r.gateways[index]
 	g.clock, g.clockAt = clock, r.world.Elapsed()
 	r.gateways[index] = g
@@ -55,8 +55,9 @@ func (r *Replica) noteGatewayClock(index uint16, clock grid.Time) {
 func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
 		g := r.gateways[index]
-		if age := r.world.Elapsed() - g.clockAt; g.clock != 0 && !r.cfg.Limits.Clock.ReadingLife.Exceeded(age) {
-			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), WallClock: int64(g.clock.Add(age))})
+		if age := r.world.Elapsed() - g.clockAt; g.clock != nil && !r.cfg.Limits.Clock.ReadingLife.Exceeded(age) {
+			now := &control.Clock{Shown: g.clock.Shown + int64(age), Followed: g.clock.Followed + int64(age)}
+			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), Clock: now})
 		}
 	}
 	return clocks

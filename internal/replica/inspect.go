@@ -69,8 +69,8 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
 		return
 	}
-	if q.WallClock != 0 && from.Group == grid.Gateways && from.Index < maxGateways {
-		r.noteGatewayClock(from.Index, grid.Time(q.WallClock))
+	if q.Clock != nil && from.Group == grid.Gateways && from.Index < maxGateways {
+		r.noteGatewayClock(from.Index, q.Clock)
 	}
 	r.ask(q, func(report *control.Report) {
 		r.reply(from, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
@@ -91,7 +91,7 @@ func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 		done(&control.Report{Health: r.Health()})
 	case q.GetHealth():
 		h := proto.CloneOf(r.Health())
-		h.WallClock, h.GatewayClocks = int64(r.world.Now()), r.gatewayClocks()
+		h.Clock, h.GatewayClocks = &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())}, r.gatewayClocks()
 		if r.leader != nil {
 			h.Streams = r.leader.courier.backlogs()
 		}

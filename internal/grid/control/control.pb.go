@@ -171,7 +171,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -2133,7 +2133,7 @@ type Question struct {
 	//	*Question_Timeline
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// The wall clock of a gateway that asks the registry, which passes it on in its Health.
-	WallClock     int64 `protobuf:"varint,30,opt,name=wall_clock,json=wallClock,proto3" json:"wall_clock,omitempty"`
+	Clock         *Clock `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2238,11 +2238,11 @@ func (x *Question) GetTimeline() *TimelineQuestion {
 	return nil
 }
 
-func (x *Question) GetWallClock() int64 {
+func (x *Question) GetClock() *Clock {
 	if x != nil {
-		return x.WallClock
+		return x.Clock
 	}
-	return 0
+	return nil
 }
 
 type isQuestion_Kind interface {
@@ -2692,10 +2692,10 @@ type Health struct {
 	Checkpoint    uint64                 `protobuf:"varint,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	LogBytes      int64                  `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	FreeBytes     int64                  `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Streams       []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                                  // those that hold anything
-	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"`          // why this replica's state was last rebuilt, if it ever was
-	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                                // the replicas that a leader hears from
-	WallClock     int64                  `protobuf:"varint,30,opt,name=wall_clock,json=wallClock,proto3" json:"wall_clock,omitempty"`            // as its machine shows it
+	Streams       []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                         // those that hold anything
+	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
+	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
+	Clock         *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
 	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"` // of those that have lately asked it something
 	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`   // for how long it has had inputs or entries to apply, and has applied none
 	unknownFields protoimpl.UnknownFields
@@ -2816,11 +2816,11 @@ func (x *Health) GetLive() []uint32 {
 	return nil
 }
 
-func (x *Health) GetWallClock() int64 {
+func (x *Health) GetClock() *Clock {
 	if x != nil {
-		return x.WallClock
+		return x.Clock
 	}
-	return 0
+	return nil
 }
 
 func (x *Health) GetGatewayClocks() []*GatewayClock {
@@ -2837,17 +2837,70 @@ func (x *Health) GetStalledNanos() int64 {
 	return 0
 }
 
+// A Clock is a reading of a node's wall clock. The two times differ for a while after a step.
+type Clock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shown         int64                  `protobuf:"varint,1,opt,name=shown,proto3" json:"shown,omitempty"`       // by its machine
+	Followed      int64                  `protobuf:"varint,2,opt,name=followed,proto3" json:"followed,omitempty"` // by the node
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clock) Reset() {
+	*x = Clock{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clock) ProtoMessage() {}
+
+func (x *Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
+func (*Clock) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Clock) GetShown() int64 {
+	if x != nil {
+		return x.Shown
+	}
+	return 0
+}
+
+func (x *Clock) GetFollowed() int64 {
+	if x != nil {
+		return x.Followed
+	}
+	return 0
+}
+
 type GatewayClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	WallClock     int64                  `protobuf:"varint,2,opt,name=wall_clock,json=wallClock,proto3" json:"wall_clock,omitempty"`
+	Clock         *Clock                 `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2912,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2925,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -2882,11 +2935,11 @@ func (x *GatewayClock) GetIndex() uint32 {
 	return 0
 }
 
-func (x *GatewayClock) GetWallClock() int64 {
+func (x *GatewayClock) GetClock() *Clock {
 	if x != nil {
-		return x.WallClock
+		return x.Clock
 	}
-	return 0
+	return nil
 }
 
 type Backlog struct {
@@ -2901,7 +2954,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2966,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +2979,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -2982,7 +3035,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3047,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3060,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3129,7 +3182,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3194,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3207,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3206,7 +3259,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3271,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3284,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3289,7 +3342,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3354,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3367,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -3516,7 +3569,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"flushNanos\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
 	"\banswered\x18\r \x01(\bR\bansweredB\b\n" +
-	"\x06_reach\"\xf9\x02\n" +
+	"\x06_reach\"\x89\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -3525,9 +3578,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vtrust_disks\x18\x05 \x01(\bH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
-	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1d\n" +
-	"\n" +
-	"wall_clock\x18\x1e \x01(\x03R\twallClockB\x06\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12-\n" +
+	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clockB\x06\n" +
 	"\x04kind\"q\n" +
 	"\x10TimelineQuestion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
@@ -3556,7 +3608,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
-	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xea\x03\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xfa\x03\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -3575,15 +3627,16 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	" \x03(\v2\x19.meridian.control.BacklogR\astreams\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
 	"lastRepair\x12\x12\n" +
-	"\x04live\x18\f \x03(\rR\x04live\x12\x1d\n" +
-	"\n" +
-	"wall_clock\x18\x1e \x01(\x03R\twallClock\x12E\n" +
+	"\x04live\x18\f \x03(\rR\x04live\x12-\n" +
+	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clock\x12E\n" +
 	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"C\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"9\n" +
+	"\x05Clock\x12\x14\n" +
+	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
+	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
-	"\n" +
-	"wall_clock\x18\x02 \x01(\x03R\twallClock\"w\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
+	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"w\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
@@ -3647,7 +3700,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -3683,12 +3736,13 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*ExportQuestion)(nil),    // 31: meridian.control.ExportQuestion
 	(*Report)(nil),            // 32: meridian.control.Report
 	(*Health)(nil),            // 33: meridian.control.Health
-	(*GatewayClock)(nil),      // 34: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 35: meridian.control.Backlog
-	(*Load)(nil),              // 36: meridian.control.Load
-	(*BlockedService)(nil),    // 37: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 38: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 39: meridian.control.ExportPage
+	(*Clock)(nil),             // 34: meridian.control.Clock
+	(*GatewayClock)(nil),      // 35: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 36: meridian.control.Backlog
+	(*Load)(nil),              // 37: meridian.control.Load
+	(*BlockedService)(nil),    // 38: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 39: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 40: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -3721,21 +3775,24 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	30, // 27: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	31, // 28: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
 	27, // 29: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	4,  // 30: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	33, // 31: meridian.control.Report.health:type_name -> meridian.control.Health
-	36, // 32: meridian.control.Report.load:type_name -> meridian.control.Load
-	39, // 33: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	28, // 34: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	35, // 35: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	34, // 36: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	38, // 37: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	37, // 38: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	2,  // 39: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 30: meridian.control.Question.clock:type_name -> meridian.control.Clock
+	4,  // 31: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	33, // 32: meridian.control.Report.health:type_name -> meridian.control.Health
+	37, // 33: meridian.control.Report.load:type_name -> meridian.control.Load
+	40, // 34: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	28, // 35: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	36, // 36: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	34, // 37: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	35, // 38: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	34, // 39: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	39, // 40: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	38, // 41: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	2,  // 42: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -3780,7 +3837,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
