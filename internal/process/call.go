@@ -22,10 +22,10 @@ func (l *lane) call(f func()) {
 	}
 	var thread int
 	var delayed time.Duration
-	if l.busy == timeline.MachineBusy {
+	start := r.Now()
+	if l.busy == timeline.MachineBusy && r.Serving(start) {
 		thread, delayed = l.delays.read()
 	}
-	start := r.Now()
 	f()
 	end := r.Now()
 	if end.Sub(start) < noticeable {

@@ -7,10 +7,11 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+	"unsafe"
 )
 
 // threadDelays reads how long threads have been runnable without getting a CPU. It keeps each thread's file
-// open, which makes a reading cost about a microsecond. It belongs to one lane.
+// open, so that a reading is one system call. It belongs to one lane.
 type threadDelays struct {
 	files  map[int]*os.File // nil for a thread whose figures can't be read
 	buffer [80]byte
@@ -29,8 +30,12 @@ func (d *threadDelays) read() (thread int, delay time.Duration) {
 	if file == nil {
 		return 0, 0
 	}
-	n, _ := syscall.Pread(int(file.Fd()), d.buffer[:], 0)
-	_, rest, _ := bytes.Cut(d.buffer[:max(n, 0)], []byte(" "))
+	// The read can't block. Telling Go's scheduler of it would wake the scheduler's monitor, which costs far more.
+	n, _, errno := syscall.RawSyscall6(syscall.SYS_PREAD64, file.Fd(), uintptr(unsafe.Pointer(&d.buffer)), uintptr(len(d.buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0, 0
+	}
+	_, rest, _ := bytes.Cut(d.buffer[:n], []byte(" "))
 	field, _, _ := bytes.Cut(rest, []byte(" "))
 	nanos, err := strconv.ParseInt(string(field), 10, 64)
 	if err != nil {

@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	// The watchdog's timer runs at the shorter period for a while after calls have passed through the node.
+	// The watchdog's timer runs at the shorter period while calls pass through the node.
 	// It misses up to one period of each time that the process doesn't run.
-	servingPeriod = 4 * time.Millisecond
+	servingPeriod = 5 * time.Millisecond
 	idlePeriod    = 100 * time.Millisecond
-	servingMemory = time.Second
 	// noticeable is the least delay that is recorded. Go's timers are up to a millisecond late in an idle process.
 	noticeable = 2 * time.Millisecond
 )
@@ -33,13 +32,9 @@ func Watch(ctx context.Context, r *timeline.Recorder) {
 	(&collections{ctx: ctx, recorder: r}).await()
 	timer := time.NewTimer(idlePeriod)
 	defer timer.Stop()
-	var servedAt grid.Time
 	for now, used := r.Now(), cpuTime(); ; {
 		period := idlePeriod
-		if r.Served() {
-			servedAt = now
-		}
-		if now.Sub(servedAt) < servingMemory {
+		if r.Serving(now) {
 			period = servingPeriod
 		}
 		timer.Reset(period)

@@ -124,8 +124,8 @@ func (k Kind) ring() int {
 // A Recorder keeps a node's timeline. Its methods may be called from any goroutine. A nil Recorder
 // records nothing.
 type Recorder struct {
-	clock   func() grid.Time
-	serving atomic.Bool
+	clock    func() grid.Time
+	servedAt atomic.Int64 // a grid.Time
 
 	mu    sync.Mutex
 	rings [rings]ring
@@ -162,15 +162,21 @@ func (r *Recorder) Add(s Span) {
 	r.rings[i].add(s, ringBytes[i])
 }
 
-// Serve says that calls are passing through this node, which makes its watchdog look more often.
+// servingMemory is how long a node counts as serving after calls have passed through it.
+const servingMemory = time.Second
+
+// Serve says that calls are passing through this node.
 func (r *Recorder) Serve() {
-	if r != nil && !r.serving.Load() {
-		r.serving.Store(true)
+	if r != nil {
+		r.servedAt.Store(int64(r.clock()))
 	}
 }
 
-// Served reports whether Serve has been called since Served last was.
-func (r *Recorder) Served() bool { return r.serving.Swap(false) }
+// Serving reports whether calls have lately passed through this node. The dearer measurements are taken only
+// then, which spares followers and idle nodes.
+func (r *Recorder) Serving(now grid.Time) bool {
+	return now.Sub(grid.Time(r.servedAt.Load())) < servingMemory
+}
 
 // A Query picks spans from a timeline.
 type Query struct {
