@@ -293,9 +293,19 @@ func (l *leader) tick() {
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	stuck := r.state.fed > r.state.applied && r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt)
-	if !r.fit() || stuck || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
+	if !r.fit() || stuck || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
 	}
+}
+
+// overtaken reports whether a follower has applied the entries of earlier terms, while we have many left. After
+// a restart each replica replays the log from its own checkpoint, and the first to finish can serve first.
+func (l *leader) overtaken() bool {
+	if l.r.state.applied+l.r.limits.FeedEntries.Get() >= l.first {
+		return false
+	}
+	best, ok := l.facts.bestFollower()
+	return ok && l.facts.standings[best].Applied >= l.first
 }
 
 // handOver asks the replica that has applied most to lead instead.

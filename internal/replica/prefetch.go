@@ -13,10 +13,10 @@ type prefetcher struct {
 	active *store.Prefetch
 }
 
-// consider is called after each entry.
+// consider is called after each entry. A replay is short, and calls are waiting for it, so it goes first.
 func (p *prefetcher) consider() {
 	a := p.a
-	if p.active != nil || a.host == nil {
+	if p.active != nil || a.host == nil || a.machine.Index() < a.replayTo {
 		return
 	}
 	space, misses := a.r.store.MostMissed()

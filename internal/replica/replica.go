@@ -348,7 +348,7 @@ func (r *Replica) onProgress(p progress) {
 		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
 	r.steady.observe(p.now)
-	news := p.chores != nil || r.audited(p.applied) || s.blocked != p.blocked
+	news := p.chores != nil || r.audited(p.applied) || s.blocked != p.blocked || r.entersTerm(p.applied)
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied
 	}
@@ -370,6 +370,13 @@ func (r *Replica) onProgress(p progress) {
 		r.stand()
 	}
 	r.settle()
+}
+
+// entersTerm reports whether the machine has just applied its first entry of the present term.
+func (r *Replica) entersTerm(applied uint64) bool {
+	before, _ := r.log.Term(r.state.applied)
+	after, _ := r.log.Term(applied)
+	return before != after && after == r.node.Term()
 }
 
 func (r *Replica) fit() bool { return !r.state.restoring && !r.state.blocked && !r.state.chores.Hollow }

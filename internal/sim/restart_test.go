@@ -7,6 +7,7 @@ import (
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
+	"meridian/internal/world"
 )
 
 // The calls are short and the values small, so no bound on bytes makes a checkpoint due.
@@ -39,5 +40,28 @@ func TestCallsThatWouldBeSlowToReplayMakeCheckpointsDue(t *testing.T) {
 		s.cutPower(g.members)()
 		write(10)
 		s.expectEvent("prefetch begun")
+	})
+}
+
+func TestALeaderThatIsStillReplayingGivesWayToAFollowerThatHasFinished(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.CheckpointAge = time.Hour
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		for range 200 {
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		}
+		s.pass(time.Second)
+		slow := g.members[0] // the first to campaign
+		slow.hardware.Drag[world.Compute] = 500 * time.Millisecond
+		s.cutPower(g.members)()
+		s.ask(keeper, witness.Task{Writes: 1})
+		s.expectCallsWithin(time.Second)
+		s.expectEvent("leadership handed over")
+		slow.hardware.Drag[world.Compute] = 0
 	})
 }
