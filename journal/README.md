@@ -29,6 +29,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [overload](overload.md): finishing calls when more are offered than can be.
+- [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
@@ -40,6 +41,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [store-cache](store-cache.md): the write-back cache above Pebble.
 - [store-tuning](store-tuning.md): Pebble's settings for ingests and cache misses.
 - [store-failures](store-failures.md): keeping Pebble from ending the process.
+- [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.

@@ -46,3 +46,6 @@ because what a seed does changes with the code.
 | the same | Restarts one after another, with a majority up throughout, added up to a power cut for a replaced leader's fence. It then admitted a replica with an old disk. | A life that doesn't count holds no fence that is older than its own. | `TestRestartsOneAfterAnotherDoNotMakeAPowerCut` |
 | the same | They added up in an election too, if its requests were delayed across the restarts, and a term had two leaders. | Such a life votes only on a request that is addressed to it. | `internal/consensus`: `TestARecoveringReplicaVotesOnlyOnARequestForItsPresentLife` |
 | the same | A vote was addressed when its flush ended. If the candidate had come back with an older log by then, its new life got the vote. | A vote goes to the life that asked, or to nobody. | `internal/consensus`: `TestAVoteIsNotSentToALaterLifeOfTheCandidate` |
+| `two-down`, on real processes | A stream whose window was full was never sent again, and slices or calls that a leader had no room for waited for timers. | The sender polls, and the receiver asks or refuses. | `internal/sim/streams_test.go` |
+| the same | After an outage of more than 10 s, a session's lowest number was at the back of the router's queue, and the session crawled for minutes. | The router keeps a session's calls in order. | `internal/router`: `TestACallThatIsSentAgainGoesBeforeHigherNumbers` |
+| the same | Opening the store waited for a compaction, which is paced to be slow. A restarted group was down for 10 s and more. | None starts until the store is open. | `internal/store`: `TestOpenDoesNotWaitForACompactionThatIsDue` |
