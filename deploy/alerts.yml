@@ -124,12 +124,14 @@ groups:
 
       - alert: MeridianGatewayCutOff
         expr: >-
-          count by (instance) (meridian_grid_group_up == 0 and on (group) max by (group) (meridian_grid_group_up) == 1)
+          count by (instance) (
+            meridian_grid_group_replicas_ready / meridian_grid_group_replicas <= 0.5
+            and on (group) max by (group) (meridian_grid_group_replicas_ready / meridian_grid_group_replicas) > 0.5)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "Gateway {{ $labels.instance }} can't reach {{ $value }} of the groups that other gateways reach"
-          description: "Take it out of the load balancer, and check its network."
+          description: "Its calls to them depend on a relay, if they arrive at all. Take it out of the load balancer, and check its network."
 
       - alert: MeridianRevocationsStale
         expr: time() - meridian_gateway_revocations_timestamp_seconds > 300

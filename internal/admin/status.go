@@ -101,6 +101,12 @@ func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation
 			return report.GetHealth()
 		})
 		o := health.Observation{Group: g, Replicas: replicas, Load: <-loads, At: at}
+		if o.NeedsRelay() {
+			report, _ := s.ask(ctx, grid.GroupID(g.Group), healthQuestion, glanceTimeout)
+			if h := report.GetHealth(); h.GetRole() == "leader" {
+				o.Relayed = h
+			}
+		}
 		if !o.MayBeElecting() || time.Since(began) >= electionTime || !process.Sleep(ctx, electionPoll) {
 			return o
 		}

@@ -66,7 +66,8 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 	// With its destination dead, a move stays where it can be cancelled.
 	p.must(g.Group(0)[0].Kill())
 	p.shows(`.tile.down`, "down")
-	p.shows("#alerts", "group 0")
+	p.shows("#alerts .bad", "group 0")
+	p.shows("#totals .bad", "down")
 	p.click(`[data-do="back"]`)
 	p.click("#apply")
 	p.click(`[data-do="pause"]`)

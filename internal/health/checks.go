@@ -30,6 +30,8 @@ func checkQuorum(_ *view, g *group) {
 	case !g.HasQuorum():
 		g.report(apiv1.Problem_PROBLEM_NO_QUORUM, "%d of %d replicas answer, and %d are ready; it needs %d, and a leader. %s",
 			g.answering(), all, ready, grid.Majority(all), g.effectOfOutage())
+	case ready < all && g.Relayed != nil:
+		g.report(apiv1.Problem_PROBLEM_REPLICAS_MISSING, "this gateway reaches its leader only through a relay, and %d of %d replicas directly", g.answering(), all)
 	case ready < all:
 		g.report(apiv1.Problem_PROBLEM_REPLICAS_MISSING, "%d of %d replicas are ready", ready, all)
 	}
@@ -47,7 +49,7 @@ func (g *group) effectOfOutage() string {
 
 // checkLog finds a leader that can't commit or apply entries, as when a majority's disks hang.
 func checkLog(_ *view, g *group) {
-	if leader, _ := g.leader(); g.HasQuorum() && leader.GetStalledNanos() >= int64(stallAfter) {
+	if leader := g.leader(); g.HasQuorum() && leader.GetStalledNanos() >= int64(stallAfter) {
 		g.report(apiv1.Problem_PROBLEM_CALLS_STALLED, "its leader has had work for %v, and has applied no entry", seconds(leader.StalledNanos))
 	}
 }
@@ -75,8 +77,7 @@ func checkServices(_ *view, g *group) {
 // checkStreams judges the streams that a group sends. If both ends have a quorum, nothing tells which is at fault,
 // so both are stalled.
 func checkStreams(v *view, g *group) {
-	leader, _ := g.leader()
-	for _, b := range leader.GetStreams() {
+	for _, b := range g.leader().GetStreams() {
 		if b.StalledNanos < int64(stallAfter) || !g.HasQuorum() {
 			continue
 		}

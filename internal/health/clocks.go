@@ -33,7 +33,7 @@ func checkClocks(v *view, g *group) {
 	if grid.GroupID(g.Group.Group) != grid.Registry {
 		return
 	}
-	leader, _ := g.leader() // every gateway asks it something about once a second
+	leader, _ := g.directLeader() // every gateway asks it something about once a second
 	for _, c := range leader.GetGatewayClocks() {
 		report(grid.NodeID{Group: grid.Gateways, Index: uint16(c.Index)}, c.Clock)
 	}

@@ -63,6 +63,10 @@ func TestJudge(t *testing.T) {
 		{"a paused move", func(p *pair) { p.move(false) }, "healthy: healthy, healthy", "group 0: move 7 waits"},
 		{"a leader that doesn't answer this gateway", func(p *pair) { p.groups[0].Replicas[0] = nil },
 			"degraded: degraded replicas_missing, healthy", "2 of 3"},
+		{"a group that this gateway reaches only through another", func(p *pair) {
+			p.kill(1)
+			p.groups[1].Relayed = &control.Health{Role: "leader", Ready: true, Live: []uint32{0, 1, 2}}
+		}, "degraded: healthy, degraded replicas_missing", "through a relay"},
 		{"a deposed leader's old backlog", func(p *pair) {
 			p.groups[0].Replicas[2] = &control.Health{Role: "leader", Term: 1, Streams: []*control.Backlog{{Group: 1, StalledNanos: minute}}}
 		}, "degraded: degraded replicas_missing, healthy", "2 of 3"},

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -16,10 +17,22 @@ type Observation struct {
 	Replicas []*control.Health // by index; nil for one that has not answered
 	Load     *control.Load     // nil if the leader has not answered
 	At       time.Time         // when they were asked, by the clock of whoever wants the status
+	// Relayed is the leader's answer by way of another node, if the gateway can't reach the leader itself.
+	Relayed *control.Health
 }
 
-// HasQuorum reports whether a majority of the replicas are ready, which means that they follow a leader.
-func (o Observation) HasQuorum() bool { return o.ready() >= grid.Majority(len(o.Replicas)) }
+// HasQuorum reports whether a majority of the replicas follow a leader: by their own word or, if the gateway has
+// only a relay to the group, by the leader's.
+func (o Observation) HasQuorum() bool {
+	majority := grid.Majority(len(o.Replicas))
+	return o.ready() >= majority || o.Relayed.GetReady() && len(o.Relayed.Live) >= majority && o.answering() < majority
+}
+
+// NeedsRelay reports whether a leader has answered, though none of the replicas that were asked directly leads.
+func (o Observation) NeedsRelay() bool {
+	leader, _ := o.directLeader()
+	return leader == nil && o.Load != nil
+}
 
 // MayBeElecting reports whether the group has no quorum, though enough replicas answer to make one.
 func (o Observation) MayBeElecting() bool {
@@ -41,9 +54,15 @@ func (o Observation) count(counts func(*control.Health) bool) (n int) {
 	return n
 }
 
-// leader returns nil if no replica that has answered leads. One that has been cut off may not know yet that
-// there is another, so the highest term wins.
-func (o Observation) leader() (leader *control.Health, index uint32) {
+// leader returns nil if no leader has answered.
+func (o Observation) leader() *control.Health {
+	leader, _ := o.directLeader()
+	return cmp.Or(leader, o.Relayed)
+}
+
+// directLeader returns nil if no replica that was asked directly leads. One that has been cut off may not know yet
+// that there is another, so the highest term wins.
+func (o Observation) directLeader() (leader *control.Health, index uint32) {
 	for i, h := range o.Replicas {
 		if h.GetRole() == "leader" && h.Term >= leader.GetTerm() {
 			leader, index = h, uint32(i)
@@ -60,11 +79,10 @@ func (o Observation) describe() *apiv1.GroupStatus {
 	for i, h := range o.Replicas {
 		status.Replicas = append(status.Replicas, describeReplica(uint32(i), h))
 	}
-	leader, index := o.leader()
-	if leader != nil {
+	if leader, index := o.directLeader(); leader != nil {
 		status.Leader = &index
 	}
-	for _, b := range leader.GetStreams() {
+	for _, b := range o.leader().GetStreams() {
 		status.Backlog = append(status.Backlog, &apiv1.Backlog{
 			To: grid.GroupID(b.Group).String(), Bytes: b.Bytes, Age: durationpb.New(time.Duration(b.AgeNanos)),
 		})

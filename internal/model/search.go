@@ -1,6 +1,6 @@
 // Package model explores every state of a small model of a protocol, breadth first.
 //
-// There are two models, both of them tests. The one of moves is in this package. The one of elections and
+// The models are tests. Those of moves and of inquiries are in this package. The one of elections and
 // recovery is in package consensus, because it calls that package's own rules.
 package model
 

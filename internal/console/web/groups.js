@@ -27,7 +27,7 @@ export function showTotals({ status, trouble }) {
   const groups = serving(status);
   const healthy = groups.filter((g) => word(g.condition) === "healthy").length;
   render("totals", status && figures([
-    ["Grid", h(`span.${tone(status)}`, {}, word(status.condition))],
+    ["Worst group", h(`span.${tone(status)}`, {}, word(status.condition))],
     ["Healthy groups", h(healthy === groups.length ? "span" : "span.warn", {}, `${healthy} of ${groups.length}`)],
     ["Services", count(status.services)],
     ["Calls a second", count(sum(groups, "callsPerSecond"))],
