@@ -53,6 +53,8 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 ## Operating
 
 - [replacing-a-machine](replacing-a-machine.md): shutting out a machine that may not be dead.
+- [health](health.md): one judgement for the status, the console and the alerts, which needs nothing from a dead group.
+- [retiring-a-dead-group](retiring-a-dead-group.md): what becomes of the calls that it held.
 - [command-line](command-line.md): what the commands print, and how they wait.
 - [explaining-stalls](explaining-stalls.md): saying where a slow call's time went, without tracing calls.
 - [console](console.md): a console with no build step.

@@ -49,3 +49,4 @@ because what a seed does changes with the code.
 | `two-down`, on real processes | A stream whose window was full was never sent again, and slices or calls that a leader had no room for waited for timers. | The sender polls, and the receiver asks or refuses. | `internal/sim/streams_test.go` |
 | the same | After an outage of more than 10 s, a session's lowest number was at the back of the router's queue, and the session crawled for minutes. | The router keeps a session's calls in order. | `internal/router`: `TestACallThatIsSentAgainGoesBeforeHigherNumbers` |
 | the same | Opening the store waited for a compaction, which is paced to be slow. A restarted group was down for 10 s and more. | None starts until the store is open. | `internal/store`: `TestOpenDoesNotWaitForACompactionThatIsDue` |
+| a real Prometheus | A group whose replicas were all dead paged nobody, since the rules read only its own metrics. A stuck stream or a frozen service left its group `healthy`. | The gateways [judge health](health.md), and the rules read that. | `deploy`: `TestTheAlertsPageForRealFailuresAndNothingElse` |
