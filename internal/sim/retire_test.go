@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -45,9 +46,10 @@ func relayAndWait(callee *service, n int) witness.Task {
 	return task
 }
 
-func (s *simulation) heard(c *service, status grid.Status) (n int) {
+// heard counts a service's outcomes by status and reason. The reason matters, since a service also asks for rejects.
+func (s *simulation) heard(c *service, status grid.Status, reason string) (n int) {
 	for _, line := range c.diary {
-		if line.Deed == witness.Heard && grid.Status(line.Detail) == status {
+		if line.Deed == witness.Heard && grid.Status(line.Detail) == status && strings.Contains(string(line.Body), reason) {
 			n++
 		}
 	}
@@ -77,8 +79,8 @@ func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
 		s.awaitCalls()
 		s.comeBackAndGo(g)
 		s.readDiaries()
-		s.expect(s.heard(peer, grid.Rejected) > 0, "no call was rejected")
-		s.expect(s.heard(mover, grid.Lost) > 0, "no outcome was lost")
+		s.expect(s.heard(peer, grid.Rejected, "retired") > 0, "no call was rejected")
+		s.expect(s.heard(mover, grid.Lost, "retired") > 0, "no outcome was lost")
 	})
 }
 
@@ -98,7 +100,8 @@ func TestCallsThatADeadGroupHadForwardedDoNotRunTwice(t *testing.T) {
 		hearAcks()
 		s.comeBackAndGo(s.retireDead())
 		s.readDiaries()
-		s.expect(s.heard(caller, grid.Replied) == 6, "%d of 6 calls have their replies", s.heard(caller, grid.Replied))
+		own := s.heard(caller, grid.Replied, "") + s.heard(caller, grid.Rejected, witness.AsAsked)
+		s.expect(own == 6, "%d of 6 calls have the outcomes that the service gave", own)
 	})
 }
 
@@ -116,7 +119,7 @@ func TestCallsToTheDeletedServicesOfADeadGroupEnd(t *testing.T) {
 		s.expect(s.outcomeOf(s.ask(lost, witness.Task{})).status == grid.Rejected, "a client's call was not rejected")
 		s.comeBackAndGo(g)
 		s.readDiaries()
-		s.expect(s.heard(caller, grid.Lost) == 3 && s.heard(caller, grid.Rejected) == 2,
-			"%d calls were lost and %d rejected", s.heard(caller, grid.Lost), s.heard(caller, grid.Rejected))
+		before, after := s.heard(caller, grid.Lost, "retired"), s.heard(caller, grid.Rejected, "deleted")
+		s.expect(before == 3 && after == 2, "%d calls were lost and %d rejected", before, after)
 	})
 }
