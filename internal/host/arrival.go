@@ -24,8 +24,8 @@ var ErrMissedCopy = errors.New("this replica missed the copy of a service that h
 // source's digest, is hollow. It goes through the same steps, is not counted, and stops at the commit.
 //
 // The source's writes are applied blind: each batch says what it adds to the sum, so no old value is read. The sum
-// is therefore only a claim, until the replica has read its whole copy back, in the background, from one of its
-// checkpoints. No replica goes past the seal before it has.
+// is therefore only a claim, until the replica has read its whole copy back, in the background. No replica
+// goes past the seal before it has.
 type arrival struct {
 	move           grid.MoveID
 	source         grid.GroupID
@@ -42,6 +42,10 @@ type arrival struct {
 	service *service
 	copy    copyState
 	newest  uint64 // the highest index of the source from which the copy has anything
+	// unwritten holds the batches that may not be on the disk yet, until they are handed over with a claim. The
+	// first saved of them are in the last checkpoint that was begun.
+	unwritten [][]byte
+	saved     int
 }
 
 type arrivalStage uint8
@@ -59,6 +63,7 @@ type copyState uint8
 
 const (
 	copyUnverified copyState = iota
+	copyVerifying
 	copyVerified
 	copyWrong   // it doesn't match the source's digest
 	copyMissing // the replica could not fetch it
@@ -66,9 +71,10 @@ const (
 
 func (a *arrival) hollow() bool { return a.copy >= copyWrong }
 
-// verifiable reports whether the copy should now add up to the service's sum, and has yet to be seen to.
-func (a *arrival) verifiable() bool {
-	return a.stage >= verifying && a.copy == copyUnverified && a.through >= a.newest
+// noteCheckpoint is called when a checkpoint is begun, and so the one before it is on the disk.
+func (a *arrival) noteCheckpoint() {
+	a.unwritten = slices.Delete(a.unwritten, 0, a.saved)
+	a.saved = len(a.unwritten)
 }
 
 func (h *Host) onExpect(m *control.Expect) {
@@ -173,8 +179,16 @@ func (h *Host) openCopy(a *arrival) {
 		h.env.Note("hollow: no copy")
 		a.copy = copyMissing
 	default:
-		a.newest = progress.Newest
+		a.resume(progress)
 		a.service.loadRecords()
+	}
+}
+
+// resume takes what the disk says of the copy. A replica that has its state from a peer has the peer's copy, and
+// the peer's record of it.
+func (a *arrival) resume(progress store.Progress) {
+	if a.newest = progress.Newest; progress.Verified {
+		a.copy = copyVerified
 	}
 }
 
@@ -187,12 +201,12 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	if a.copy != copyMissing {
 		s.applyChanges(m.Pairs)
 	}
+	if a.copy == copyUnverified && len(m.Pairs) > 0 {
+		a.unwritten = append(a.unwritten, m.Pairs)
+	}
 	s.sum, a.through = s.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
 	if m.Seal != nil {
 		h.seal(a, m.Seal)
-	}
-	if a.verifiable() && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
-		h.judge(a, s.readSum(s.sum.Bytes) == s.sum) // this little isn't worth a checkpoint
 	}
 }
 
@@ -215,15 +229,6 @@ func (s *service) applyChanges(pairs []byte) {
 		}
 		return nil
 	})
-}
-
-// readSum adds up the space, but stops once it has more than maxBytes.
-func (s *service) readSum(maxBytes int64) (sum store.Sum) {
-	s.crew.store.Scan(s.space, nil, nil, func(key, value []byte) bool {
-		sum = sum.Plus(store.SumOf(key, value))
-		return sum.Bytes <= maxBytes
-	})
-	return sum
 }
 
 func (h *Host) seal(a *arrival, seal *control.Seal) {
@@ -250,18 +255,20 @@ func (h *Host) judge(a *arrival, matches bool) {
 	h.choresChanged = true
 }
 
-// A Claim is the sum that a copy should have after the last entry.
+// A Claim says that a copy, as the disk has it now and with some changes on top, adds up to a sum.
 type Claim struct {
-	Move  grid.MoveID
-	Space store.SpaceID
-	Sum   store.Sum
+	Move    grid.MoveID
+	Space   store.SpaceID
+	Changes [][]byte // oldest first; the disk may have the first of them already
+	Sum     store.Sum
 }
 
-// Claims returns those that the replica has yet to verify, by reading a checkpoint of the present state.
-func (h *Host) Claims() (claims []Claim) {
+// TakeClaims returns, once, the claim about each copy that the changes have caught up with.
+func (h *Host) TakeClaims() (claims []Claim) {
 	for move, a := range h.arrivals {
-		if a.verifiable() {
-			claims = append(claims, Claim{move, a.service.space, a.service.sum})
+		if a.stage >= verifying && a.copy == copyUnverified && a.through >= a.newest {
+			claims = append(claims, Claim{move, a.service.space, a.unwritten, a.service.sum})
+			a.copy, a.unwritten, a.saved = copyVerifying, nil, 0
 		}
 	}
 	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Compare(a.Move, b.Move) })

@@ -105,7 +105,7 @@ func (h *Host) Chores() *Chores {
 		}
 		c.Hollow = c.Hollow || a.hollow()
 		c.Unprepared = c.Unprepared || a.stage == sealed && a.copy != copyVerified
-		c.Unverified = c.Unverified || a.stage == sealed && a.copy == copyUnverified
+		c.Unverified = c.Unverified || a.stage == sealed && a.copy < copyVerified
 	}
 	for _, index := range h.settling {
 		c.Reached = append(c.Reached, index)

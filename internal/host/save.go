@@ -54,6 +54,9 @@ func (h *Host) Save() []byte {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
+	for _, a := range h.arrivals {
+		a.noteCheckpoint()
+	}
 	return h.appendMoves(b)
 }
 
@@ -272,10 +275,10 @@ func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	if err != nil {
 		r.Fail()
 	}
+	if a.copy == copyVerifying {
+		a.copy = copyUnverified
+	}
 	if a.copy == copyUnverified && progress.Done {
-		// A replica that took this state from a peer has the peer's copy, and the peer's record of it.
-		if a.newest = progress.Newest; progress.Verified {
-			a.copy = copyVerified
-		}
+		a.resume(progress)
 	}
 }

@@ -36,7 +36,6 @@ type applier struct {
 	chores    host.Chores
 	copies    []transfer.Status
 	compiling map[[sha256.Size]byte]bool // true when done
-	verifying map[grid.MoveID]bool
 
 	checkpoints
 	transcripts
@@ -66,7 +65,7 @@ type progress struct {
 func newApplier(r *Replica) *applier {
 	a := &applier{
 		r: r, lane: r.world.NewLane("machine", world.Compute), compiler: r.world.NewLane("compile", world.Background),
-		compiling: map[[sha256.Size]byte]bool{}, verifying: map[grid.MoveID]bool{}, sampledAt: r.world.Elapsed(),
+		compiling: map[[sha256.Size]byte]bool{}, sampledAt: r.world.Elapsed(),
 	}
 	a.times.recorder = r.cfg.Timeline
 	a.writer = r.world.NewLane("checkpoint", world.Background)
@@ -107,7 +106,7 @@ func (a *applier) start(generation int) {
 	a.schedule()
 	a.stock()
 	a.report(chores, nil)
-	a.maybeCheckpoint()
+	a.verifyCopies()
 	a.lead(a.leader)
 }
 
@@ -194,6 +193,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 		a.report(chores, &output)
 	}
 	a.prefetcher.consider()
+	a.verifyCopies()
 	a.applied(size, entry.Facts)
 	return reported
 }
@@ -345,7 +345,6 @@ func (a *applier) drop() {
 	a.machine, a.host, a.queue, a.blocked, a.chores, a.copies = nil, nil, nil, false, host.Chores{}, nil
 	a.saved, a.sound, a.transcripts = 0, false, transcripts{}
 	clear(a.compiling)
-	clear(a.verifying)
 	a.prefetcher.stop()
 	a.stock()
 }

@@ -74,7 +74,6 @@ func (a *applier) maybeCheckpoint() {
 	if a.machine == nil || a.writing {
 		return
 	}
-	a.verifyCopies()
 	index, dirty := a.machine.Index(), a.r.store.Dirty()
 	if index == a.saved {
 		a.needed = min(a.needed, index)
@@ -124,5 +123,4 @@ func (a *applier) cut() {
 			a.run()
 		})
 	})
-	a.verifyCheckpoint()
 }

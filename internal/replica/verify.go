@@ -1,50 +1,26 @@
 package replica
 
-import (
-	"slices"
+import "meridian/internal/grid"
 
-	"meridian/internal/grid"
-	"meridian/internal/host"
-)
-
-// newClaims returns the claims about arriving copies that are not being verified already.
-func (a *applier) newClaims() []host.Claim {
-	if a.host == nil {
-		return nil
-	}
-	return slices.DeleteFunc(a.host.Claims(), func(c host.Claim) bool { return a.verifying[c.Move] })
-}
-
-// verifyCopies asks for a checkpoint if there is a copy to verify, unless the last one will do. None may be
-// being written.
+// verifyCopies has the copies read back that have caught up with their changes. The disk is pinned by the lane
+// that writes checkpoints, so no checkpoint that is later than the claims can come first.
 func (a *applier) verifyCopies() {
-	if index := a.machine.Index(); index == a.saved {
-		a.verifyCheckpoint()
-	} else if !a.tidying && len(a.newClaims()) > 0 {
-		a.needed = max(a.needed, index)
+	h := a.host
+	if h == nil {
+		return
 	}
-}
-
-// verifyCheckpoint has the present claims verified. The writer must have been given a checkpoint of the present
-// state last, so that it pins that one.
-func (a *applier) verifyCheckpoint() {
-	h, claims := a.host, a.newClaims()
+	claims := h.TakeClaims()
 	if len(claims) == 0 {
 		return
 	}
-	for _, c := range claims {
-		a.verifying[c.Move] = true
-	}
 	verified := func(move grid.MoveID, matches bool) {
 		a.lane.Do(func() {
-			if a.host != h {
-				return
+			if a.host == h {
+				a.r.cfg.Event("copy read back")
+				h.Verified(move, matches)
+				a.report(a.takeChores(), nil)
+				a.run()
 			}
-			a.r.cfg.Event("copy read back")
-			delete(a.verifying, move)
-			h.Verified(move, matches)
-			a.report(a.takeChores(), nil)
-			a.run()
 		})
 	}
 	a.writer.Do(func() {

@@ -115,8 +115,9 @@ func (p *Snapshot) readPage(r pebble.KeyRange, skip, maxBytes int) (Page, error)
 	return page, err
 }
 
-// Sum adds up about maxBytes of a space's pairs, from a key on. Next is where to go on, or nil at the end.
-func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int) (sum Sum, next []byte, err error) {
+// Sum adds up about maxBytes of a space's pairs, from a key on, except those whose keys are in a set. Next is
+// where to go on, or nil at the end.
+func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]Sum) (sum Sum, next []byte, err error) {
 	err = p.read(func(it *pebble.Iterator) {
 		r := dataRange(sp, from)
 		it.SetBounds(r.Start, r.End)
@@ -126,7 +127,9 @@ func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int) (sum Sum, next []b
 				next = bytes.Clone(key)
 				return
 			}
-			sum = sum.Plus(SumOf(key, it.Value()))
+			if _, left := except[string(key)]; !left {
+				sum = sum.Plus(SumOf(key, it.Value()))
+			}
 		}
 	})
 	return sum, next, err

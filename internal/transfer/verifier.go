@@ -26,24 +26,28 @@ type Verifier struct {
 // BytesRead returns how much it has ever read. It may be called from any lane.
 func (v *Verifier) BytesRead() int64 { return v.read.Load() }
 
-// Verify checks claims against a snapshot of the state that they were made of, smallest first, and then closes
+// Verify checks claims against a snapshot of the disk, smallest first, and then closes
 // the snapshot. It may be called from any lane, and calls done on its own. If the store fails or is replaced
 // meanwhile, done is not called.
 func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done func(move grid.MoveID, matches bool)) {
 	slices.SortStableFunc(claims, func(a, b host.Claim) int { return cmp.Compare(a.Sum.Bytes, b.Sum.Bytes) })
 	var total store.Sum
 	var from []byte
+	var changed map[string]store.Sum
 	var step func()
 	step = func() {
 		claim := claims[0]
-		sum, next, err := snapshot.Sum(claim.Space, from, v.StepBytes)
+		if from == nil {
+			changed, total = sumChanges(claim.Changes)
+		}
+		sum, next, err := snapshot.Sum(claim.Space, from, v.StepBytes, changed)
 		v.read.Add(sum.Bytes)
 		if total, from = total.Plus(sum), next; err == nil && next == nil {
 			done(claim.Move, total == claim.Sum)
 			if total == claim.Sum && v.Limits.RememberVerifiedBytes.Exceeded(total.Bytes) {
 				_ = v.Store.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
 			}
-			total, claims = store.Sum{}, claims[1:]
+			claims = claims[1:]
 		}
 		if err != nil || len(claims) == 0 {
 			snapshot.Close()
@@ -52,4 +56,21 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 		v.Lane.Do(step)
 	}
 	v.Lane.Do(step)
+}
+
+// sumChanges returns the sum of each changed key's last pair, and of all of them.
+func sumChanges(batches [][]byte) (changed map[string]store.Sum, total store.Sum) {
+	changed = map[string]store.Sum{}
+	for _, batch := range batches {
+		_ = store.EachChange(batch, func(key, value []byte, present bool) error { // what is malformed makes the sum wrong
+			var sum store.Sum
+			if present {
+				sum = store.SumOf(key, value)
+			}
+			total = total.Plus(sum).Minus(changed[string(key)])
+			changed[string(key)] = sum
+			return nil
+		})
+	}
+	return changed, total
 }
