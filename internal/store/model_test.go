@@ -23,13 +23,6 @@ func (c contents) clone() contents {
 	return out
 }
 
-func sumOf(pairs map[string]string) (sum Sum) {
-	for k, v := range pairs {
-		sum = sum.Plus(SumOf([]byte(k), []byte(v)))
-	}
-	return sum
-}
-
 // A version is the contents as of one checkpoint.
 type version struct {
 	index uint64
