@@ -49,8 +49,8 @@ var mutants = []mutant{
 	}}},
 	{"run-an-early-call", []edit{{
 		"internal/host/calls.go",
-		"c.lastRun < m.After {",
-		"false && c.lastRun < m.After {",
+		"c.lastRun < m.After:",
+		"false && c.lastRun < m.After:",
 	}}},
 	{"forget-a-caller-unasked", []edit{{
 		"internal/host/calls.go",
@@ -64,8 +64,8 @@ var mutants = []mutant{
 	}}},
 	{"take-a-slice-twice", []edit{{
 		"internal/stream/stream.go",
-		"	if number != e.received+1 {\n		return false\n",
-		"	if number != e.received+1 {\n		return number == e.received\n",
+		"	if e.closed || number != e.received+1 {\n		return false\n",
+		"	if e.closed || number != e.received+1 {\n		return number == e.received\n",
 	}}},
 	{"a-full-window-is-never-polled", []edit{{
 		"internal/replica/courier.go",
