@@ -36,11 +36,14 @@ func (t *target) expectClockNamed(nodes ...*node) {
 }
 
 // clocksAhead steps the clocks of most machines an hour forward, and back after some seconds.
-func clocksAhead(t *target) { stepMostMachines(t, time.Hour, spell) }
+func clocksAhead(t *target) {
+	stepMostMachines(t, time.Hour, spell)
+	t.expectServed("clocks-ahead: a brief step holds up no call", HTTPProbe, t.struck, failoverLimit)
+}
 
-// clocksStayWrong leaves them wrong for so long that a node can't take it for a glitch.
-func clocksStayWrong(t *target) {
-	stepMostMachines(t, pick(t.rng, []time.Duration{time.Hour, -time.Hour}), 30*time.Second)
+// clocksStayWrong returns a fault that leaves them wrong for so long that a node can't take it for a glitch.
+func clocksStayWrong(offset time.Duration) func(*target) {
+	return func(t *target) { stepMostMachines(t, offset, 30*time.Second) }
 }
 
 // stepMostMachines steps the clocks of a majority with the target's leader. A machine has one replica of each group.
@@ -64,6 +67,7 @@ func clockBehind(t *target) {
 	t.setClocks(-time.Hour, slow)
 	sleep(t.alive, spell)
 	t.expectClockNamed(slow)
+	t.expectServed("clock-behind: one wrong clock holds up no call", HTTPProbe, t.struck, failoverLimit)
 }
 
 // stepClocks steps any number of a group's clocks, forward or back, by seconds or by a day. It may kill the leader meanwhile.

@@ -34,13 +34,17 @@ func (t *target) shrinkDisks(free int64, again bool) {
 	t.strike(fmt.Sprintf("leave %d MiB free on", free>>20), t.nodes(), func(n *node) error {
 		size := t.DiskBytes
 		shrink := func() error {
-			size -= max(0, n.FreeBytes()-free)
-			return n.ResizeDisk(size)
+			smaller := size - max(0, n.FreeBytes()-free)
+			err := n.ResizeDisk(smaller)
+			if err == nil {
+				size = smaller
+			}
+			return err
 		}
 		err := shrink()
 		takers.Go(func() {
 			for again && sleep(ctx, 100*time.Millisecond) {
-				t.must(shrink())
+				_ = shrink() // it fails if the disk has filled meanwhile
 			}
 		})
 		return err
@@ -93,8 +97,8 @@ func fullDisk(t *target) {
 	t.expectServed("full-disk: reads are answered", ReadProbe, t.struck, outcomeLimit)
 }
 
-// shrinkDisk takes nearly all free space from a group while the largest service is copied to it. The move may end
-// either way, and the group must answer reads throughout.
+// shrinkDisk takes nearly all free space from a group while the largest service is copied to it, and the rest when
+// that move has ended, which may be either way. The group must answer reads throughout.
 func shrinkDisk(t *target) {
 	m, destination := t.moveLargest()
 	destination.asPartOf(t, func() {
@@ -103,7 +107,9 @@ func shrinkDisk(t *target) {
 		destination.shrinkDisks(roomShrunk, true)
 		m = t.awaitMove(m, nil)
 		t.logf("%s:   the move is %v (%s), and %v MiB are free", t.name, m.GetPhase(), m.GetAbortReason(), destination.freeMiB())
-		t.hold(spell)
+		destination.strike("take every free byte of", destination.nodes(), func(n *node) error { return n.FillDisk(0) })
+		destination.undo = append(destination.undo, func() { destination.strike("free", destination.nodes(), (*node).UnfillDisk) })
+		t.hold(4 * spell)
 		destination.expectServed("shrink-disk: reads are answered", ReadProbe, destination.struck, outcomeLimit)
 	})
 }

@@ -89,10 +89,10 @@ func (r *Report) printFaults(w io.Writer) {
 		waits[row] = append(waits[row], r.Record.cost(f, probes).Milliseconds())
 		recovery[row] = max(recovery[row], f.Mended-f.Healed)
 	}
-	fmt.Fprintf(w, "%-15s %5s %17s  %s\n", "fault", "times", "longest recovery", "longest wait of a caller, in ms (promised for a lost leader: 1000)")
+	fmt.Fprintf(w, "%-18s %5s %17s  %s\n", "fault", "times", "longest recovery", "longest wait of a caller, in ms (promised for a lost leader: 1000)")
 	for _, row := range append(FaultNames(), "(registry)") {
 		if slices.Sort(waits[row]); len(waits[row]) > 0 {
-			fmt.Fprintf(w, "%-15s %5d %15.1f s  %v\n", row, len(waits[row]), recovery[row].Seconds(), waits[row])
+			fmt.Fprintf(w, "%-18s %5d %15.1f s  %v\n", row, len(waits[row]), recovery[row].Seconds(), waits[row])
 		}
 	}
 }

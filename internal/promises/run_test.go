@@ -29,7 +29,7 @@ func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
 }
 
 func TestCallsGoOnAfterEachScenario(t *testing.T) {
-	o := Options{Rounds: 1, Faults: []string{"cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded"}}
+	o := Options{Rounds: 1, Faults: []string{"cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded", "clocks-ahead", "clock-behind"}}
 	report := shortRun(t, o)
 	if got := len(report.Record.Faults); got != len(o.Faults) {
 		t.Errorf("%d of the scenarios %v were run", got, o.Faults)

@@ -29,7 +29,8 @@ var scenarios = []fault{
 	// These come last, since calls may be slow for clockLimit after each.
 	{"clocks-ahead", clocksAhead},
 	{"clock-behind", clockBehind},
-	{"clocks-stay-wrong", clocksStayWrong},
+	{"clocks-stay-behind", clocksStayWrong(-time.Hour)},
+	{"clocks-stay-ahead", clocksStayWrong(time.Hour)},
 }
 
 // runScenarios runs each wanted scenario Rounds times, each on a random group.
