@@ -21,7 +21,7 @@ var floors = []string{
 	"machine",
 	"stream sandbox store wal world",
 	"timeline",
-	"grid limits",
+	"grid limits diskspace",
 	"wire api sdk model",
 }
 

@@ -82,6 +82,10 @@ func (n *Node) Receive(from int, content []byte) {
 			n.floor, n.hurried = e.floor, e.hurry
 			n.trust.admitted = n.trust.admitted || e.admitted && e.toLife == n.trust.life
 		}
+		if len(m.GetEntries()) > 0 && n.LogFull != nil && n.LogFull() {
+			n.Event("entries refused for lack of disk space")
+			m.Entries = nil // the rest still says who leads, and what is committed
+		}
 		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
 			n.step(m)
 		}

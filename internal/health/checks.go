@@ -59,6 +59,7 @@ var blockedBecause = map[control.BlockedService_Cause]string{
 	control.BlockedService_FROZEN:        "it is frozen, and waits for the registry to decide its move",
 	control.BlockedService_OUT_OF_ORDER:  "its callers' earlier calls have not arrived",
 	control.BlockedService_UNKNOWN_ROUTE: "the registry's latest word on it has not arrived",
+	control.BlockedService_DISK_FULL:     "the outcomes of its calls wait for disk space",
 }
 
 func checkServices(_ *view, g *group) {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
@@ -84,9 +85,9 @@ func (h *Host) onExpect(m *control.Expect) {
 		reserved += a.bytes
 	}
 	// A quarter more, for compactions and for what the service writes meanwhile.
-	if reserved+reserved/4+h.limits.MinFreeBytes.Get() > h.freeBytes {
+	if spare := h.disk.usage().Spare(diskspace.Growth); reserved+reserved/4 > spare {
 		h.env.Note("destination full")
-		h.giveUp(move, fmt.Sprintf("group %v has only %d MiB of disk free", h.env.Group, h.freeBytes>>20))
+		h.giveUp(move, fmt.Sprintf("group %v has only %d MiB of disk to spare", h.env.Group, max(0, spare)>>20))
 		return
 	}
 	h.env.Note("destination expecting")

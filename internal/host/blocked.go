@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
@@ -42,7 +43,11 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 		h.blocked[key] = b
 	}
 	for id, messages := range h.parked {
-		add(id, control.BlockedService_UNKNOWN_ROUTE, len(messages))
+		cause := control.BlockedService_UNKNOWN_ROUTE
+		if h.knows(id) && h.rows[id].service != nil && !h.disk.usage().Allows(diskspace.Write) {
+			cause = control.BlockedService_DISK_FULL
+		}
+		add(id, cause, len(messages))
 	}
 	for s := range h.services {
 		switch {

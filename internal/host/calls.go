@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 )
@@ -33,7 +34,7 @@ func (w *crew) hasRoom(s *service, to grid.ServiceID, sent tally) bool {
 	switch {
 	case l.MaxCallsToOne.Reached(c.calls + sent.calls), l.MaxBytesToOne.Reached(c.bytes + sent.bytes),
 		l.MaxGroupCallsToOne.Reached(r.owed.calls), l.MaxGroupBytesToOne.Reached(r.owed.bytes),
-		l.BacklogBytes.Reached(w.env.Streams.Backlog(r.Owner)), l.ReserveBytes.Undercut(w.host.freeBytes):
+		l.BacklogBytes.Reached(w.env.Streams.Backlog(r.Owner)), !w.diskAllows(diskspace.Write):
 		return false
 	case l.ManyCalls.Reached(total):
 		return !l.MaxCalls.Reached(total) && !l.FewCalls.Reached(c.calls) && !w.stalled(r.Owner)
@@ -83,7 +84,7 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindCall:
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
-		return w.onOutcome(s, &m)
+		return w.onOutcome(s, &m, message)
 	case grid.KindInquiry:
 		w.onInquiry(s, &m)
 	case grid.KindMayForget:
@@ -137,7 +138,9 @@ func (s *service) releaseEarly(key earlyKey) {
 	}
 }
 
-func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
+// onOutcome runs an outcome's handler. An outcome comes only once, so if a full disk may be what made the handler
+// fail, the call stays unanswered and the outcome is parked until there is space, or the service moves or is deleted.
+func (w *crew) onOutcome(s *service, m *grid.Message, message []byte) int64 {
 	p, ok := s.pending.get(callNumber(m.Number))
 	if !ok || p.callee != m.From {
 		return 0
@@ -149,10 +152,17 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 	if p.handler == 0 {
 		return 0
 	}
-	used, _ := w.run(s, sandbox.Message{
+	used, err := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: p.note[:p.handler], Context: p.note[p.handler:],
 		Status: sandbox.Status(m.Status), Body: m.Body, Caller: w.host.rows[m.From].address,
 	}, nil)
+	if err != nil && !s.deleted && !w.diskAllows(diskspace.Write) {
+		w.env.Note("outcome put off by a full disk")
+		s.pending.put(s, callNumber(m.Number), p)
+		c.add(tally{-1, -int(p.bytes)})
+		w.owe(s, p, c, +1)
+		w.putOff = append(w.putOff, message)
+	}
 	return used
 }
 

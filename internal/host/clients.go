@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -88,7 +89,8 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		}
-		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || !w.limits.MaxSessions.Reached(s.sessions.len())) {
+		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || !w.limits.MaxSessions.Reached(s.sessions.len())) &&
+			w.diskAllows(diskspace.ClientCall) {
 			return w.runClientCall(s, &c, known)
 		}
 		if exists {
@@ -205,6 +207,7 @@ func (s *service) saveOutcome(id clientCallID, o outcome) {
 	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
 	value = append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
 	s.savedBytes += int64(len(value))
+	s.crew.written += int64(len(value))
 	if s.crew.limits.HeldOutcomeBytes.Exceeded(len(value)) {
 		s.crew.key = id.appendKey(s.crew.key[:0])
 		s.write(s.crew.key, value, store.Sum{})

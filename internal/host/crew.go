@@ -35,6 +35,8 @@ type crew struct {
 	answers outbox // by gateway
 	owed    []debt
 	rearm   []*service
+	putOff  [][]byte // outcomes to park
+	written int64    // bytes to charge to the disk credit
 	trace   uint64
 
 	// The rest is this replica's own.
@@ -110,6 +112,12 @@ func (h *Host) merge(w *crew) {
 	for _, s := range w.rearm {
 		h.arm(s)
 	}
+	for _, message := range w.putOff {
+		_, to, _, _ := grid.Header(message)
+		h.park(to, message)
+	}
+	h.disk.written += w.written
+	w.putOff, w.written = nil, 0
 	for to, message := range w.sent.drain {
 		if group := grid.GroupID(to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))

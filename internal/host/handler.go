@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
@@ -19,6 +20,8 @@ var (
 	errTooMuch    = errors.New("the handler wrote or sent too much")
 	errStoreFull  = errors.New("the service has reached its limit of stored bytes")
 	errDiskFull   = errors.New("the group's disks are nearly full: no service may grow")
+	errReadOnly   = errors.New("the group's disks are full: services may only read and delete")
+	errLargeReply = errors.New("the group's disks are full: a large reply can't be saved")
 	errNoRoom     = errors.New("no room for a large reply toward the caller")
 	errTickets    = errors.New("too many replies have been put off")
 	errTimers     = errors.New("too many timers, or too large a timer")
@@ -131,6 +134,7 @@ func (t *handler) commit() {
 	if len(t.undo) > 0 {
 		s.data, s.sum = s.data.Plus(t.grown), s.sum.Plus(t.grown)
 		w.trace = machine.Mix(w.trace, t.grown.Digest)
+		w.written += max(0, t.grown.Bytes)
 		if s.mirrored() != nil {
 			s.leaving.commit(t.mirrored, t.grown)
 		}
@@ -143,6 +147,7 @@ func (t *handler) commit() {
 			s.cancelTimer(staged.name)
 		} else {
 			s.setTimer(staged.name, staged.timer)
+			w.written += int64(len(staged.body))
 		}
 	}
 	if t.ticket != 0 {
@@ -220,10 +225,13 @@ func (t *handler) change(key, value []byte, present bool) error {
 		return errTooMuch
 	case grown.Bytes > 0 && w.limits.StoredBytes.Exceeded(s.data.Bytes+grown.Bytes):
 		return errStoreFull
-	case grown.Bytes > 0 && w.limits.MinFreeBytes.Undercut(w.host.freeBytes) && t.message.Kind != sandbox.KindOutcome:
-		// A call is rejected and a timer put off. An outcome comes only once, so it may use the reserve.
+	case grown.Bytes > 0 && !w.diskAllows(diskspace.Growth) && t.message.Kind != sandbox.KindOutcome:
+		// A call is rejected and a timer put off. An outcome finishes what has begun, so it may go further.
 		w.env.Note("disk full")
 		return errDiskFull
+	case grown.Bytes >= 0 && !w.diskAllows(diskspace.Write):
+		w.env.Note("disk too full to write")
+		return errReadOnly
 	}
 	t.grown = grown
 	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
@@ -285,11 +293,15 @@ func (t *handler) full(made int, body []byte) bool {
 	return l.MaxEffects.Reached(made) || l.MaxEffectBytes.Exceeded(t.spent+len(body))
 }
 
-// roomForReply keeps large replies from piling up toward a group that is down, or in a mailbox here.
+// roomForReply keeps large replies from piling up toward a group that is down, in a mailbox here, or
+// on a full disk.
 func (t *handler) roomForReply(to *asker, body []byte) bool {
 	w := t.service.crew
-	if to.service == 0 || !w.limits.SmallReplyBytes.Exceeded(len(body)) {
+	if !w.limits.SmallReplyBytes.Exceeded(len(body)) {
 		return true
+	}
+	if to.service == 0 {
+		return w.diskAllows(diskspace.LargeReply)
 	}
 	r := &w.host.rows[to.service]
 	if r.service != nil {
@@ -299,11 +311,14 @@ func (t *handler) roomForReply(to *asker, body []byte) bool {
 }
 
 func (t *handler) Reply(body []byte) error {
-	if t.asker != nil && !t.roomForReply(t.asker, body) {
-		return errNoRoom
+	switch {
+	case t.asker == nil || t.roomForReply(t.asker, body):
+		t.reply = t.keep(body)
+		return nil
+	case t.asker.service == 0:
+		return errLargeReply
 	}
-	t.reply = t.keep(body)
-	return nil
+	return errNoRoom
 }
 
 func (t *handler) Defer() (uint64, error) {
@@ -335,6 +350,9 @@ func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
 	l := t.service.crew.limits
 	if l.MaxTimerBytes.Exceeded(len(name)+len(method)+len(body)) || !replaces && l.MaxTimers.Reached(t.service.timers.len()+len(t.timers)) {
 		return errTimers
+	}
+	if !replaces && !t.service.crew.diskAllows(diskspace.Write) {
+		return errReadOnly
 	}
 	// A timer fires in a later entry at the earliest, so one that sets itself again can't use up this one.
 	when := max(grid.Time(at), t.service.calendar+1)

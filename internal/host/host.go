@@ -55,7 +55,7 @@ type Host struct {
 	version uint64
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
-	parked  map[grid.ServiceID][][]byte // by the row that they wait for
+	parked  map[grid.ServiceID][][]byte // by the row that they wait for; or outcomes that wait for disk space
 
 	crews        [store.Parts]*crew
 	steadyAlarms alarmQueue
@@ -69,7 +69,7 @@ type Host struct {
 	arrivals   map[grid.MoveID]*arrival
 	settling   map[grid.MoveID]uint64 // the index of the commit
 	pumpedAt   grid.Time
-	freeBytes  int64
+	disk       diskCredit
 	compiling  map[moduleHash]struct{}
 
 	// The rest is this replica's own, and has no effect on the above.
@@ -133,8 +133,8 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	if facts != nil {
 		h.noteCompiled(facts)
 		h.advanceArrivals(facts)
-		if facts.FreeBytes != nil {
-			h.freeBytes = *facts.FreeBytes
+		if facts.Disk != nil {
+			h.onDiskCredit(facts.Disk)
 		}
 	}
 	h.ringAlarms()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/limits"
@@ -36,6 +37,7 @@ type bench struct {
 	numbers map[grid.GroupID]uint64
 	mu      sync.Mutex // for ran
 	ran     []string
+	handler func(sandbox.Host, *sandbox.Message) error // in place of the usual one
 	answers []grid.Answer
 	sent    []grid.Message
 }
@@ -80,6 +82,9 @@ func (g *bench) restart() {
 
 // Run is every service's handler. It writes the body and replies with what was there before.
 func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) {
+	if g.handler != nil {
+		return 1, g.handler(h, m)
+	}
 	old, _ := h.Get([]byte("k"))
 	old = slices.Clone(old)
 	if err := h.Put([]byte("k"), m.Body); err != nil {
@@ -189,7 +194,7 @@ func (g *bench) client(number uint64, firstSent grid.Time, method string) string
 func (g *bench) told() string {
 	names := map[grid.Status]string{
 		grid.Replied: "replied", grid.Rejected: "rejected", grid.NoReply: "no reply", grid.Expired: "expired",
-		grid.Gap: "gap", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
+		grid.Gap: "gap", grid.Busy: "busy", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
 	}
 	var told []string
 	for _, a := range g.answers {
@@ -284,12 +289,12 @@ func TestADeletedServiceStillKnowsWhatRan(t *testing.T) {
 func TestATimerThatAFullDiskPutsOffIsNotOvertaken(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "arm")
-	g.host.freeBytes = defaults.Host.MinFreeBytes.Get() - 1
+	g.host.disk = g.credit(diskspace.Growth, -1)
 	g.wait(time.Millisecond)
 	g.restart()
 	g.wait(time.Minute)
 	g.expect(g.ran, "[a:1]")
-	g.host.freeBytes = defaults.Host.MinFreeBytes.Get()
+	g.host.disk = g.credit(diskspace.Growth, 0)
 	g.wait(time.Minute)
 	g.expect(g.ran, "[a:1 a:a longer value]")
 }

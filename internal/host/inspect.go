@@ -140,8 +140,8 @@ func (s *service) waiting() int64 {
 }
 
 func (h *Host) stuck() (reasons []string) {
-	if h.limits.MinFreeBytes.Undercut(h.freeBytes) {
-		reasons = append(reasons, errDiskFull.Error())
+	if trouble := h.diskTrouble(); trouble != "" {
+		reasons = append(reasons, trouble)
 	}
 	return reasons
 }

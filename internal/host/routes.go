@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/wire"
@@ -71,6 +72,10 @@ func (h *Host) knowsSender(from grid.ServiceID, message []byte) bool {
 
 func (h *Host) crowded(messages, bytes int) bool {
 	l := h.limits
+	// Every checkpoint holds all that waits, so on a full disk that must fit in the reserve.
+	if disk := h.disk.usage(); !disk.Allows(diskspace.Write) && int64(h.waitingBytes()) >= disk.Batch() {
+		return true
+	}
 	return l.MaxMailboxMessages.Reached(messages) || l.MaxMailboxBytes.Reached(bytes) || l.MaxWaitingBytes.Reached(h.waitingBytes())
 }
 
@@ -148,6 +153,10 @@ func (h *Host) onRow(change *control.Row) {
 			h.bury(s)
 		}
 	}
+	h.unpark(id)
+}
+
+func (h *Host) unpark(id grid.ServiceID) {
 	parked := h.parked[id]
 	delete(h.parked, id)
 	for _, message := range parked {

@@ -34,7 +34,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
 	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.behindSince), h.freeBytes)
+	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.behindSince))
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -63,7 +63,7 @@ func (h *Host) Save() []byte {
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, freeBytes: math.MaxInt64, behindSince: grid.Never, choresChanged: true,
+		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, behindSince: grid.Never, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
@@ -80,7 +80,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.behindSince, h.freeBytes = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint())
+	h.version, h.pumpedAt, h.behindSince, h.disk = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))

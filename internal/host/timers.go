@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 )
@@ -64,7 +65,7 @@ func (w *crew) fireTimer(s *service) int64 {
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
 	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
-	if err != nil && w.limits.MinFreeBytes.Undercut(w.host.freeBytes) {
+	if err != nil && !w.diskAllows(diskspace.Growth) {
 		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)
 	}

@@ -108,7 +108,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
 	turnWork := fuel(w.limits.TurnWork.Use())
-	for satOut := int64(0); w.spent+satOut < w.budget && w.turns.len() > 0 && !w.limits.RoundBytes.Reached(len(w.sent.data)); {
+	for satOut := int64(0); w.spent+satOut < w.budget && w.turns.len() > 0 && !w.limits.RoundBytes.Reached(len(w.sent.data)) && !w.wroteEnough(); {
 		s := w.turns.pop()
 		idle := false
 		satOut += min(s.debt, turnWork)

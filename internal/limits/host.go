@@ -73,10 +73,6 @@ type Host struct {
 
 	// Full disks.
 
-	// MinFreeBytes is the free space below which no service may grow but by an outcome.
-	MinFreeBytes DiskBytes `default:"256MiB" draw:"2MiB.."`
-	// ReserveBytes is the free space below which none may make a call, and so get more outcomes.
-	ReserveBytes DiskBytes `default:"64MiB" draw:"2MiB.."`
 	// TimerRetry is how long a service's timers wait after a full disk may have made one fail.
 	TimerRetry Duration `default:"1s" draw:"10ms.."`
 

@@ -50,6 +50,8 @@ type Transfer struct {
 	CheckpointPatience Duration `default:"3s" draw:"1ms.."`
 	// ImagePatience is how long the holder of a half-read image is given to come back.
 	ImagePatience Duration `default:"15s" draw:"3s.."`
+	// SpaceInterval is the least time between tries at a copy for which the disk has no space.
+	SpaceInterval Duration `default:"1s" draw:"10ms.."`
 	// HopelessAfter is the time without a page after which a replica gives up a copy that its group has gone on
 	// without.
 	HopelessAfter Duration `default:"5s" draw:"100ms.."`

@@ -85,6 +85,14 @@ type Replica struct {
 	// PrefetchPages is how many such pages may be under way, and so come between two long entries.
 	PrefetchPages Count `default:"16" draw:"1.."`
 
+	// Full disks.
+
+	// ReserveBytes is the size of the disk's reserve, unless an eighth of the disk is less. Package diskspace says who
+	// may use it. It must hold a few checkpoints, and several segments of the log.
+	ReserveBytes DiskBytes `default:"512MiB" draw:"1MiB.."`
+	// SpaceRetry is how long a checkpoint, or a spare segment of the log, waits after it was refused disk space.
+	SpaceRetry Duration `default:"250ms" draw:"10ms..1s"`
+
 	// Sending streams.
 
 	// FrameBytes is the size at which a frame of slices is closed.

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"meridian/internal/process"
@@ -64,6 +66,21 @@ func lockData(path string) (*os.File, error) {
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
 	return dir, nil
+}
+
+// reserveDir, in a replica's data folder, holds the space that it has set aside.
+const reserveDir = "reserve"
+
+// sharesDisk reports whether a replica is one of a whole grid on one machine, and has no disk mounted for it.
+// Such replicas hold no reserves, which for hundreds of them would fill the disk.
+func sharesDisk(config *topology.Config, data string) bool {
+	self, _ := config.Grid.Find(config.ID())
+	address, err := netip.ParseAddrPort(self.Address)
+	if err != nil || !address.Addr().IsLoopback() {
+		return false
+	}
+	var folder, parent syscall.Stat_t
+	return syscall.Stat(data, &folder) != nil || syscall.Stat(filepath.Dir(data), &parent) != nil || folder.Dev == parent.Dev
 }
 
 func exists(path string) bool {

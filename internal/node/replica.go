@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/process"
@@ -29,6 +31,7 @@ type keeper struct {
 	open    atomic.Pointer[replica.Replica] // nil between lives
 	waiting atomic.Pointer[string]          // for what, between lives
 	reopens atomic.Uint64
+	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
 func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
@@ -42,6 +45,13 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 	}
 
 	k := &keeper{node: n}
+	if !sharesDisk(n.config, data.Name()) {
+		ballast, err := process.OpenBallast(filepath.Join(data.Name(), reserveDir))
+		if err != nil {
+			return fmt.Errorf("opening the disk's reserve: %w", err)
+		}
+		k.ballast = ballast
+	}
 	k.waiting.Store(new("its disk to open"))
 	listener, err := listen("health and metrics", n.config.Admin)
 	if err != nil {
@@ -104,7 +114,7 @@ func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	stopped := make(chan error, 1)
 	config := replicaConfig(k.folder, k.config)
-	config.Load, config.Log = engine.Load, k.log
+	config.Load, config.Log, config.Ballast = engine.Load, k.log, k.ballast
 	config.Stopped = func(err error) {
 		select {
 		case stopped <- err:

@@ -28,6 +28,7 @@ const (
 	compactionFloor  = 12 << 20
 	compactionFactor = 4
 	inflowMemory     = 10 * time.Second
+	hurryMemory      = time.Second // a disk that is low on space says so more often than this
 )
 
 // Disk returns the real file system, on which the store's tables are written in the background's manner.
@@ -37,9 +38,18 @@ type disk struct {
 	vfs.FS
 	reaper reaper
 
-	mu       sync.Mutex
-	inflow   float64 // bytes a second that checkpoints have written
-	inflowAt time.Time
+	mu        sync.Mutex
+	inflow    float64 // bytes a second that checkpoints have written
+	inflowAt  time.Time
+	hurriedAt time.Time
+}
+
+// Hurry implements diskspace.Hurrier: it frees what has been removed, and lifts the tables' pace for a moment.
+func (d *disk) Hurry() {
+	d.reaper.finish()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.hurriedAt = time.Now()
 }
 
 // pace counts bytes that were written, and returns how long that should have taken.
@@ -51,6 +61,9 @@ func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) ti
 	if category == store.CategoryCheckpoint {
 		d.inflow += float64(bytes) / inflowMemory.Seconds()
 		rate = checkpointFloor + checkpointFactor*d.inflow
+	}
+	if now.Sub(d.hurriedAt) < hurryMemory {
+		return 0
 	}
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }

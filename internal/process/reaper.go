@@ -1,6 +1,7 @@
 package process
 
 import (
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -21,10 +22,11 @@ const (
 // commits its journal, and every flush of every log on that disk waits: freeing a moved service at once cost
 // its neighbours more than moving it did.
 type reaper struct {
-	mu     sync.Mutex
-	doomed []string
-	bytes  int64
-	step   int64
+	mu      sync.Mutex
+	doomed  []string
+	bytes   int64
+	step    int64
+	reaping bool // a timer is set
 }
 
 // take reports whether it will see to a file, which then no longer has its name, unless an earlier process
@@ -38,7 +40,8 @@ func (r *reaper) take(name string) bool {
 		return false
 	}
 	r.doomed, r.bytes = append(r.doomed, doomed), r.bytes+size
-	if r.step = max(reapFloor, r.bytes/reapSteps); len(r.doomed) == 1 {
+	if r.step = max(reapFloor, r.bytes/reapSteps); !r.reaping {
+		r.reaping = true
 		time.AfterFunc(reapInterval, r.reap)
 	}
 	return true
@@ -54,7 +57,22 @@ func sizeIfAlone(name string) (int64, bool) {
 func (r *reaper) reap() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for left := r.step; left > 0 && len(r.doomed) > 0; {
+	if r.free(r.step); len(r.doomed) > 0 {
+		time.AfterFunc(reapInterval, r.reap)
+	} else {
+		r.reaping = false
+	}
+}
+
+// finish frees all the files at once.
+func (r *reaper) finish() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.free(math.MaxInt64)
+}
+
+func (r *reaper) free(bytes int64) {
+	for left := bytes; left > 0 && len(r.doomed) > 0; {
 		name := r.doomed[0]
 		size, alone := sizeIfAlone(name)
 		freed := min(size, left)
@@ -66,7 +84,5 @@ func (r *reaper) reap() {
 	}
 	if len(r.doomed) == 0 {
 		r.bytes = 0
-		return
 	}
-	time.AfterFunc(reapInterval, r.reap)
 }

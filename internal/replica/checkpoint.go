@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"meridian/internal/grid/control"
+	"meridian/internal/machine"
+	"meridian/internal/store"
 	"meridian/internal/world"
 )
 
@@ -24,6 +27,9 @@ type checkpoints struct {
 	needed  uint64 // an index that someone is waiting to see saved
 	tidying bool
 	writing bool
+
+	writingBytes int64 // about
+	starved      bool  // the one being written was refused disk space
 
 	bytesLeft  int64         // of log, until the next is due
 	replayLeft time.Duration // the same in the time to replay
@@ -68,7 +74,9 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 func (a *applier) overfull() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
 
 // dirtyLimit is the unwritten bytes at which a checkpoint is due.
-func (a *applier) dirtyLimit() int { return a.r.limits.MaxDirtyBytes.Clamp(a.r.cfg.CacheBytes / 3) }
+func (a *applier) dirtyLimit() int {
+	return a.r.limits.MaxDirtyBytes.Clamp(min(a.r.cfg.CacheBytes/3, int(a.r.space.Usage().Table())))
+}
 
 func (a *applier) maybeCheckpoint() {
 	if a.machine == nil || a.writing {
@@ -102,25 +110,49 @@ func (a *applier) tidy() {
 
 func (a *applier) cut() {
 	m, index, sound := a.machine, a.machine.Index(), !a.chores.Hollow
+	a.writingBytes = int64(a.r.store.Dirty())
 	checkpoint := m.Cut()
 	a.tidying, a.writing = false, true
 	a.schedule()
-	a.writer.Do(func() {
-		if err := checkpoint.Write(); err != nil {
-			a.r.fail(err)
+	a.write(checkpoint, m, func() {
+		a.r.cfg.Event("checkpoint")
+		a.saved, a.sound = index, sound
+		a.stock()
+		a.report(nil, nil)
+	})
+}
+
+// write has a checkpoint of the machine m written, and calls saved unless m has been dropped meanwhile. If the
+// disk has no space for it, it is tried again, and entries wait once the cache is full.
+func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved func()) {
+	end := func() {
+		a.writing, a.writingBytes, a.starved = false, 0, false
+		if a.machine == m {
+			saved()
+		}
+		a.maybeCheckpoint()
+		a.run()
+	}
+	retry := func() {
+		if a.machine != m {
+			end()
 			return
 		}
-		a.lane.Do(func() {
-			a.r.store.Finish(checkpoint)
-			if a.writing = false; a.machine != m {
-				return
-			}
-			a.r.cfg.Event("checkpoint")
-			a.saved, a.sound = index, sound
-			a.stock()
-			a.report(nil, nil)
-			a.maybeCheckpoint()
-			a.run()
-		})
+		a.r.cfg.Event("checkpoint waited for disk space")
+		a.starved = true
+		a.write(checkpoint, m, saved)
+	}
+	a.writer.Do(func() {
+		switch err := checkpoint.Write(); {
+		case errors.Is(err, store.ErrNoSpace) && a.r.store.Err() == nil:
+			a.lane.After(a.r.limits.SpaceRetry.Use(), retry)
+		case err != nil:
+			a.r.fail(err)
+		default:
+			a.lane.Do(func() {
+				a.r.store.Finish(checkpoint)
+				end()
+			})
+		}
 	})
 }

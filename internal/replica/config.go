@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/sandbox"
@@ -21,6 +22,10 @@ type Config struct {
 
 	FS  vfs.FS
 	Dir string
+	// Ballast, if set, holds the disk's reserve against other programs.
+	Ballast diskspace.Ballast
+	// UnrankedCompactions is for a simulation: see store.Options.
+	UnrankedCompactions bool
 	// Load compiles a module. It is called from more than one lane.
 	Load func(code []byte) (sandbox.Program, error)
 	Log  *slog.Logger

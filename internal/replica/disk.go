@@ -3,11 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/consensus"
+	"meridian/internal/diskspace"
 	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/wal"
@@ -33,15 +33,15 @@ func formatError(err error) error {
 
 func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
 
-func (c *Config) openLog() (*wal.Log, error) {
+func (c *Config) openLog(space *diskspace.Space) (*wal.Log, error) {
 	tailBytes := c.Limits.OrDefault().Replica.TailBytes.Clamp(c.SegmentBytes)
-	return wal.Open(c.FS, c.path(logDir), wal.Options{SegmentBytes: c.SegmentBytes, TailBytes: tailBytes, Direct: c.Direct})
+	return wal.Open(c.FS, c.path(logDir), wal.Options{SegmentBytes: c.SegmentBytes, TailBytes: tailBytes, Direct: c.Direct, Space: space})
 }
 
 // Format makes the disk of a founding member of a new group. Nothing else does: a replica that finds its
 // disk empty has lost it, and must learn from its peers what it held.
 func Format(cfg Config) error {
-	log, err := cfg.openLog()
+	log, err := cfg.openLog(nil)
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,11 @@ func Format(cfg Config) error {
 }
 
 func (r *Replica) openDisk() (err error) {
-	if r.log, err = r.cfg.openLog(); err != nil {
+	if err := r.cfg.FS.MkdirAll(r.cfg.Dir, 0o700); err != nil {
+		return err
+	}
+	r.space = diskspace.New(r.cfg.FS, r.cfg.Dir, r.limits.ReserveBytes.Use(), r.cfg.Ballast)
+	if r.log, err = r.cfg.openLog(r.space); err != nil {
 		return formatError(err)
 	}
 	if r.log.Damaged() {
@@ -80,7 +84,7 @@ func (r *Replica) openDisk() (err error) {
 func (r *Replica) openStore() (err error) {
 	r.store, err = store.Open(r.cfg.FS, r.cfg.path(stateDir), store.Options{
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, Log: r.cfg.Log, OnDamage: r.fail,
-		IntakeBytes: 128 * r.cfg.PageBytes,
+		IntakeBytes: 128 * r.cfg.PageBytes, Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
 	})
 	return err
 }
@@ -117,12 +121,4 @@ func (r *Replica) discardDamaged() {
 	if err := r.cfg.FS.RemoveAll(r.cfg.path(damagedDir)); err != nil {
 		r.cfg.Log.Warn("could not remove the damaged state", "error", err)
 	}
-}
-
-func (r *Replica) measureDisk() {
-	free := int64(math.MaxInt64)
-	if usage, err := r.cfg.FS.GetDiskUsage(r.cfg.Dir); err == nil {
-		free = int64(min(usage.AvailBytes, math.MaxInt64))
-	}
-	r.control.Do(func() { r.freeBytes = max(1, free) })
 }

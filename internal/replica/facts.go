@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -37,9 +36,10 @@ func (r *Replica) stand() {
 	if !r.known.Known {
 		return
 	}
+	r.disk.reported = r.disk.credit
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
-		Compiled: r.state.compiled, FreeBytes: r.freeBytes, Clock: int64(wall), SteadyTime: int64(r.steady.now()), Chasing: r.chasing,
+		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), SteadyTime: int64(r.steady.now()), Chasing: r.chasing,
 		FlushNanos: int64(r.node.FlushTime()),
 	}
 	for _, c := range r.state.copies {
@@ -103,8 +103,9 @@ type facts struct {
 	agreed          map[chore]agreement
 	reported        map[grid.MoveID]int64
 	reportedAt      time.Duration
-	verifiedBytes   int64 // by all replicas, at the last report
-	freeBytes       int64
+	verifiedBytes   int64               // by all replicas, at the last report
+	credit          *control.DiskCredit // the last that was logged
+	available       int64               // on a majority's disks
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
 }
@@ -176,10 +177,7 @@ func (f *facts) review() {
 			f.quickestFlush = min(f.quickestFlush, time.Duration(s.FlushNanos))
 		}
 	}
-	free, _ := ofMajority(f, func(_ int, s *control.Standing) int64 { return s.FreeBytes })
-	if free > 0 && math.Abs(float64(free-f.freeBytes)) > float64(f.freeBytes)/8 {
-		f.freeBytes, f.note().FreeBytes = free, &free
-	}
+	f.reviewCredit()
 	chores, before := &f.r.state.chores, f.agreed
 	f.agreed = nil
 	for _, hash := range chores.Compile {
@@ -231,9 +229,12 @@ func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing
 	}
 }
 
-// slow reports whether a replica's disk is far slower than a majority's. Such a one isn't waited for, and
-// shouldn't lead.
+// slow reports whether a replica's disk is far slower than a majority's, or far fuller. Such a one isn't waited
+// for, and shouldn't lead.
 func (f *facts) slow(index int) bool {
+	if f.short(index) {
+		return true
+	}
 	flush := time.Duration(f.standings[index].GetFlushNanos())
 	if !f.r.limits.SlowFlush.Reached(flush) {
 		return false

@@ -19,7 +19,7 @@ func (r *Replica) publishHealth() {
 	h := &control.Health{
 		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
-		FreeBytes: r.freeBytes, LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()),
+		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()),
 	}
 	switch {
 	case !r.node.Trusted():
@@ -44,7 +44,10 @@ func (r *Replica) publishHealth() {
 	case r.state.blocked:
 		h.WaitingFor = "the copy of a service that is moving in"
 	}
-	h.Ready = r.node.Trusted() && r.known.Known && r.fit()
+	if wait := r.diskWait(); wait != "" && (h.WaitingFor == "" || r.disk.starved || r.state.restoring) {
+		h.WaitingFor = wait
+	}
+	h.Ready = r.node.Trusted() && r.known.Known && r.fit() && !r.disk.starved
 	r.health.Store(h)
 }
 

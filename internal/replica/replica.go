@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"meridian/internal/consensus"
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
@@ -36,6 +37,7 @@ type Replica struct {
 	world    world.World
 	log      *wal.Log
 	store    *store.Store
+	space    *diskspace.Space
 	control  world.Lane
 	chore    world.Lane // for the log's spare files, and other small jobs on the disk
 	applier  *applier
@@ -59,7 +61,7 @@ type Replica struct {
 	stoodAt    time.Duration // when it last told the leader its standing
 	calmFlush  time.Duration // the log's flush time while nothing is being copied
 	preparing  bool
-	freeBytes  int64
+	disk       diskState
 	lastRepair string
 	restoredAt time.Duration
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
@@ -129,7 +131,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		r.node, err = consensus.New(consensus.Config{
 			Self: cfg.Self, Replicas: cfg.Replicas, OldDisks: cfg.OldDisks, Limits: &cfg.Limits.Consensus, Log: r.log, World: w,
 			Lane: r.control, Disk: w.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: cfg.Event,
-			Timeline: cfg.Timeline,
+			Timeline: cfg.Timeline, LogFull: r.logFull,
 		})
 	}
 	if err != nil {
@@ -251,11 +253,14 @@ func (r *Replica) settle() {
 	if !r.preparing && r.log.NeedsSpare() {
 		r.preparing = true
 		r.chore.Do(func() {
-			if err := r.log.Prepare(); err != nil {
+			switch err := r.log.Prepare(); {
+			case errors.Is(err, diskspace.ErrNoSpace): // the log can do without a spare
+				r.control.After(r.limits.SpaceRetry.Use(), func() { r.preparing = false })
+			case err != nil:
 				r.fail(err)
-				return
+			default:
+				r.control.Do(func() { r.preparing = false })
 			}
-			r.control.Do(func() { r.preparing = false })
 		})
 	}
 }
@@ -355,6 +360,9 @@ func (r *Replica) onProgress(p progress) {
 	if p.applied != s.applied {
 		s.appliedAt = r.world.Elapsed()
 	}
+	if p.checkpoint != s.checkpoint {
+		r.measureDisk()
+	}
 	s.applied, s.trace, s.checkpoint, s.blocked = p.applied, p.trace, p.checkpoint, p.blocked
 	if p.chores != nil {
 		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
@@ -429,9 +437,10 @@ func (r *Replica) tick() {
 	}
 	r.askWitnesses()
 	if r.ticks%r.ticksPerSecond() == 0 {
-		r.truncateLog()
-		r.chore.Do(r.measureDisk)
+		r.measureDisk()
 		r.applier.lane.Do(r.applier.everySecond)
+	} else if r.space.Usage().Low() {
+		r.measureDisk()
 	}
 	r.measureStrain()
 	r.ticks++
@@ -455,7 +464,7 @@ func (r *Replica) measureStrain() {
 
 // truncateLog cuts the log behind the checkpoint, but keeps what a lagging replica needs, within reason.
 func (r *Replica) truncateLog() {
-	spare := max(r.node.Floor(), r.log.IndexKeeping(r.cfg.KeepLogBytes)-1)
+	spare := max(r.node.Floor(), r.log.IndexKeeping(r.keptLogBytes())-1)
 	r.log.Truncate(min(r.state.checkpoint, r.node.Commit(), spare))
 }
 

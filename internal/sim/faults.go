@@ -350,16 +350,22 @@ func (s *simulation) damage(m *member) func() {
 	})
 }
 
+// fillDisks has another program fill one disk, or all of a group's, nearly or to the last byte. A run is too short to
+// use up a reserve by itself, so sometimes most of that is gone too.
 func (s *simulation) fillDisks(m *member) func() {
-	victims, free := pick(s.Rand, []*member{m}, m.group.members, m.group.members), uint64(1)<<(20+s.Rand.IntN(9))
-	set := func(free uint64) {
+	victims := pick(s.Rand, []*member{m}, m.group.members, m.group.members)
+	free, thirtySeconds := uint64(1)<<(10+s.Rand.IntN(19)), pick[int64](s.Rand, 32, 32, 32, 24, 12, 6, 1)
+	if thirtySeconds < 32 || s.Chance(0.3) {
+		free = 0
+	}
+	for _, v := range victims {
+		v.fill(free, thirtySeconds)
+	}
+	return func() {
 		for _, v := range victims {
-			v.disk.SetFree(free)
+			v.disk.SetFree(simdisk.Capacity)
 		}
 	}
-	set(free)
-	s.diskShort = true
-	return func() { set(simdisk.Capacity) }
 }
 
 func (s *simulation) diverge(m *member) func() {

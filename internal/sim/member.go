@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/replica"
@@ -37,6 +38,8 @@ type member struct {
 	doomed   bool // a fault is set to end this life
 	excused  bool // a fault gives this life cause to stop
 	stray    stray
+
+	reserveTaken bool // by a fault, so that even the log may find the disk full
 }
 
 // stray follows a replica that has been made to diverge, until it agrees with its peers again.
@@ -49,7 +52,7 @@ type stray struct {
 func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
-		FS: m.disk.Mount(), Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
+		FS: m.disk.Mount(), Ballast: m.disk.Ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.nodeLimits(),
 		Applied: m.checkTrace,
 		Event:   m.event,
@@ -127,6 +130,15 @@ func (m *member) cutPower() {
 	m.end()
 }
 
+// fill leaves the disk with so many bytes free, and so many thirty-seconds of what its reserve holds.
+func (m *member) fill(free uint64, thirtySeconds int64) {
+	ballast := m.disk.Ballast()
+	_ = ballast.Resize(ballast.Size() / 32 * thirtySeconds) // freeing never fails
+	m.disk.SetFree(free)
+	m.s.diskShort = true
+	m.reserveTaken = m.reserveTaken || thirtySeconds < 32 || ballast.Size() == 0
+}
+
 // reopenStopped does for each replica that has called Stopped what a real node does.
 func (s *simulation) reopenStopped() {
 	s.stopped.Store(false)
@@ -141,7 +153,8 @@ func (s *simulation) reopenStopped() {
 func (m *member) stoppedBy(err error) {
 	m.s.say("%v has stopped: %v", m.id, err)
 	m.s.count("replica stopped itself")
-	if errors.Is(err, replica.ErrFormat) || !m.excused && !m.spoiled {
+	full := m.reserveTaken && errors.Is(err, diskspace.ErrNoSpace)
+	if errors.Is(err, replica.ErrFormat) || !m.excused && !m.spoiled && !full {
 		m.s.fail("replica %v stopped for no fault of its own: %w", m.id, err)
 	}
 	m.excused = false
@@ -230,10 +243,13 @@ func (m *member) Alarm(service, what string) {
 	}
 }
 
-// Failed implements witness.Observer. A full disk may put a timer off, which must then fire later.
+// Failed implements witness.Observer. A full disk may put a timer or an outcome off, whose handler must then
+// run later: the audit finds any that never did.
 func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 	if kind == sandbox.KindTimer && m.s.excusable(err.Error()) {
 		m.s.count("timer put off by a full disk")
+	} else if m.s.excusable(err.Error()) {
+		m.s.count("outcome put off by a full disk")
 	} else if m.running() && m.stop.Load() == nil {
 		m.s.fail("promise 1: %s lost an outcome or a timer, whose handler was stopped: %w", address, err)
 	}

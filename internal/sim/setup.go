@@ -74,8 +74,10 @@ func drawLimits(r *rand.Rand) func(*limits.Set) {
 	m.BatchBytes.Set(pick(r, 1, 1<<10, m.BatchBytes.Get()))
 	m.KeptChangesBytes.Set(pick(r, 1, m.KeptChangesBytes.Get()))
 	stepDelay := pick(r, time.Millisecond, time.Second, limits.Default().Clock.StepDelay.Get())
+	reserve := pick(r, 1<<20, 4<<20, limits.Default().Replica.ReserveBytes.Get())
 	return func(l *limits.Set) {
 		l.Host, l.Move = h, m
+		l.Replica.ReserveBytes.Set(reserve)
 		l.Clock.StepDelay.Set(stepDelay)
 	}
 }

@@ -69,16 +69,19 @@ func (s *Store) Finish(c *Checkpoint) {
 }
 
 // Write makes the checkpoint durable, all or nothing, while the machine lane goes on.
-// If it fails, so has the store.
+// After [ErrNoSpace] it may be called again. If it fails otherwise, so has the store.
 func (c *Checkpoint) Write() error {
 	s := c.store
 	if err := s.enterEra(c.era); err != nil {
 		return err
 	}
 	defer s.leave()
-	if err := c.write(); err != nil {
+	if err := c.write(); errors.Is(err, ErrNoSpace) && s.Err() == nil {
+		return err
+	} else if err != nil {
 		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
 	}
+	s.compactions.wake(len(c.drops) > 0)
 	c.written = true
 	return nil
 }
@@ -117,9 +120,14 @@ func (c *Checkpoint) write() error {
 			c.writeChanges(shared, sp)
 		}
 	}
+	for _, t := range tables { // before any has a second name, which would outlast a lack of space
+		if err := t.finish(); err != nil {
+			return err
+		}
+	}
 	added, err := s.linkIncrements(c.tracked, own, c.index)
 	if err != nil {
-		return err
+		return s.fail(err)
 	}
 	if err := s.ingest(savedRange, nil, tables...); err != nil {
 		return err

@@ -13,8 +13,9 @@ import (
 // so the disk stays as a crash at that moment would have left it. Pebble gets the same safety by
 // ending the process; with the fuse it can be made to carry on until it is closed.
 //
-// Pebble can't survive an error in the middle of a change to its manifest, so the fuse hides
-// those. Nothing can be built on the lie, as nothing more reaches the disk, and the store checks
+// Pebble can't survive an error in the middle of a change to its manifest. Nor one late in Open, which then
+// leaves compactions running on a closed database. So the fuse hides all failures to write, except of tables.
+// Nothing can be built on the lie, as nothing more reaches the disk, and the store checks
 // the fuse before it reports any write as done.
 type fuse struct {
 	vfs.FS
@@ -46,7 +47,7 @@ func (f fuse) wrap(file vfs.File, err error) (vfs.File, error) {
 func (f fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	base := f.PathBase(name)
 	marker := strings.HasPrefix(base, "marker.")
-	if !marker && !strings.HasPrefix(base, "MANIFEST") {
+	if strings.HasSuffix(base, ".sst") {
 		return f.create(name, category)
 	}
 	// Pebble creates a manifest and a marker that names it, deletes the old marker, and only then
@@ -65,6 +66,9 @@ func (f fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 func (f fuse) create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.store.Err(); err != nil {
 		return nil, err
+	}
+	if category == categoryCompaction {
+		return f.wrap(f.store.compactions.create(f.FS, name))
 	}
 	return f.wrap(f.FS.Create(name, category))
 }
@@ -108,7 +112,8 @@ func (f fuse) Remove(name string) error {
 }
 
 func (f fuse) Rename(from, to string) error {
-	return f.change(func() error { return f.FS.Rename(from, to) })
+	_ = f.change(func() error { return f.FS.Rename(from, to) })
+	return nil
 }
 
 func (f fuse) Unwrap() vfs.FS { return f.FS }
@@ -154,6 +159,8 @@ func (q quietFile) Sync() error {
 	_ = q.File.Sync()
 	return nil
 }
+
+func (q quietFile) SyncData() error { return q.Sync() }
 
 func (q quietFile) Close() error {
 	_ = q.File.Close()

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/wire"
 )
@@ -109,7 +110,7 @@ func (s *Store) Restore(id uint64) (*Intake, error) {
 	if err := s.keepIncrements(nil, nil); err != nil { // the state that made them may have diverged
 		return nil, s.fail(err)
 	}
-	record := s.newTable(CategoryIntake)
+	record := s.newTable(vfs.WriteCategoryUnspecified) // it frees the whole store, so it is never refused space
 	defer record.discard()
 	record.set(restoreKey, encodeProgress(id, Progress{}))
 	if err := s.ingest(wholeRange, nil, record); err != nil {

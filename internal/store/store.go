@@ -12,7 +12,8 @@
 // locks: what is in machine.go, Scan, Cut and Finish. Everything else is for background lanes, which
 // see only what is on the disk.
 //
-// The first I/O error or bad checksum fails the store for good: see [Store.Err].
+// The first I/O error or bad checksum fails the store for good: see [Store.Err]. A lack of disk space
+// doesn't: see [ErrNoSpace].
 package store
 
 import (
@@ -31,6 +32,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/diskspace"
 )
 
 var (
@@ -64,7 +67,11 @@ type Options struct {
 	BlockCacheBytes int
 	// IntakeBytes is how much of a bulk copy is made durable at a time.
 	IntakeBytes int
-	Log         *slog.Logger
+	// Space, if set, holds the store's files to their ranks. It must be that of the store's file system.
+	Space *diskspace.Space
+	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
+	UnrankedCompactions bool
+	Log                 *slog.Logger
 	// OnDamage is called once, on any goroutine, if the store fails after it has opened.
 	// It must not call the store.
 	OnDamage func(error)
@@ -75,6 +82,9 @@ type Store struct {
 	machine
 
 	fs           vfs.FS
+	pebbleFS     vfs.FS
+	space        *diskspace.Space
+	compactions  compactionGate
 	dir          string
 	lock         *pebble.Lock
 	db           *pebble.DB
@@ -113,6 +123,7 @@ func Open(fsys vfs.FS, dir string, o Options) (*Store, error) {
 		snapshots:   map[*Snapshot]struct{}{},
 	}
 	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
+	s.useSpace(o)
 	err := s.open(o)
 	if o.OnDamage != nil && err == nil {
 		s.onDamage.Store(&o.OnDamage)
@@ -227,10 +238,10 @@ func (s *Store) Err() error {
 	return nil
 }
 
-// fail records an error, if there is one, and returns the store's first.
+// fail records an error, if there is one, and returns the store's first. A cancelled compaction is none.
 func (s *Store) fail(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, pebble.ErrCancelledCompaction) {
+		return err
 	}
 	failure := err
 	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrDamaged) {
@@ -301,6 +312,7 @@ func (s *Store) Close() (err error) {
 	s.forget()
 	s.machine = s.newMachine(0) // a stray call must not reach unmapped memory
 	if s.db != nil {
+		s.compactions.close()
 		err = s.db.Close()
 	}
 	if s.lock != nil {

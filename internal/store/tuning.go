@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 
@@ -14,6 +13,7 @@ const (
 	defaultCacheBytes      = 64 << 20
 	defaultBlockCacheBytes = 32 << 20
 	defaultIntakeBytes     = 32 << 20
+	maxTableBytes          = 32 << 20
 
 	// bytesPerSync keeps tables trickling to the disk, not bursting ahead of the logs' syncs.
 	bytesPerSync = 512 << 10
@@ -23,7 +23,7 @@ const (
 // journal/store-tuning.md has the measurements.
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p := &pebble.Options{
-		FS:                 fuse{s.fs, s},
+		FS:                 fuse{s.pebbleFS, s},
 		Lock:               s.lock,
 		Logger:             pebbleLog{s, o.Log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -36,14 +36,11 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 
 		L0CompactionThreshold: 16,      // about eight overlapping checkpoints
 		L0StopWritesThreshold: 1 << 20, // ingests never stop
-		LBaseMaxBytes:         64 << 20,
+		LBaseMaxBytes:         2 * s.tableBytes(),
 
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					s.fail(err)
-				}
-			},
+			BackgroundError: func(err error) { s.fail(err) },
+			CompactionEnd:   s.compactions.ended,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
@@ -60,7 +57,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			FilterPolicy:   bloom.FilterPolicy(10),
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
-		p.TargetFileSizes[i] = 32 << 20
+		p.TargetFileSizes[i] = s.tableBytes()
 	}
 	p.EnsureDefaults()
 	return p

@@ -349,8 +349,28 @@ func (p *Puller) openIntake(l *pull) bool {
 func (p *Puller) abandon(l *pull, err error) {
 	l.Done, l.Hopeless, l.nonce = false, true, 0
 	l.close()
-	if !errors.Is(err, store.ErrDropped) { // that is an abort, of which we are about to hear
+	if errors.Is(err, store.ErrNoSpace) {
+		p.awaitSpace(l)
+	} else if !errors.Is(err, store.ErrDropped) { // that is an abort, of which we are about to hear
 		p.Failed(err)
+	}
+}
+
+// awaitSpace takes up a copy later that the disk had no space for. If a majority lacks the space for a move, the
+// state machine has it aborted meanwhile.
+func (p *Puller) awaitSpace(l *pull) {
+	p.Event("copy waited for disk space")
+	now := p.World.Elapsed()
+	l.Hopeless, l.dueAt = l.needed, now+p.Limits.SpaceInterval.Use()
+	if l.Copy.Move == 0 {
+		// The peer must not keep its image for us. Each try copies all that fits, so a long one means a long pause.
+		l.dueAt += min(4*(now-l.turnedAt), p.Limits.ImageLease.Get())
+		l.image, l.at, l.turnedAt = 0, store.Progress{}, l.dueAt
+	} else if progress, err := p.Store.Arrived(l.Space); err != nil {
+		p.Failed(err)
+	} else {
+		l.resume(progress)
+		p.report()
 	}
 }
 

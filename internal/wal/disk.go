@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/diskspace"
 )
 
 const (
@@ -50,6 +52,7 @@ func (b *Batch) Flush() error {
 // A disk is the log's directory.
 type disk struct {
 	fs           vfs.FS
+	space        *diskspace.Space // or nil
 	dir          string
 	lock         io.Closer
 	secret       uint64
@@ -67,6 +70,7 @@ type disk struct {
 	mu       sync.Mutex
 	spares   []string // durably named files that hold nothing needed
 	unwanted []string // like spares, but of the wrong size
+	keep     int      // spares
 	lastFile uint64
 }
 
@@ -86,7 +90,7 @@ func (d *disk) write(b *Batch) error {
 		}
 	}
 	encodeFrame(buf[:b.size], d.secret, b.header, b.entries)
-	if err := d.tail.writeDurably(buf[:b.size], b.offset); err != nil {
+	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {
 		return err
 	}
 	d.flushed.Store(b.header.Number)
@@ -97,6 +101,14 @@ func (d *disk) write(b *Batch) error {
 		d.release(s.name, s.size <= d.segmentBytes)
 	}
 	return d.deleteSurplus(maxSpares)
+}
+
+// writeDurably repeats the whole write if the disk was full, as nobody knows how much of it has been kept.
+func (d *disk) writeDurably(f file, p []byte, offset int64) error {
+	if d.space == nil {
+		return f.writeDurably(p, offset)
+	}
+	return d.space.Write(int64(len(p)), func() error { return f.writeDurably(p, offset) })
 }
 
 // begin gives a segment its file: a spare if there is one, or else an empty file that grows.
@@ -139,7 +151,7 @@ func (d *disk) zeroFill(name string, size int64) error {
 	}
 	zeros := alignedBytes(min(size, zeroFillBytes))
 	for offset := int64(0); offset < size && err == nil; offset += zeroFillBytes {
-		err = f.writeDurably(zeros[:min(size-offset, zeroFillBytes)], offset)
+		err = d.writeDurably(f, zeros[:min(size-offset, zeroFillBytes)], offset)
 	}
 	return errors.Join(err, f.Close())
 }
@@ -163,11 +175,14 @@ func (d *disk) release(name string, reusable bool) {
 func (d *disk) needsSpare() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.spares) == 0 || len(d.spares) > keptSpares || len(d.unwanted) > 0
+	return len(d.spares) == 0 || len(d.spares) > d.keep || len(d.unwanted) > 0
 }
 
 func (d *disk) prepare() error {
-	if err := d.deleteSurplus(keptSpares); err != nil {
+	d.mu.Lock()
+	keep := d.keep
+	d.mu.Unlock()
+	if err := d.deleteSurplus(keep); err != nil {
 		return fmt.Errorf("deleting a log segment: %w", err)
 	}
 	d.mu.Lock()

@@ -85,7 +85,7 @@ func (d *disk) writeFile(name string, contents []byte) error {
 		return err
 	}
 	if len(contents) > 0 {
-		err = bufferedFile{f}.writeDurably(contents, 0)
+		err = d.writeDurably(bufferedFile{f}, contents, 0)
 	}
 	return errors.Join(err, f.Close())
 }

@@ -23,6 +23,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"meridian/internal/diskspace"
 )
 
 var (
@@ -51,6 +53,8 @@ type Options struct {
 	TailBytes int
 	// Direct pads each flush to whole disk blocks, and bypasses the page cache where the system can.
 	Direct bool
+	// Space, if set, gives the log the disk's reserve when a write would fail without it.
+	Space *diskspace.Space
 }
 
 // A Log is the consensus lane's view of the log, which is ahead of the disk by the unflushed batches.
@@ -297,6 +301,13 @@ func (l *Log) NeedsSpare() bool { return l.disk.needsSpare() }
 // Prepare readies a spare segment if there is none, and deletes any surplus, so that flushes
 // seldom wait for the file system's journal.
 func (l *Log) Prepare() error { return l.disk.prepare() }
+
+// KeepSpareBytes bounds the spare segments that Prepare keeps, though it always keeps one. Any lane may call it.
+func (l *Log) KeepSpareBytes(bytes int64) {
+	l.disk.mu.Lock()
+	defer l.disk.mu.Unlock()
+	l.disk.keep = int(max(1, min(bytes/l.disk.segmentBytes, keptSpares)))
+}
 
 // Close releases the log's files once no lane is using it. Unflushed work is lost.
 func (l *Log) Close() error { return l.disk.close() }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"meridian/internal/diskspace"
 )
 
 // The label is a file of one block that is written once: checksum:8 version:8 secret:8, then zeros.
@@ -23,7 +25,10 @@ const (
 // other loss the log keeps the entries before the hole and the newest term and vote that it can
 // read, and reports [Log.Damaged].
 func Open(fsys vfs.FS, dir string, o Options) (*Log, error) {
-	d := &disk{fs: fsys, dir: fsys.PathJoin(dir), alignment: frameAlignment}
+	if o.Space != nil {
+		fsys = o.Space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Essential })
+	}
+	d := &disk{fs: fsys, space: o.Space, dir: fsys.PathJoin(dir), alignment: frameAlignment, keep: keptSpares}
 	if o.Direct {
 		d.alignment = blockBytes
 	}

@@ -125,25 +125,28 @@ func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
 type BlockedService_Cause int32
 
 const (
-	BlockedService_NOT_SCHEDULED BlockedService_Cause = 0 // it has calls to run, and its group runs none
-	BlockedService_FROZEN        BlockedService_Cause = 1 // its move waits for the registry's decision
-	BlockedService_OUT_OF_ORDER  BlockedService_Cause = 2 // its calls wait for earlier ones of the same callers
-	BlockedService_UNKNOWN_ROUTE BlockedService_Cause = 3 // its messages wait for a row of the registry's table
+	BlockedService_NOT_SCHEDULED BlockedService_Cause = 0  // it has calls to run, and its group runs none
+	BlockedService_FROZEN        BlockedService_Cause = 1  // its move waits for the registry's decision
+	BlockedService_OUT_OF_ORDER  BlockedService_Cause = 2  // its calls wait for earlier ones of the same callers
+	BlockedService_UNKNOWN_ROUTE BlockedService_Cause = 3  // its messages wait for a row of the registry's table
+	BlockedService_DISK_FULL     BlockedService_Cause = 35 // outcomes of its calls wait for disk space
 )
 
 // Enum value maps for BlockedService_Cause.
 var (
 	BlockedService_Cause_name = map[int32]string{
-		0: "NOT_SCHEDULED",
-		1: "FROZEN",
-		2: "OUT_OF_ORDER",
-		3: "UNKNOWN_ROUTE",
+		0:  "NOT_SCHEDULED",
+		1:  "FROZEN",
+		2:  "OUT_OF_ORDER",
+		3:  "UNKNOWN_ROUTE",
+		35: "DISK_FULL",
 	}
 	BlockedService_Cause_value = map[string]int32{
 		"NOT_SCHEDULED": 0,
 		"FROZEN":        1,
 		"OUT_OF_ORDER":  2,
 		"UNKNOWN_ROUTE": 3,
+		"DISK_FULL":     35,
 	}
 )
 
@@ -171,7 +174,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -1808,8 +1811,8 @@ type Facts struct {
 	// The index that all live replicas, and a majority, have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
-	// The disk space that a majority has free.
-	FreeBytes *int64 `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	// What a majority's disks can take, if that has changed.
+	Disk *DiskCredit `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`
 	// How long this entry's handlers may run, if entries are far apart.
 	WorkMicros uint32 `protobuf:"varint,8,opt,name=work_micros,json=workMicros,proto3" json:"work_micros,omitempty"`
 	// The follower that runs this entry's handlers beside the leader, and tells the others what they did.
@@ -1908,11 +1911,11 @@ func (x *Facts) GetEveryone() bool {
 	return false
 }
 
-func (x *Facts) GetFreeBytes() int64 {
-	if x != nil && x.FreeBytes != nil {
-		return *x.FreeBytes
+func (x *Facts) GetDisk() *DiskCredit {
+	if x != nil {
+		return x.Disk
 	}
-	return 0
+	return nil
 }
 
 func (x *Facts) GetWorkMicros() uint32 {
@@ -1943,6 +1946,75 @@ func (x *Facts) GetWall() int64 {
 	return 0
 }
 
+// A DiskCredit says how much a replica's disk can take, in bytes.
+type DiskCredit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limit         int64                  `protobuf:"zigzag64,1,opt,name=limit,proto3" json:"limit,omitempty"`         // the total of the services' writes at which the disk would be full, its reserve included
+	Available     int64                  `protobuf:"zigzag64,2,opt,name=available,proto3" json:"available,omitempty"` // how far off that was when the disk was measured
+	Reserve       int64                  `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	Compaction    int64                  `protobuf:"varint,4,opt,name=compaction,proto3" json:"compaction,omitempty"` // what the next one may need
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskCredit) Reset() {
+	*x = DiskCredit{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskCredit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskCredit) ProtoMessage() {}
+
+func (x *DiskCredit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
+func (*DiskCredit) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DiskCredit) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *DiskCredit) GetAvailable() int64 {
+	if x != nil {
+		return x.Available
+	}
+	return 0
+}
+
+func (x *DiskCredit) GetReserve() int64 {
+	if x != nil {
+		return x.Reserve
+	}
+	return 0
+}
+
+func (x *DiskCredit) GetCompaction() int64 {
+	if x != nil {
+		return x.Compaction
+	}
+	return 0
+}
+
 // A Standing is what a replica tells its leader, which sums them up in Facts.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1955,9 +2027,9 @@ type Standing struct {
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
-	FreeBytes     int64                  `protobuf:"varint,7,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                              // its wall clock
-	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, as far as it knows; 0 if it doesn't
+	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
+	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
+	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"`          // the group's, as far as it knows; 0 if it doesn't
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
@@ -1972,7 +2044,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2056,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2069,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2063,11 +2135,11 @@ func (x *Standing) GetVerifiedBytes() int64 {
 	return 0
 }
 
-func (x *Standing) GetFreeBytes() int64 {
+func (x *Standing) GetDisk() *DiskCredit {
 	if x != nil {
-		return x.FreeBytes
+		return x.Disk
 	}
-	return 0
+	return nil
 }
 
 func (x *Standing) GetClock() int64 {
@@ -2140,7 +2212,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2224,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2237,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2307,7 +2379,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2391,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2404,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2373,7 +2445,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2457,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2470,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2425,7 +2497,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2509,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2522,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2478,7 +2550,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2562,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2575,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2539,7 +2611,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2623,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2636,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2604,7 +2676,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2688,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2701,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Report) GetError() string {
@@ -2704,7 +2776,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2788,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2801,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Health) GetRole() string {
@@ -2848,7 +2920,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2932,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2945,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -2900,7 +2972,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +2984,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +2997,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -2954,7 +3026,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3038,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3051,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3035,7 +3107,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3119,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3132,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3182,7 +3254,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3266,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3279,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3259,7 +3331,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3343,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3356,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3342,7 +3414,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3426,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3439,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -3526,7 +3598,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xb8\x03\n" +
+	"\tVERIFYING\x10\x03\"\xbd\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -3536,17 +3608,23 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	" \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\v \x03(\x04R\bverified\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
-	"\beveryone\x18\x06 \x01(\bR\beveryone\x12\"\n" +
-	"\n" +
-	"free_bytes\x18\a \x01(\x03H\x00R\tfreeBytes\x88\x01\x01\x12\x1f\n" +
+	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
+	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
 	"\vwork_micros\x18\b \x01(\rR\n" +
 	"workMicros\x12\x1b\n" +
-	"\x06scribe\x18\t \x01(\rH\x01R\x06scribe\x88\x01\x01\x12#\n" +
+	"\x06scribe\x18\t \x01(\rH\x00R\x06scribe\x88\x01\x01\x12#\n" +
 	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
-	"\x04wall\x18\x1e \x01(\x03H\x02R\x04wall\x88\x01\x01B\r\n" +
-	"\v_free_bytesB\t\n" +
+	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01B\t\n" +
 	"\a_scribeB\a\n" +
-	"\x05_wall\"\xff\x03\n" +
+	"\x05_wallJ\x04\b\a\x10\b\"z\n" +
+	"\n" +
+	"DiskCredit\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x12R\x05limit\x12\x1c\n" +
+	"\tavailable\x18\x02 \x01(\x12R\tavailable\x12\x18\n" +
+	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
+	"\n" +
+	"compaction\x18\x04 \x01(\x03R\n" +
+	"compaction\"\x98\x04\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -3556,9 +3634,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\x0f \x03(\x04R\bverified\x12%\n" +
-	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x12\x1d\n" +
-	"\n" +
-	"free_bytes\x18\a \x01(\x03R\tfreeBytes\x12\x14\n" +
+	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
+	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
 	"\vsteady_time\x18\x1e \x01(\x03R\n" +
 	"steadyTime\x12\x1a\n" +
@@ -3569,7 +3646,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"flushNanos\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
 	"\banswered\x18\r \x01(\bR\bansweredB\b\n" +
-	"\x06_reach\"\x89\x03\n" +
+	"\x06_reachJ\x04\b\a\x10\b\"\x89\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -3659,19 +3736,20 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\arejects\x18\f \x01(\x04R\arejects\x12\x1c\n" +
 	"\tforwarded\x18\r \x01(\x04R\tforwarded\x12\x14\n" +
 	"\x05stuck\x18\x0e \x03(\tR\x05stuck\x12:\n" +
-	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\"\xfb\x01\n" +
+	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\"\x8a\x02\n" +
 	"\x0eBlockedService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12<\n" +
 	"\x05cause\x18\x03 \x01(\x0e2&.meridian.control.BlockedService.CauseR\x05cause\x12\x14\n" +
 	"\x05calls\x18\x04 \x01(\x03R\x05calls\x12\x14\n" +
-	"\x05nanos\x18\x05 \x01(\x03R\x05nanos\"K\n" +
+	"\x05nanos\x18\x05 \x01(\x03R\x05nanos\"Z\n" +
 	"\x05Cause\x12\x11\n" +
 	"\rNOT_SCHEDULED\x10\x00\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x01\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
-	"\rUNKNOWN_ROUTE\x10\x03\"\xaf\x01\n" +
+	"\rUNKNOWN_ROUTE\x10\x03\x12\r\n" +
+	"\tDISK_FULL\x10#\"\xaf\x01\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3700,7 +3778,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -3727,22 +3805,23 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Failed)(nil),            // 22: meridian.control.Failed
 	(*Progress)(nil),          // 23: meridian.control.Progress
 	(*Facts)(nil),             // 24: meridian.control.Facts
-	(*Standing)(nil),          // 25: meridian.control.Standing
-	(*Question)(nil),          // 26: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 27: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 28: meridian.control.Timeline
-	(*Addresses)(nil),         // 29: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 30: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 31: meridian.control.ExportQuestion
-	(*Report)(nil),            // 32: meridian.control.Report
-	(*Health)(nil),            // 33: meridian.control.Health
-	(*Clock)(nil),             // 34: meridian.control.Clock
-	(*GatewayClock)(nil),      // 35: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 36: meridian.control.Backlog
-	(*Load)(nil),              // 37: meridian.control.Load
-	(*BlockedService)(nil),    // 38: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 39: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 40: meridian.control.ExportPage
+	(*DiskCredit)(nil),        // 25: meridian.control.DiskCredit
+	(*Standing)(nil),          // 26: meridian.control.Standing
+	(*Question)(nil),          // 27: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 28: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 29: meridian.control.Timeline
+	(*Addresses)(nil),         // 30: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 31: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 32: meridian.control.ExportQuestion
+	(*Report)(nil),            // 33: meridian.control.Report
+	(*Health)(nil),            // 34: meridian.control.Health
+	(*Clock)(nil),             // 35: meridian.control.Clock
+	(*GatewayClock)(nil),      // 36: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 37: meridian.control.Backlog
+	(*Load)(nil),              // 38: meridian.control.Load
+	(*BlockedService)(nil),    // 39: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 40: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 41: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -3770,29 +3849,31 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	16, // 22: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	1,  // 23: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
 	23, // 24: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	23, // 25: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	29, // 26: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	30, // 27: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	31, // 28: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	27, // 29: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	34, // 30: meridian.control.Question.clock:type_name -> meridian.control.Clock
-	4,  // 31: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	33, // 32: meridian.control.Report.health:type_name -> meridian.control.Health
-	37, // 33: meridian.control.Report.load:type_name -> meridian.control.Load
-	40, // 34: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	28, // 35: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	36, // 36: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	34, // 37: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	35, // 38: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	34, // 39: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	39, // 40: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	38, // 41: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	2,  // 42: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	25, // 25: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	23, // 26: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	25, // 27: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	30, // 28: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	31, // 29: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	32, // 30: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	28, // 31: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	35, // 32: meridian.control.Question.clock:type_name -> meridian.control.Clock
+	4,  // 33: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	34, // 34: meridian.control.Report.health:type_name -> meridian.control.Health
+	38, // 35: meridian.control.Report.load:type_name -> meridian.control.Load
+	41, // 36: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	29, // 37: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	37, // 38: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	35, // 39: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	36, // 40: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	35, // 41: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	40, // 42: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	39, // 43: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	2,  // 44: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -3821,8 +3902,8 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Mirror)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -3837,7 +3918,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,9 +3,9 @@ package main
 var mutants = []mutant{
 	{"skip-fsync", []edit{{
 		"internal/wal/disk.go",
-		"	if err := d.tail.writeDurably(buf[:b.size], b.offset); err != nil {",
+		"	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {",
 		"	if f, ok := d.tail.(bufferedFile); ok && b.header.Number > 1 {\n		f.WriteAt(buf[:b.size], b.offset)\n" +
-			"	} else if err := d.tail.writeDurably(buf[:b.size], b.offset); err != nil {",
+			"	} else if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {",
 	}}},
 	{"acknowledge-before-the-write", []edit{{
 		"internal/consensus/consensus.go",

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -34,7 +33,7 @@ type Disk struct {
 	BeforeSync func() error
 
 	files *vfs.MemFS
-	free  atomic.Uint64
+	space space
 }
 
 // New returns an empty disk.
@@ -45,14 +44,14 @@ func New() *Disk {
 	return d
 }
 
-// SetFree sets the free space that the disk reports.
-func (d *Disk) SetFree(bytes uint64) { d.free.Store(bytes) }
-
 // Mount returns the file system for one life. After a Crash, what is written to it goes nowhere.
 func (d *Disk) Mount() vfs.FS { return mount{d.files, d} }
 
 // Wipe empties the disk.
-func (d *Disk) Wipe() { d.files = vfs.NewCrashableMem() }
+func (d *Disk) Wipe() {
+	d.files = vfs.NewCrashableMem()
+	_ = d.Ballast().Resize(0) // freeing never fails
+}
 
 // An Image is an old copy of a disk.
 type Image struct{ files *vfs.MemFS }

@@ -21,7 +21,7 @@ func (m mount) List(dir string) ([]string, error) {
 }
 
 func (m mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	free := m.disk.free.Load()
+	free := uint64(m.disk.space.left())
 	return vfs.DiskUsage{AvailBytes: free, TotalBytes: Capacity, UsedBytes: Capacity - free}, nil
 }
 
@@ -44,6 +44,9 @@ func (m mount) watch(name string) func(vfs.File, error) (vfs.File, error) {
 	return func(file vfs.File, err error) (vfs.File, error) {
 		if err == nil && strings.HasPrefix(name, logDir) {
 			file = logFile{file, m}
+		}
+		if err == nil && m.charges(name) {
+			file = chargedFile{file, m, name}
 		}
 		return file, err
 	}

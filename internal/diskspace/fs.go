@@ -1,0 +1,114 @@
+package diskspace
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxGrantBytes is the most that a file is granted ahead of its end.
+const maxGrantBytes = 1 << 20
+
+// FS returns the disk's file system, on which each new file is held to the rank of its category. Such a file
+// must be written from start to end.
+func (s *Space) FS(rankOf func(vfs.DiskWriteCategory) Rank) vfs.FS { return &rankedFS{s.fs, s, rankOf} }
+
+type rankedFS struct {
+	vfs.FS
+	space  *Space
+	rankOf func(vfs.DiskWriteCategory) Rank
+}
+
+func (fs *rankedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs *rankedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	err = fs.space.Write(blockBytes, func() error { file, err = fs.FS.Create(name, category); return err })
+	if err != nil {
+		return nil, err
+	}
+	if rank := fs.rankOf(category); rank != Essential {
+		return &rankedFile{File: file, space: fs.space, rank: rank}, nil
+	}
+	return essentialFile{file, fs.space}, nil
+}
+
+// A new name may make its folder longer.
+
+func (fs *rankedFS) Link(from, to string) error {
+	return fs.space.Write(blockBytes, func() error { return fs.FS.Link(from, to) })
+}
+
+func (fs *rankedFS) Rename(from, to string) error {
+	return fs.space.Write(blockBytes, func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs *rankedFS) Remove(name string) (err error) {
+	if !fs.space.adopt(name) {
+		err = fs.FS.Remove(name)
+	}
+	if fs.space.Usage().Low() {
+		fs.space.Measure()
+	}
+	return err
+}
+
+// An essentialFile draws on the reserve when a write fails. The file beneath it must not buffer.
+type essentialFile struct {
+	vfs.File
+	space *Space
+}
+
+func (f essentialFile) Write(p []byte) (written int, err error) {
+	err = f.space.Write(int64(len(p)), func() error {
+		n, err := f.File.Write(p[written:])
+		written += max(n, 0)
+		return err
+	})
+	return written, err
+}
+
+// A rankedFile is granted its space a little ahead of its writes. If a write fails all the same, so has the file.
+type rankedFile struct {
+	vfs.File
+	space         *Space
+	rank          Rank
+	size, granted int64
+}
+
+func (f *rankedFile) Write(p []byte) (int, error) {
+	if lacking := f.size + int64(len(p)) - f.granted; lacking > 0 {
+		if err := f.grant(max(lacking, blockBytes, min(f.size/8, maxGrantBytes))); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.File.Write(p)
+	f.size += int64(n)
+	return n, noSpace(err)
+}
+
+func (f *rankedFile) grant(bytes int64) error {
+	usage := f.space.look()
+	if usage.Spare(f.rank) < bytes {
+		if usage = f.space.Measure(); usage.Spare(f.rank) < bytes {
+			return ErrNoSpace
+		}
+	}
+	if usage.Low() {
+		// Any other error means that the file system can't allocate ahead, or will come again with the write.
+		err := f.space.Write(bytes, func() error { return f.File.Preallocate(f.granted, bytes) })
+		if errors.Is(err, ErrNoSpace) {
+			return err
+		}
+	}
+	f.granted += bytes
+	return nil
+}
+
+func (f *rankedFile) Sync() error     { return noSpace(f.File.Sync()) }
+func (f *rankedFile) SyncData() error { return noSpace(f.File.SyncData()) }
+func (f *rankedFile) Close() error    { return noSpace(f.File.Close()) }
+
+func (f *rankedFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, noSpace(err)
+}

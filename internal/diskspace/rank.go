@@ -1,0 +1,77 @@
+// Package diskspace decides who may take the last of a replica's disk.
+//
+// A replica sets part of its disk aside, as files that hold nothing: the reserve. No other program can take
+// that space, and the replica gives it up only for a write that would otherwise fail. Every writer has a
+// [Rank], which says how much of the available space, the reserve included, it must leave for the ranks above it.
+// A writer that is refused waits or gives up, and nothing is damaged. So as a disk fills, its group does less
+// and less, and what it does last is what gets the space back: it commits entries and writes checkpoints, which
+// is all that deleting or moving a service needs.
+//
+// Files are held to their ranks by a [Space], as they are written. Services are held to theirs by the state
+// machine, which must decide the same on all replicas, and so goes by a figure from the log.
+// journal/full-disks.md has the reasons.
+package diskspace
+
+// A Rank is the space that a kind of writer must leave available, in sixteenths of the reserve.
+type Rank int64
+
+// The ranks, from the first to be refused to the last.
+const (
+	// Growth is a call or a timer that makes a service larger, and a move that would bring one in.
+	Growth Rank = 32
+	// KeptLog is the log behind the checkpoint, which spares a lagging replica a copy of the whole state.
+	KeptLog Rank = 24
+	// Write is any other change that doesn't make a service smaller, since an overwritten value stays on the disk
+	// until it is compacted; and a call to a service, whose outcome may bring such a change.
+	Write Rank = 16
+	// Copy is the tables of a service that is moving in. They never touch the reserve.
+	Copy Rank = 16
+	// CatchUp is the tables of a peer's state, which must fit wherever the peer still answers reads.
+	CatchUp Rank = 8
+	// LargeReply is a large reply to a client, which is saved in case the call is sent again.
+	LargeReply Rank = 8
+	// LogBacklog is more log than one checkpoint should have to cover. Entries then wait for the checkpoint.
+	LogBacklog Rank = 8
+	// Compaction is a compaction's output. It may go deep into the reserve, as it frees at least as much when it ends.
+	Compaction Rank = 4
+	// ClientCall is any call from a client. Even a read leaves a record, so that it never runs twice.
+	ClientCall Rank = 4
+	// Checkpoint is a checkpoint's tables, after which the log can be cut and a dropped service freed.
+	Checkpoint Rank = 1
+	// Essential is the log and the store's manifest. They are never refused, since a failed write stops the replica.
+	Essential Rank = 0
+)
+
+// A Usage is the state of one disk, in bytes.
+type Usage struct {
+	Available int64 // free, or held in the reserve
+	Reserve   int64 // the reserve's full size
+	// Compaction is what the store's next compaction may need, where that is known.
+	Compaction int64
+}
+
+// Spare returns how much a rank may still take. It is negative if that is less than nothing.
+func (u Usage) Spare(r Rank) int64 {
+	spare := u.Available - u.share(r)
+	if r >= Write {
+		// These ranks also leave whatever the next compaction needs beyond its part of the reserve. Otherwise they
+		// could fill the disk with tables that there is never space to compact.
+		spare -= max(0, u.Compaction-u.share(Write-Compaction))
+	}
+	return spare
+}
+
+func (u Usage) share(r Rank) int64 { return u.Reserve / 16 * int64(r) }
+
+// Allows reports whether a rank may take more.
+func (u Usage) Allows(r Rank) bool { return u.Spare(r) >= 0 }
+
+// Low reports whether the first rank is within one reserve of being refused. A disk that is low is watched
+// closely, and whatever can be freed is freed at once.
+func (u Usage) Low() bool { return u.Spare(Growth) < u.Reserve }
+
+// Batch returns how much log, and how many waiting calls, may gather for one checkpoint on a full disk.
+func (u Usage) Batch() int64 { return u.Reserve / 8 }
+
+// Table returns the largest size for the store's tables, at which a compaction of a dozen fits in the reserve.
+func (u Usage) Table() int64 { return u.Reserve / 16 }

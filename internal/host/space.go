@@ -1,0 +1,90 @@
+package host
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/grid/control"
+	"meridian/internal/store"
+	"meridian/internal/wire"
+)
+
+// A diskCredit is the group's view of its replicas' disks, by which it holds services to their ranks (see package
+// diskspace). The leader logs a limit on the total of all writes, and each write is charged as it is made. So
+// no burst of writes can outrun the news that the disks are full.
+type diskCredit struct {
+	written    int64 // the total that services have added to the store, never less what they have removed
+	limit      int64 // the total at which a majority's disks would be full
+	reserve    int64
+	compaction int64
+}
+
+// unlimitedCredit holds until a leader has measured the disks.
+var unlimitedCredit = diskCredit{limit: math.MaxInt64}
+
+func (c diskCredit) usage() diskspace.Usage {
+	return diskspace.Usage{Available: c.limit - c.written, Reserve: c.reserve, Compaction: c.compaction}
+}
+
+func (c diskCredit) append(b []byte) []byte {
+	return wire.Int(wire.Int(wire.Int(wire.Int(b, c.written), c.limit), c.reserve), c.compaction)
+}
+
+func readDiskCredit(r *wire.Reader) diskCredit {
+	return diskCredit{r.Int(), r.Int(), r.Int(), r.Int()}
+}
+
+// Written returns the total against which a replica states its control.DiskCredit.
+func (h *Host) Written() int64 { return h.disk.written }
+
+// diskAllows reports whether the disks have space for a rank, after what this crew has written in its round.
+func (w *crew) diskAllows(rank diskspace.Rank) bool {
+	return w.host.disk.usage().Spare(rank) >= w.written
+}
+
+// wroteEnough ends a crew's round, so that the crews together can't spend the same credit many times.
+func (w *crew) wroteEnough() bool {
+	batch := w.host.disk.usage().Batch()
+	return batch > 0 && w.written > batch/store.Parts
+}
+
+// onDiskCredit takes a new limit.
+func (h *Host) onDiskCredit(credit *control.DiskCredit) {
+	before := h.disk.usage()
+	h.disk = diskCredit{h.disk.written, credit.Limit, credit.Reserve, credit.Compaction}
+	usage := h.disk.usage()
+	if usage.Allows(diskspace.Write) && !before.Allows(diskspace.Write) {
+		// Outcomes were parked for lack of space. Whatever waits for something else is parked again.
+		for _, id := range slices.Sorted(maps.Keys(h.parked)) {
+			h.unpark(id)
+		}
+	}
+	if usage.Allows(diskspace.Growth) {
+		return
+	}
+	for _, move := range inOrder(h.arrivals) {
+		if h.arrivals[move].stage < verifying {
+			h.env.Note("destination filled up")
+			h.giveUp(move, fmt.Sprintf("the disks of group %v have filled up during the copy", h.env.Group))
+		}
+	}
+}
+
+// diskTrouble says what the group no longer does for lack of space, if anything, and what to do about it.
+func (h *Host) diskTrouble() string {
+	refused := "no service may grow"
+	switch usage := h.disk.usage(); {
+	case usage.Allows(diskspace.Growth):
+		return ""
+	case diskspace.Usage{Available: usage.Available, Reserve: usage.Reserve}.Allows(diskspace.Growth):
+		return "its disks are nearly full, so writes may be rejected until its compactions have caught up"
+	case !usage.Allows(diskspace.ClientCall):
+		refused = "all calls from clients are refused"
+	case !usage.Allows(diskspace.Write):
+		refused = "services may only read and delete"
+	}
+	return "its disks are full, so " + refused + ": delete or move some of its services, or add disk space"
+}

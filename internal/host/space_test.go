@@ -1,0 +1,119 @@
+package host
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
+	"meridian/internal/wire"
+)
+
+const testReserve = 64 << 20
+
+// credit returns one that leaves a rank so many bytes to spare.
+func (g *bench) credit(rank diskspace.Rank, spare int64) diskCredit {
+	written := g.host.disk.written
+	return diskCredit{written, written + spare - diskspace.Usage{Reserve: testReserve}.Spare(rank), testReserve, 0}
+}
+
+// grant gives the host such a credit, as a fact would.
+func (g *bench) grant(rank diskspace.Rank, spare int64) {
+	g.host.onDiskCredit(&control.DiskCredit{Limit: g.credit(rank, spare).limit, Reserve: testReserve})
+}
+
+func (g *bench) settle() {
+	for range 1000 {
+		g.wait(time.Millisecond)
+	}
+}
+
+func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
+	const calls, spare = 100, 8 << 20
+	g := newBench(t)
+	value := make([]byte, 1<<20)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindOutcome {
+			return h.Put(m.Context, value)
+		}
+		for i := 0; i < calls && string(m.Method) == "ask"; i++ {
+			if err := h.Call([]byte(m.Self), []byte("nothing"), nil, []byte("store"), fmt.Append(nil, i)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	g.grant(diskspace.Write, spare)
+	g.expect(g.client(1, g.now, "ask"), "1 replied")
+	g.settle()
+	if stored := g.host.rows[a].service.data.Bytes; stored > spare+2*int64(len(value)) {
+		t.Fatalf("with %d bytes to spare, outcomes have stored %d", spare, stored)
+	}
+	g.expect(g.client(2, g.now, "read"), "2 replied")
+
+	g.restart()
+	g.grant(diskspace.Write, 2*calls<<20)
+	g.settle()
+	s := g.host.rows[a].service
+	g.expect(fmt.Sprint(s.data.Keys, s.pending.len(), s.callees.len(), g.host.rows[a].owed, g.host.parkedBytes), "100 0 0 {0 0} 0")
+}
+
+func TestDeferredRepliesDoNotFillADisk(t *testing.T) {
+	const calls, spare = 100, 8 << 20
+	g := newBench(t)
+	reply := make([]byte, grid.MaxBodyBytes)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindTimer {
+			r := wire.Read(m.Body)
+			return h.ReplyTo(r.Uint(), reply)
+		}
+		ticket, _ := h.Defer()
+		return h.SetTimer(wire.Uint(nil, ticket), m.Now+1e9, []byte("reply"), wire.Uint(nil, ticket))
+	}
+	for n := range uint64(calls) {
+		g.client(n+1, g.now, "defer")
+	}
+	g.grant(diskspace.LargeReply, spare)
+	g.wait(time.Second)
+	g.settle()
+	if saved := g.host.rows[a].service.savedBytes; saved > spare+2*grid.MaxBodyBytes {
+		t.Fatalf("with %d bytes to spare, %d bytes of outcomes were saved", spare, saved)
+	}
+	g.grant(diskspace.Growth, 2*calls<<20)
+	g.wait(time.Second)
+	g.settle()
+	g.expect(len(g.answers), fmt.Sprint(calls))
+}
+
+func TestAsADiskFillsAServiceMayDoLessAndLess(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		switch string(m.Method) {
+		case "grow":
+			return h.Put(m.Body, nil)
+		case "overwrite":
+			return h.Put([]byte("1"), nil)
+		case "delete":
+			return h.Delete([]byte("1"))
+		case "large":
+			return h.Reply(make([]byte, grid.MaxBodyBytes))
+		}
+		return nil
+	}
+	g.expect(g.client(1, g.now, "grow"), "1 replied")
+	g.grant(diskspace.Growth, -1)
+	g.expect(g.client(2, g.now, "grow"), "2 rejected "+errDiskFull.Error())
+	g.expect(g.client(3, g.now, "overwrite"), "3 replied")
+	g.grant(diskspace.Write, -1)
+	g.expect(g.client(4, g.now, "overwrite"), "4 rejected "+errReadOnly.Error())
+	g.grant(diskspace.LargeReply, -1)
+	g.expect(g.client(5, g.now, "large"), "5 rejected "+errLargeReply.Error())
+	g.expect(g.client(6, g.now, "read"), "6 replied")
+	g.expect(g.client(7, g.now, "delete"), "7 replied")
+	g.grant(diskspace.ClientCall, -1)
+	g.expect(g.client(8, g.now, "read"), "8 busy")
+	g.expect(g.client(7, g.now, "delete"), "7 replied")
+}

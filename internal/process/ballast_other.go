@@ -1,0 +1,10 @@
+//go:build !linux
+
+package process
+
+import (
+	"errors"
+	"os"
+)
+
+func fallocate(*os.File, int64, int64) error { return errors.ErrUnsupported }

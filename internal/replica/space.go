@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"math"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// What a replica does about its disk's space. Package diskspace has the ranks.
+//
+// Each replica works out a credit: the total of the services' writes at which its disk would be full. The leader
+// logs the credit of a majority, and the state machine holds the services to it. A minority that has less
+// falls behind and waits, without stopping and without holding up its group.
+
+// diskState belongs to the control lane.
+type diskState struct {
+	measuring bool
+	credit    *control.DiskCredit // nil while there is no state machine
+	reported  *control.DiskCredit // the last that the leader was told
+	starved   bool                // a checkpoint is waiting for space
+}
+
+// measureDisk renews the credit. It counts the writes first and the space second, so that a checkpoint which
+// lands in between is counted twice rather than not at all.
+func (r *Replica) measureDisk() {
+	if r.disk.measuring {
+		return
+	}
+	r.disk.measuring = true
+	a := r.applier
+	a.lane.Do(func() {
+		written, unsaved, known := a.countWrites()
+		starved := a.starved
+		r.chore.Do(func() {
+			r.space.ExpectCompaction(r.store.NextCompaction())
+			usage := r.space.Measure()
+			r.store.RetryCompactions()
+			var credit *control.DiskCredit
+			if available := usage.Available + r.store.Borrowed() - unsaved; known {
+				credit = &control.DiskCredit{Limit: written + available, Available: available, Reserve: usage.Reserve, Compaction: usage.Compaction}
+			}
+			r.control.Do(func() {
+				r.disk.measuring, r.disk.credit, r.disk.starved = false, credit, starved
+				r.onDiskMeasured(usage)
+			})
+		})
+	})
+}
+
+// countWrites returns the total of the services' writes, and how much has yet to reach the disk. If space is
+// low, it also frees what it can.
+func (a *applier) countWrites() (written, unsaved int64, known bool) {
+	if a.machine == nil {
+		return 0, 0, false
+	}
+	if a.r.space.Usage().Low() {
+		if a.r.store.ReleaseTables(); a.r.store.Dropping() {
+			a.needed = max(a.needed, a.machine.Index())
+			a.maybeCheckpoint()
+		}
+	}
+	if a.host != nil {
+		written = a.host.Written()
+	}
+	return written, int64(a.r.store.Dirty()) + a.writingBytes, true
+}
+
+func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
+	r.truncateLog()
+	if usage.Low() {
+		r.log.KeepSpareBytes(usage.Batch() / 2)
+	} else {
+		r.log.KeepSpareBytes(math.MaxInt64)
+	}
+	if !usage.Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
+		r.applier.needCheckpoint(r.state.checkpoint + 1)
+	}
+	if differs(r.disk.credit, r.disk.reported) {
+		r.stand()
+	}
+	r.settle()
+}
+
+// differs reports whether a credit is worth passing on. The nearer the disk is to refusing anything, the
+// smaller the change that is.
+func differs(credit, old *control.DiskCredit) bool {
+	if credit == nil || old == nil {
+		return credit != nil
+	}
+	usage := usageOf(credit)
+	grain := max(usage.Spare(diskspace.Growth)/8, usage.Batch()/4)
+	full, grown := credit.Limit-old.Limit, growthLimit(credit)-growthLimit(old)
+	return max(full, -full, grown, -grown) > grain
+}
+
+func usageOf(c *control.DiskCredit) diskspace.Usage {
+	return diskspace.Usage{Available: c.Available, Reserve: c.Reserve, Compaction: c.Compaction}
+}
+
+// growthLimit returns the total of the services' writes at which they may no longer grow.
+func growthLimit(c *control.DiskCredit) int64 {
+	return c.Limit - c.Available + usageOf(c).Spare(diskspace.Growth)
+}
+
+// logBacklog returns the size of the entries that are committed and in no checkpoint.
+func (r *Replica) logBacklog() int64 {
+	return r.log.Bytes(r.state.checkpoint) - r.log.Bytes(r.node.Commit())
+}
+
+// logFull reports whether new entries must wait for a checkpoint, which needs the space that they would take.
+// Entries that aren't committed don't count as a backlog: it may take a further entry to commit them. The space that
+// even a checkpoint must leave is for the entries that were already on their way, and for votes.
+func (r *Replica) logFull() bool {
+	usage := r.space.Usage()
+	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.logBacklog() > usage.Batch()
+}
+
+// keptLogBytes returns how long the log may be for the sake of replicas that lag.
+func (r *Replica) keptLogBytes() int64 {
+	usage := r.space.Usage()
+	base, _ := r.log.Base()
+	return min(r.cfg.KeepLogBytes, max(r.log.Bytes(base)+usage.Spare(diskspace.KeptLog), usage.Batch()))
+}
+
+// diskWait says what an operator should know of this replica's disk, if anything.
+func (r *Replica) diskWait() string {
+	const advice = "free or add space on its machine, or replace it"
+	switch usage := r.space.Usage(); {
+	case r.disk.starved || !usage.Allows(diskspace.Checkpoint) || r.state.restoring && usage.Spare(diskspace.CatchUp) < usage.Batch():
+		return "disk space, without which it can't keep up: " + advice
+	case r.disk.credit != nil && !usageOf(r.disk.credit).Allows(diskspace.Growth):
+		return "disk space, of which it has too little for services to grow: " + advice
+	}
+	return ""
+}
+
+// reviewCredit logs the highest credit that a majority of the replicas give. Only live ones count, since it
+// takes a majority of those to commit.
+func (f *facts) reviewCredit() {
+	const none = math.MinInt64
+	limitOf := func(i int, s *control.Standing) int64 {
+		if s.GetDisk() == nil || !f.r.node.Live(i) {
+			return none
+		}
+		return growthLimit(s.Disk)
+	}
+	limit, ok := ofMajority(f, limitOf)
+	if !ok || limit == none {
+		return
+	}
+	for i, s := range f.standings {
+		if limitOf(i, s) != limit {
+			continue
+		}
+		if f.available = s.Disk.Available; differs(s.Disk, f.credit) && f.r.cfg.Self.Group != grid.Registry {
+			f.credit, f.note().Disk = s.Disk, s.Disk
+		}
+		return
+	}
+}
+
+// short reports whether a replica's disk is so much fuller than a majority's that it will soon fall behind.
+func (f *facts) short(index int) bool {
+	own := f.standings[index].GetDisk()
+	return own != nil && !usageOf(own).Allows(diskspace.LogBacklog) && f.available > 2*max(own.Available, own.Reserve/16)
+}

@@ -1,0 +1,191 @@
+package store
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/diskspace"
+)
+
+// ErrNoSpace reports a checkpoint or an intake for which the disk has no room now. The store is unharmed.
+var ErrNoSpace = diskspace.ErrNoSpace
+
+// categoryCompaction is Pebble's name for a compaction's output.
+const categoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
+
+// useSpace holds the store's files to their ranks.
+func (s *Store) useSpace(o Options) {
+	s.pebbleFS, s.space = s.fs, o.Space
+	s.compactions.woken.L = &s.compactions.mu
+	if s.space == nil {
+		return
+	}
+	if s.fs = s.space.FS(s.rankOf); !o.UnrankedCompactions {
+		s.pebbleFS, s.compactions.space = s.fs, s.space
+	}
+}
+
+func (s *Store) rankOf(category vfs.DiskWriteCategory) diskspace.Rank {
+	_, restoring := s.Restoring()
+	switch {
+	case category == CategoryCheckpoint:
+		return diskspace.Checkpoint
+	case category == categoryCompaction:
+		return diskspace.Compaction
+	case category == CategoryIntake && restoring:
+		return diskspace.CatchUp
+	case category == CategoryIntake:
+		return diskspace.Copy
+	}
+	return diskspace.Essential
+}
+
+// Dropping reports whether a space has been dropped since the last cut, so that a checkpoint would free it.
+func (s *Store) Dropping() bool { return len(s.drops) > 0 }
+
+// ReleaseTables lets Pebble delete the tables that compactions have replaced, which the machine lane's
+// iterators would otherwise hold until the next checkpoint. It is for the machine lane, between two entries.
+func (s *Store) ReleaseTables() {
+	for _, in := range s.parts {
+		in.closeIterators()
+	}
+}
+
+// RetryCompactions has a compaction that is waiting for disk space look again. Any lane may call it.
+func (s *Store) RetryCompactions() { s.compactions.wake(false) }
+
+// Borrowed returns the disk space that the running compaction has taken, and will give back when it ends.
+// Any lane may ask.
+func (s *Store) Borrowed() int64 {
+	s.compactions.mu.Lock()
+	defer s.compactions.mu.Unlock()
+	return s.compactions.borrowed
+}
+
+// tableBytes returns the size of the tables that compactions write. The sizes of all levels follow from it.
+func (s *Store) tableBytes() int64 {
+	if space := s.compactions.space; space != nil {
+		return min(maxTableBytes, space.Usage().Table())
+	}
+	return maxTableBytes
+}
+
+// NextCompaction returns the disk space that compacting the newest tables may take: their own size, and that of
+// the level which they are merged into. It grows while compactions are behind. Background lanes may ask.
+func (s *Store) NextCompaction() int64 {
+	if s.compactions.space == nil || s.enter() != nil {
+		return 0
+	}
+	defer s.leave()
+	levels := s.db.Metrics().Levels
+	base := 2 * s.tableBytes() // the last level is the base only while it is about that small
+	for _, level := range levels[1 : len(levels)-1] {
+		if level.TablesSize > 0 {
+			base = level.TablesSize
+			break
+		}
+	}
+	return levels[0].TablesSize + base
+}
+
+// A compactionGate keeps a full disk from failing the store through a compaction.
+//
+// A compaction that is refused space is cancelled, which deletes its output. Pebble starts another at once, and
+// that one waits here until there is clearly more space than was too little, or until some of the store has been
+// dropped. It must not keep old tables on the disk meanwhile, so it too is cancelled whenever it is woken.
+type compactionGate struct {
+	space *diskspace.Space // nil if compactions have no rank
+
+	mu       sync.Mutex
+	woken    sync.Cond
+	borrowed int64 // written by the running compaction
+	needed   int64 // spare space that the next one waits for, or 0
+	closed   bool
+}
+
+// enter is called before each of a compaction's tables is created.
+func (g *compactionGate) enter() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.needed == 0 || g.space.Usage().Spare(diskspace.Compaction) >= g.needed {
+		g.needed = 0
+		return nil
+	}
+	if !g.closed {
+		g.woken.Wait()
+	}
+	return pebble.ErrCancelledCompaction
+}
+
+// wake ends the wait. With anew, the next compaction is tried whatever the space.
+func (g *compactionGate) wake(anew bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if anew {
+		g.needed = 0
+	}
+	g.woken.Broadcast()
+}
+
+func (g *compactionGate) close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closed = true
+	g.woken.Broadcast()
+}
+
+// wrote counts a compaction's write, and turns a lack of space into the compaction's cancellation.
+func (g *compactionGate) wrote(bytes int, err error) error {
+	if g.space == nil {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.borrowed += int64(bytes); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	g.needed = g.borrowed + g.borrowed/4 + g.space.Usage().Table()/4
+	return pebble.ErrCancelledCompaction
+}
+
+func (g *compactionGate) ended(info pebble.CompactionInfo) {
+	if info.Reason != "delete-only" { // those write nothing, and run beside the others
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.borrowed = 0
+	}
+}
+
+// create makes one of a compaction's tables.
+func (g *compactionGate) create(fs vfs.FS, name string) (vfs.File, error) {
+	if err := g.enter(); err != nil {
+		return nil, err
+	}
+	file, err := fs.Create(name, categoryCompaction)
+	if err != nil {
+		return nil, g.wrote(0, err)
+	}
+	return compactionFile{file, g}, nil
+}
+
+type compactionFile struct {
+	vfs.File
+	gate *compactionGate
+}
+
+func (f compactionFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.gate.wrote(n, err)
+}
+
+func (f compactionFile) Sync() error     { return f.gate.wrote(0, f.File.Sync()) }
+func (f compactionFile) SyncData() error { return f.gate.wrote(0, f.File.SyncData()) }
+func (f compactionFile) Close() error    { return f.gate.wrote(0, f.File.Close()) }
+
+func (f compactionFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, f.gate.wrote(0, err)
+}
