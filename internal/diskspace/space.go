@@ -40,7 +40,9 @@ type Space struct {
 	ballast    Ballast
 	maxReserve int64
 
-	mu         sync.Mutex // held while the ballast is changed, and until the write that it made way for is done
+	mu      sync.Mutex // held while the ballast is changed, and until the write that it made way for is done
+	reserve int64
+
 	last       atomic.Pointer[measurement]
 	compaction atomic.Int64
 }
@@ -57,6 +59,7 @@ func New(fs vfs.FS, dir string, maxReserve int64, ballast Ballast) *Space {
 	if ballast == nil {
 		s.ballast = noBallast{}
 	}
+	s.reserve = s.ballast.Size()
 	s.Measure()
 	return s
 }
@@ -107,7 +110,9 @@ func (s *Space) measure() *measurement {
 	m := &measurement{Usage{Available: unbounded, Reserve: s.maxReserve}, unbounded}
 	if disk, err := s.fs.GetDiskUsage(s.dir); err == nil {
 		m.free = int64(min(disk.AvailBytes, unbounded))
-		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: int64(min(disk.TotalBytes/reserveShare, uint64(s.maxReserve)))}
+		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
+		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare)), s.maxReserve)
+		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}
 	}
 	m.Compaction = s.compaction.Load()
 	s.last.Store(m)

@@ -74,7 +74,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	case c.Number <= known.dropped:
 		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
-		w.answerAgain(s, id, c.Gateway)
+		w.answerAgain(s, id, c.Gateway, message)
 	case c.FirstSent <= s.forgotten:
 		w.env.Note("expired resend")
 		w.refuse(message, grid.Expired)
@@ -139,9 +139,13 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 }
 
 // answerAgain answers a resend. If the reply is still to come, it will go to the resend's gateway.
-func (w *crew) answerAgain(s *service, id clientCallID, gateway uint16) {
+func (w *crew) answerAgain(s *service, id clientCallID, gateway uint16, message []byte) {
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
+	if o.status == grid.Expired {
+		w.refuse(message, grid.Expired)
+		return
+	}
 	if o.status != deferred {
 		w.answer(s, gateway, id, o)
 		return
@@ -188,6 +192,17 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 	}
 }
 
+func (o outcome) encode() []byte {
+	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
+	return append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
+}
+
+// expired returns what is kept of an outcome whose body can't be: a resend learns only that it comes too late.
+func (o outcome) expired() outcome {
+	o.status, o.body = grid.Expired, nil
+	return o
+}
+
 func readOutcome(value []byte) outcome {
 	r := wire.Read(value)
 	return outcome{grid.Status(r.Uint()), grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, grid.Time(r.Uint()), r.Rest()}
@@ -204,8 +219,7 @@ func (s *service) savedOutcome(id clientCallID) []byte {
 
 // saveOutcome needs the call to have none.
 func (s *service) saveOutcome(id clientCallID, o outcome) {
-	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
-	value = append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
+	value := o.encode()
 	s.savedBytes += int64(len(value))
 	s.crew.written += int64(len(value))
 	if s.crew.limits.HeldOutcomeBytes.Exceeded(len(value)) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
@@ -207,8 +208,20 @@ func (h *Host) bury(s *service) {
 	s.crew.expireTickets(s, grid.Never)
 	s.timers, s.timerOrder = records[timerName, timer]{}, timerOrder{}
 
+	// The outcomes are written again, by the checkpoint that frees the service. That must fit on a full disk, so
+	// there the large ones expire now.
 	var outcomes []byte
+	fit := h.disk.usage().Spare(diskspace.LargeReply) >= s.savedBytes
 	h.env.Store.Scan(s.space, []byte{tagOutcome}, []byte{tagOutcome + 1}, func(key, value []byte) bool {
+		// Whether a small one is in the store yet differs between replicas, so nothing may depend on that.
+		if len(value) > h.limits.HeldOutcomeBytes.Get() {
+			if !fit {
+				s.savedBytes -= int64(len(value))
+				value = readOutcome(value).expired().encode()
+				s.savedBytes += int64(len(value))
+			}
+			s.crew.written += int64(len(value))
+		}
 		outcomes = wire.Bytes(wire.Bytes(outcomes, key), value)
 		return true
 	})

@@ -117,3 +117,17 @@ func TestAsADiskFillsAServiceMayDoLessAndLess(t *testing.T) {
 	g.expect(g.client(8, g.now, "read"), "8 busy")
 	g.expect(g.client(7, g.now, "delete"), "7 replied")
 }
+
+func TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "set")
+	g.client(2, g.now, "large")
+	g.restart()
+	g.grant(diskspace.LargeReply, 0)
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
+	if dirty := g.store.Dirty(); dirty > grid.MaxBodyBytes/2 {
+		t.Fatalf("the checkpoint that frees the service must write %d bytes", dirty)
+	}
+	g.expect(g.client(1, g.now, "set"), "1 replied")
+	g.expect(g.client(2, g.now, "large"), "2 expired")
+}

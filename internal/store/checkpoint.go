@@ -81,7 +81,7 @@ func (c *Checkpoint) Write() error {
 	} else if err != nil {
 		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
 	}
-	s.compactions.wake(len(c.drops) > 0)
+	s.compactions.retry(len(c.drops) > 0)
 	c.written = true
 	return nil
 }

@@ -13,9 +13,8 @@ import (
 // so the disk stays as a crash at that moment would have left it. Pebble gets the same safety by
 // ending the process; with the fuse it can be made to carry on until it is closed.
 //
-// Pebble can't survive an error in the middle of a change to its manifest. Nor one late in Open, which then
-// leaves compactions running on a closed database. So the fuse hides all failures to write, except of tables.
-// Nothing can be built on the lie, as nothing more reaches the disk, and the store checks
+// Pebble can't survive an error in the middle of a change to its manifest, so the fuse hides
+// those. Nothing can be built on the lie, as nothing more reaches the disk, and the store checks
 // the fuse before it reports any write as done.
 type fuse struct {
 	vfs.FS
@@ -47,7 +46,7 @@ func (f fuse) wrap(file vfs.File, err error) (vfs.File, error) {
 func (f fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	base := f.PathBase(name)
 	marker := strings.HasPrefix(base, "marker.")
-	if strings.HasSuffix(base, ".sst") {
+	if !marker && !strings.HasPrefix(base, "MANIFEST") {
 		return f.create(name, category)
 	}
 	// Pebble creates a manifest and a marker that names it, deletes the old marker, and only then
@@ -112,8 +111,7 @@ func (f fuse) Remove(name string) error {
 }
 
 func (f fuse) Rename(from, to string) error {
-	_ = f.change(func() error { return f.FS.Rename(from, to) })
-	return nil
+	return f.change(func() error { return f.FS.Rename(from, to) })
 }
 
 func (f fuse) Unwrap() vfs.FS { return f.FS }
@@ -159,8 +157,6 @@ func (q quietFile) Sync() error {
 	_ = q.File.Sync()
 	return nil
 }
-
-func (q quietFile) SyncData() error { return q.Sync() }
 
 func (q quietFile) Close() error {
 	_ = q.File.Close()

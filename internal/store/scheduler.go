@@ -10,7 +10,8 @@ import (
 // Otherwise pebble.Open starts any compaction that is due and waits for it, and compactions are paced to take
 // many seconds. It is a pebble.CompactionScheduler, and the grant for the compaction that is running.
 type scheduler struct {
-	db pebble.DBForCompaction
+	gate *compactionGate
+	db   pebble.DBForCompaction
 
 	// Pebble calls TrySchedule with its own lock held, so mu is never held during a call to db.
 	mu       sync.Mutex
@@ -42,6 +43,9 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 
 // Done gives up the slot: after each compaction, and once when the store has opened.
 func (s *scheduler) Done() {
+	if s.gate.keep(s.Done) {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for again := true; again && !s.closed; again = s.refused {

@@ -18,13 +18,11 @@ const categoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
 
 // useSpace holds the store's files to their ranks.
 func (s *Store) useSpace(o Options) {
-	s.pebbleFS, s.space = s.fs, o.Space
-	s.compactions.woken.L = &s.compactions.mu
-	if s.space == nil {
+	if s.pebbleFS = s.fs; o.Space == nil {
 		return
 	}
-	if s.fs = s.space.FS(s.rankOf); !o.UnrankedCompactions {
-		s.pebbleFS, s.compactions.space = s.fs, s.space
+	if s.fs = o.Space.FS(s.rankOf); !o.UnrankedCompactions {
+		s.pebbleFS, s.compactions.space = s.fs, o.Space
 	}
 }
 
@@ -54,8 +52,9 @@ func (s *Store) ReleaseTables() {
 	}
 }
 
-// RetryCompactions has a compaction that is waiting for disk space look again. Any lane may call it.
-func (s *Store) RetryCompactions() { s.compactions.wake(false) }
+// RetryCompactions lets a compaction that is waiting for disk space go on, if there is enough by now.
+// Any lane may call it.
+func (s *Store) RetryCompactions() { s.compactions.retry(false) }
 
 // Borrowed returns the disk space that the running compaction has taken, and will give back when it ends.
 // Any lane may ask.
@@ -93,48 +92,38 @@ func (s *Store) NextCompaction() int64 {
 
 // A compactionGate keeps a full disk from failing the store through a compaction.
 //
-// A compaction that is refused space is cancelled, which deletes its output. Pebble starts another at once, and
-// that one waits here until there is clearly more space than was too little, or until some of the store has been
-// dropped. It must not keep old tables on the disk meanwhile, so it too is cancelled whenever it is woken.
+// A compaction that is refused space is cancelled, which deletes its output. The gate then keeps the scheduler's one
+// slot, until there is clearly more space than was too little, or until some of the store has been dropped.
 type compactionGate struct {
 	space *diskspace.Space // nil if compactions have no rank
 
 	mu       sync.Mutex
-	woken    sync.Cond
-	borrowed int64 // written by the running compaction
-	needed   int64 // spare space that the next one waits for, or 0
-	closed   bool
+	borrowed int64  // written by the running compaction
+	needed   int64  // spare space that the next one waits for, or 0
+	release  func() // gives up the slot, while the gate keeps it
 }
 
-// enter is called before each of a compaction's tables is created.
-func (g *compactionGate) enter() error {
+// keep reports whether the next compaction must wait. If so, release is called when it no longer must.
+func (g *compactionGate) keep(release func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.needed == 0 || g.space.Usage().Spare(diskspace.Compaction) >= g.needed {
-		g.needed = 0
-		return nil
+	if g.borrowed = 0; g.needed > 0 {
+		g.release = release
 	}
-	if !g.closed {
-		g.woken.Wait()
-	}
-	return pebble.ErrCancelledCompaction
+	return g.needed > 0
 }
 
-// wake ends the wait. With anew, the next compaction is tried whatever the space.
-func (g *compactionGate) wake(anew bool) {
+// retry lets compactions go on if there is space for them, or with anew in any case.
+func (g *compactionGate) retry(anew bool) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if anew {
-		g.needed = 0
+	release := g.release
+	if release == nil || !anew && g.space.Usage().Spare(diskspace.Compaction) < g.needed {
+		g.mu.Unlock()
+		return
 	}
-	g.woken.Broadcast()
-}
-
-func (g *compactionGate) close() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.closed = true
-	g.woken.Broadcast()
+	g.needed, g.release = 0, nil
+	g.mu.Unlock()
+	release()
 }
 
 // wrote counts a compaction's write, and turns a lack of space into the compaction's cancellation.
@@ -151,19 +140,8 @@ func (g *compactionGate) wrote(bytes int, err error) error {
 	return pebble.ErrCancelledCompaction
 }
 
-func (g *compactionGate) ended(info pebble.CompactionInfo) {
-	if info.Reason != "delete-only" { // those write nothing, and run beside the others
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.borrowed = 0
-	}
-}
-
 // create makes one of a compaction's tables.
 func (g *compactionGate) create(fs vfs.FS, name string) (vfs.File, error) {
-	if err := g.enter(); err != nil {
-		return nil, err
-	}
 	file, err := fs.Create(name, categoryCompaction)
 	if err != nil {
 		return nil, g.wrote(0, err)

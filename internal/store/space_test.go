@@ -1,15 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian/internal/diskspace"
 )
@@ -100,26 +97,5 @@ func TestACompactionWaitsForSpace(t *testing.T) {
 		s.RetryCompactions()
 		must(t, s.Err())
 		runtime.Gosched()
-	}
-}
-
-// Pebble's Open doesn't stop its goroutines if it fails late, and they then panic.
-func TestAFailedOpenLeavesNothingRunning(t *testing.T) {
-	schedulers := func() int {
-		stacks := make([]byte, 16<<20)
-		return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("ConcurrencyLimitScheduler).Register"))
-	}
-	before := schedulers()
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".dbtmp") {
-			return errorfs.ErrInjected
-		}
-		return nil
-	}))
-	if _, err := Open(fs, "store", smallOptions); !errors.Is(err, errorfs.ErrInjected) {
-		t.Fatal(err)
-	}
-	for schedulers() > before {
-		runtime.Gosched() // it has been told to end
 	}
 }

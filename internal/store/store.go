@@ -83,7 +83,6 @@ type Store struct {
 
 	fs           vfs.FS
 	pebbleFS     vfs.FS
-	space        *diskspace.Space
 	compactions  compactionGate
 	dir          string
 	lock         *pebble.Lock
@@ -145,7 +144,7 @@ func (s *Store) open(o Options) (err error) {
 	if err := s.prepareDir(); err != nil {
 		return err
 	}
-	options, compactions := s.pebbleOptions(o), new(scheduler)
+	options, compactions := s.pebbleOptions(o), &scheduler{gate: &s.compactions}
 	options.Experimental.CompactionScheduler = compactions
 	if s.db, err = openPebble(s.dir, options); err != nil {
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
@@ -312,7 +311,6 @@ func (s *Store) Close() (err error) {
 	s.forget()
 	s.machine = s.newMachine(0) // a stray call must not reach unmapped memory
 	if s.db != nil {
-		s.compactions.close()
 		err = s.db.Close()
 	}
 	if s.lock != nil {

@@ -113,7 +113,6 @@ func (s *Store) ingest(erase pebble.KeyRange, allowed func() error, tables ...*t
 		s.fail(s.db.Ingest(context.Background(), paths))
 	}
 	s.ingests.Add(1)
-	s.compactions.wake(false)
 	if err := s.Err(); err != nil {
 		return err
 	}

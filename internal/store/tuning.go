@@ -40,7 +40,6 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { s.fail(err) },
-			CompactionEnd:   s.compactions.ended,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
