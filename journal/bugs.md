@@ -50,3 +50,4 @@ because what a seed does changes with the code.
 | the same | After an outage of more than 10 s, a session's lowest number was at the back of the router's queue, and the session crawled for minutes. | The router keeps a session's calls in order. | `internal/router`: `TestACallThatIsSentAgainGoesBeforeHigherNumbers` |
 | the same | Opening the store waited for a compaction, which is paced to be slow. A restarted group was down for 10 s and more. | None starts until the store is open. | `internal/store`: `TestOpenDoesNotWaitForACompactionThatIsDue` |
 | a real Prometheus | A group whose replicas were all dead paged nobody, since the rules read only its own metrics. A stuck stream or a frozen service left its group `healthy`. | The gateways [judge health](health.md), and the rules read that. | `deploy`: `TestTheAlertsPageForRealFailuresAndNothingElse` |
+| real processes | Calls that were rejected for a nearly full disk still passed through the log, and compactions and copies heeded no limit. The disks filled, the store failed, and opening it again panicked. Outcomes and deferred replies could write without bound too. | A reserve, and a rank for every writer: see [full-disks](full-disks.md). | `internal/e2e/fulldisk`; `TestAGroupWithNoFreeByteGivesAServiceAway`; `internal/host`: `TestOutcomesWaitForDiskSpaceAndAreNotLost` |

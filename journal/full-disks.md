@@ -1,0 +1,65 @@
+# Full disks
+
+**The problem.** Writing 1 MiB a call until that was refused, and then retrying with 8 callers, killed a group. The only guard was a
+figure in the log: under 256 MiB free on a majority, no service might grow. On real processes with a tmpfs of 1 GiB for each of three
+replicas, the first call was rejected with 78 to 152 MiB free, and within a minute all three processes had died. They died too when
+another program filled their disks. And when only one disk was filled, and 341 MiB were written, the other two ran out as well.
+
+The figure covered one writer out of seven. The others were: the log, which rejected calls pass through too, and which is kept for
+256 MiB; its spare segments; checkpoints; compactions; a move's copy; and outcomes, saved or handled. Any of them that met ENOSPC failed
+the store. Opening it again needed space, and a Pebble whose `Open` has failed may leave a compaction running, which panics.
+
+All figures here are from a machine with a load of 90 to 160 on 32 cores, so the times say little.
+
+## Options
+
+| | |
+|---|---|
+| a higher threshold | Nothing bounds a compaction by it, and another program pays it no heed. Not tried |
+| a ballast file that an operator deletes, as CockroachDB has | The group is down until someone comes. Not tried |
+| stop applying entries when the disk is full | Reads and deletions are entries too. Right for a minority, and that is what a minority now does |
+| **a real reserve, and a rank for every writer** | chosen |
+
+## The design
+
+The reserve is 512 MiB of allocated files, or an eighth of a smaller disk. A write that fails with ENOSPC is given just its size from
+the reserve, and is repeated. [`diskspace/rank.go`](../internal/diskspace/rank.go) lists who must leave how much. The order follows from
+who frees what. A checkpoint frees the log and dropped services, so only writes that can't be repeated rank above it. A compaction gives back
+what it takes, so it may borrow three quarters of the reserve. A writer that is refused does no harm: a checkpoint is written again, a
+compaction is cancelled and waits, a copy waits while its move is aborted, and a follower drops entries, which the leader sends again.
+
+**Services are charged, not sampled.** One call could store 400 MiB through its outcomes between two measurements. So the state machine
+keeps a total of what services have written, and a replica reports the total at which its disk would be full. A report that is late is
+still right. An outcome whose handler fails for lack of space is parked with its call still unanswered, and runs again when there is space.
+
+**A majority decides,** of the live replicas. If the fullest replica decided, one machine's stray log file would make a group read-only.
+
+## What failed
+
+- **Ranks alone left the store stuck.** With disks of 512 MiB, growth stopped with 2 to 75 MiB free, and 256 MiB of overwrites never got
+  through. The newest tables had piled up, and their compaction needed more than was left, for ever. Now the tables' size follows the
+  reserve, and writers also leave what the next compaction needs. I first asked that only of growth. It then stopped with 140 MiB free, and
+  the overwrites took those and stuck just the same. With both held to it, they pass in 8 to 11 s.
+- **Paced compactions then cost a third of the disk.** On 8 GiB, growth stopped at 4,889 MiB with 2.4 GiB free, and stayed so for 81 s:
+  with no inflow, compactions run at 12 MiB/s. The pace is now lifted while space is low.
+- **I had ranked the log above everything.** But a log that takes the checkpoint's space can never be cut. It can't wait in its flush
+  either, since only a later flush frees its segments. So it is held back before that, where entries are accepted. A story then showed
+  that the bound on its backlog is not enough where checkpoints have used up the rest, so it also takes no entries below their rank.
+- **A program that takes every free byte, every 10 ms, drained the reserve,** though one that fills the disk once did not. Each file that
+  was removed was free for a moment before the reserve took it back. Files are now renamed into the reserve. It still fell from 64 MiB to
+  between 24 and 41 in four seconds. Space that was allocated past a file's end went uncounted, and the log gave up its spare segments and
+  made them again. With both mended it stays at 53 to 58.
+- **In that test a follower fell behind the short log,** erased its state to fetch a peer's, and lost the space to the other program. A
+  replica that is low on space now keeps what it erases until it has caught up.
+- **Deleting a service wrote its saved outcomes again,** up to 256 MiB, in the very checkpoint that was to free it. I found that by reading.
+  If they don't fit, the large ones now expire.
+
+## What is left
+
+- Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in
+  the end take it all. Below a sixteenth of the reserve a replica waits for its operator.
+- A compaction that is larger than the reserve can't run once another program has taken the rest. Reads leave records, which then pile up
+  until clients are refused. Deleting and moving still work.
+- On a file system that copies on write, allocated space is no promise. Only tmpfs and ext4 were tried.
+- The simulated disks charge only what the replica writes on its own lanes, so that seeds replay. Compactions are tested in `store`, and on
+  real processes.
