@@ -26,10 +26,7 @@ func (fs *rankedFS) Create(name string, category vfs.DiskWriteCategory) (file vf
 	if err != nil {
 		return nil, err
 	}
-	if rank := fs.rankOf(category); rank != Essential {
-		return &rankedFile{File: file, space: fs.space, rank: rank}, nil
-	}
-	return essentialFile{file, fs.space}, nil
+	return &rankedFile{File: file, space: fs.space, rank: fs.rankOf(category)}, nil
 }
 
 // A new name may make its folder longer.
@@ -52,22 +49,8 @@ func (fs *rankedFS) Remove(name string) (err error) {
 	return err
 }
 
-// An essentialFile draws on the reserve when a write fails. The file beneath it must not buffer.
-type essentialFile struct {
-	vfs.File
-	space *Space
-}
-
-func (f essentialFile) Write(p []byte) (written int, err error) {
-	err = f.space.Write(int64(len(p)), func() error {
-		n, err := f.File.Write(p[written:])
-		written += max(n, 0)
-		return err
-	})
-	return written, err
-}
-
-// A rankedFile is granted its space a little ahead of its writes. If a write fails all the same, so has the file.
+// A rankedFile is granted its space a little ahead of its writes. If a write fails all the same, because the disk has
+// filled up just now, so has the file: there may be a buffer beneath it. Only an essential one is tried again.
 type rankedFile struct {
 	vfs.File
 	space         *Space
@@ -75,20 +58,28 @@ type rankedFile struct {
 	size, granted int64
 }
 
-func (f *rankedFile) Write(p []byte) (int, error) {
+func (f *rankedFile) Write(p []byte) (written int, err error) {
 	if lacking := f.size + int64(len(p)) - f.granted; lacking > 0 {
 		if err := f.grant(max(lacking, blockBytes, min(f.size/8, maxGrantBytes))); err != nil {
 			return 0, err
 		}
 	}
-	n, err := f.File.Write(p)
-	f.size += int64(n)
-	return n, noSpace(err)
+	write := func() error {
+		n, err := f.File.Write(p[written:])
+		written, f.size = written+n, f.size+int64(n)
+		return err
+	}
+	if f.rank == Essential {
+		err = f.space.Write(int64(len(p)), write)
+	} else {
+		err = noSpace(write())
+	}
+	return written, err
 }
 
 func (f *rankedFile) grant(bytes int64) error {
 	usage := f.space.look()
-	if usage.Spare(f.rank) < bytes {
+	if f.rank != Essential && usage.Spare(f.rank) < bytes {
 		if usage = f.space.Measure(); usage.Spare(f.rank) < bytes {
 			return ErrNoSpace
 		}

@@ -45,6 +45,7 @@ type Space struct {
 
 	last       atomic.Pointer[measurement]
 	compaction atomic.Int64
+	holding    atomic.Bool
 }
 
 type measurement struct {
@@ -59,7 +60,9 @@ func New(fs vfs.FS, dir string, maxReserve int64, ballast Ballast) *Space {
 	if ballast == nil {
 		s.ballast = noBallast{}
 	}
-	s.reserve = s.ballast.Size()
+	if disk, err := fs.GetDiskUsage(dir); err == nil { // it may have shrunk since the ballast was made
+		s.reserve = min(s.ballast.Size(), int64(disk.TotalBytes/(reserveShare/2)))
+	}
 	s.Measure()
 	return s
 }
@@ -79,6 +82,10 @@ func (s *Space) FreeBytes() int64 { return s.last.Load().free }
 // ExpectCompaction sets Usage.Compaction, from the next measurement on.
 func (s *Space) ExpectCompaction(bytes int64) { s.compaction.Store(bytes) }
 
+// Hold says whether the space of all removed files is to be kept, even beyond the reserve. It is for a replica that
+// replaces its state, and will need that space again.
+func (s *Space) Hold(hold bool) { s.holding.Store(hold) }
+
 // Measure looks at the disk, after it has put whatever has become free back into the reserve.
 func (s *Space) Measure() Usage {
 	if fs, ok := s.fs.(Hurrier); ok && s.look().Low() {
@@ -95,7 +102,7 @@ func (s *Space) refill() bool {
 	defer s.mu.Unlock()
 	m, held := s.measure(), s.ballast.Size()
 	step := min(m.Reserve-held, m.free, refillBytes) &^ (blockBytes - 1)
-	return step != 0 && s.ballast.Resize(max(0, held+step)) == nil
+	return (step > 0 || step < 0 && !s.holding.Load()) && s.ballast.Resize(max(0, held+step)) == nil
 }
 
 func (s *Space) look() Usage {
@@ -143,7 +150,7 @@ func (s *Space) Write(bytes int64, write func() error) error {
 func (s *Space) adopt(path string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.ballast.Size() < s.Usage().Reserve-blockBytes && s.ballast.Adopt(path)
+	return (s.holding.Load() || s.ballast.Size() < s.Usage().Reserve-blockBytes) && s.ballast.Adopt(path)
 }
 
 // noSpace makes the system's error for a full disk an ErrNoSpace.

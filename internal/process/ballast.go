@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"meridian/internal/store"
 )
@@ -103,6 +104,10 @@ func (b *Ballast) Adopt(path string) bool {
 	size, alone := sizeIfAlone(path)
 	if !alone || size < minAdoptBytes || !slices.Contains(adoptable, filepath.Ext(path)) || os.Rename(path, b.path(number)) != nil {
 		return false
+	}
+	var stat syscall.Stat_t
+	if syscall.Stat(b.path(number), &stat) == nil && stat.Blocks*512 > size {
+		_ = os.Truncate(b.path(number), stat.Blocks*512) // or what was allocated past its end goes uncounted
 	}
 	b.add(number)
 	return true

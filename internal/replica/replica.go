@@ -337,6 +337,7 @@ func (r *Replica) restore(atLeast uint64, why string) {
 		atLeast = max(atLeast, r.node.Commit())
 	}
 	r.state = state{generation: r.state.generation + 1, restoring: true}
+	r.space.Hold(r.space.Usage().Low())
 	r.server.Confirm(0)
 	r.node.Distrust()
 	generation := r.state.generation
@@ -350,6 +351,7 @@ func (r *Replica) onProgress(p progress) {
 		return
 	}
 	if s.restoring {
+		r.space.Hold(false)
 		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
 	r.steady.observe(p.now)

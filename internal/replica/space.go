@@ -70,7 +70,7 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	r.truncateLog()
 	if usage.Low() {
-		r.log.KeepSpareBytes(usage.Batch() / 2)
+		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
 	} else {
 		r.log.KeepSpareBytes(math.MaxInt64)
 	}
