@@ -34,11 +34,12 @@ func (r *Replica) measureDisk() {
 		written, unsaved, known := a.countWrites()
 		starved := a.starved
 		r.chore.Do(func() {
-			r.space.ExpectCompaction(r.store.NextCompaction())
+			next, borrowed := r.store.CompactionSpace()
+			r.space.ExpectCompaction(next)
 			usage := r.space.Measure()
 			r.store.RetryCompactions()
 			var credit *control.DiskCredit
-			if available := usage.Available + r.store.Borrowed() - unsaved; known {
+			if available := usage.Available + borrowed - unsaved; known {
 				credit = &control.DiskCredit{Limit: written + available, Available: available, Reserve: usage.Reserve, Compaction: usage.Compaction}
 			}
 			r.control.Do(func() {

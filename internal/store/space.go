@@ -56,14 +56,6 @@ func (s *Store) ReleaseTables() {
 // Any lane may call it.
 func (s *Store) RetryCompactions() { s.compactions.retry(false) }
 
-// Borrowed returns the disk space that the running compaction has taken, and will give back when it ends.
-// Any lane may ask.
-func (s *Store) Borrowed() int64 {
-	s.compactions.mu.Lock()
-	defer s.compactions.mu.Unlock()
-	return s.compactions.borrowed
-}
-
 // tableBytes returns the size of the tables that compactions write. The sizes of all levels follow from it.
 func (s *Store) tableBytes() int64 {
 	if space := s.compactions.space; space != nil {
@@ -72,22 +64,33 @@ func (s *Store) tableBytes() int64 {
 	return maxTableBytes
 }
 
-// NextCompaction returns the disk space that compacting the newest tables may take: their own size, and that of
-// the level which they are merged into. It grows while compactions are behind. Background lanes may ask.
-func (s *Store) NextCompaction() int64 {
+// CompactionSpace returns two amounts of disk space. Next is what compacting the newest tables may take: their own
+// size, and that of the level which they are merged into. It grows while compactions are behind. Borrowed is what
+// compactions hold now and are about to give back. Background lanes may ask.
+func (s *Store) CompactionSpace() (next, borrowed int64) {
 	if s.compactions.space == nil || s.enter() != nil {
-		return 0
+		return 0, 0
 	}
 	defer s.leave()
-	levels := s.db.Metrics().Levels
+	s.compactions.mu.Lock()
+	borrowed = s.compactions.borrowed
+	s.compactions.mu.Unlock()
+	m := s.db.Metrics()
+	replaced := m.Table.ObsoleteSize
+	s.mu.Lock()
+	if len(s.snapshots) == 0 { // a snapshot may keep them for long
+		replaced += m.Table.ZombieSize
+	}
+	s.mu.Unlock()
+
 	base := 2 * s.tableBytes() // the last level is the base only while it is about that small
-	for _, level := range levels[1 : len(levels)-1] {
+	for _, level := range m.Levels[1 : len(m.Levels)-1] {
 		if level.TablesSize > 0 {
 			base = level.TablesSize
 			break
 		}
 	}
-	return levels[0].TablesSize + base
+	return m.Levels[0].TablesSize + base, max(borrowed, int64(replaced))
 }
 
 // A compactionGate keeps a full disk from failing the store through a compaction.
