@@ -83,7 +83,7 @@ type Replica struct {
 	// PrefetchPageBytes is how much of that is added to the cache at a time.
 	PrefetchPageBytes Bytes `default:"1MiB" draw:"1B.."`
 	// PrefetchPages is how many such pages may be under way, and so come between two long entries.
-	PrefetchPages Count `default:"16" draw:"1.."`
+	PrefetchPages Count `default:"48" draw:"1.."`
 
 	// Full disks.
 
