@@ -1,0 +1,61 @@
+# Serving again after a whole group restarts
+
+## The problem
+
+At `367d431` a group took 27 s to serve again, after all its replicas restarted while a 1.5 GiB service was arriving. The aim is 3 s at any size and load.
+
+**All times here were taken on a machine that other work kept at a load of 50 to 190 on 32 cores.** They show where the time went, and are no measure of
+what a quiet machine does. Each is one run.
+
+## Where the time went
+
+A build that logged each step of a start, and its stack if it was slow, showed this for a group with a 384 MiB service.
+
+| step | before | after | what changed |
+|---|---|---|---|
+| scanning the log | 0.1 s | the same | nothing |
+| opening the store | 11.5 s | under 0.2 s | 1 and 2 |
+| loading the state | 0.03 s | the same | nothing |
+| election and admission | 0.1 s, or 1 s if every replica is over 256 entries behind | the same | nothing: the replay runs meanwhile |
+| loading the module from its cache | 0.2 s of CPU | the same | nothing |
+| replaying | as long as the calls since the last checkpoint take with an empty cache | about 1 s of such work | 3 and 4 |
+| the first seconds of calls | a read of the disk for each key | one read of the service, in order | 5 |
+
+**1. Pebble's `Open` waited for a compaction.** It flushes its empty memtable, which starts any compaction that is due, and then waits for all compactions before
+it looks for obsolete files. Ours are paced, from 12 MiB/s, so that they don't slow the log. `DisableAutomaticCompactions` can't be switched off again, and a concurrency of 0 is
+refused. So the store has its own `CompactionScheduler` (`store/scheduler.go`), which grants nothing until it is open.
+
+**2. Leftover files were freed before the store opened.** The first stacks were all in `unlink`, and we took that for the whole cause. It was only the first 0.6 s or more: with
+those files left to the reaper, the start was as slow as before, and the stacks showed cause 1.
+
+**3. Nothing bounded the replay's time.** Checkpoints were due by bytes and by age, and a call that reads, or computes, adds almost no bytes. Options:
+
+- *A shorter age for all.* Lightly loaded groups would pay too, and a leader that uses four cores would still leave four times that age to replay.
+- *Each replica's own busy time.* Followers apply recorded effects, and neither run the handlers nor read the keys. They would estimate far too little.
+- *Count every use of the store as a miss.* A hot key would be counted at each use, and cause several checkpoints a second.
+- **The leader's estimate, in the log.** Chosen. It is the leader's time applying entries, plus 20 µs for each key that it first uses after a cut and finds in the cache. The mark that says a record
+  is hot now also says in which generation it was used, so this takes no memory. A checkpoint is due for each second of it.
+
+That has a cost. A service that takes 24,000 scattered writes a second of 400 B is checkpointed about every 1.5 s, where 32 MiB of unwritten state takes 3 s. `BenchmarkOverwrite`, with 3 million writes:
+
+| size of a checkpoint | bytes written for each checkpointed | size on disk |
+|---|---|---|
+| 32 MiB | 3.67 | 1.35 |
+| 12 MiB | 4.36 | 1.39 |
+
+A leader whose machine is saturated causes a checkpoint every 0.6 to 1 s. What that does to the p99 of calls has not been measured: the machine was too noisy.
+
+**4. Any replica could lead, also the one with most to replay.** In one run the leader finished 1.3 s after a majority had, and seconds after the first. Replicas count once they are within
+256 entries, so one finished replica is enough. A leader that a follower has overtaken now hands over. Making replaying replicas wait to campaign was rejected: the one with the newest
+log may be the only one that can win.
+
+**5. The backlog met an empty cache.** After 20 s down, such a service has 480,000 keys to read, at 14 µs each on a quiet machine. So when 2,048 keys of one service miss between two checkpoints,
+the service is read in order into the cache's free room (`replica/prefetch.go`). For 384 MiB that takes about 2.2 s of CPU on each replica, of which 0.5 s is on the lane that applies entries. At first it began during the replay, and
+took a third of that lane while callers were waiting, so now it begins afterwards.
+
+## What is left
+
+- A service that is larger than the cache still drains its backlog at the speed of random reads.
+- The 20 µs assumes that the files are in the page cache. After a real power cut they aren't, and a replay takes longer.
+- Modules are loaded one after another, as the replay meets them. A group with many different modules takes 0.2 s for each.
+- A log that is kept long for a lagging replica, up to 256 MiB, is scanned whole at a start. That has not been timed.
