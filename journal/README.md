@@ -65,6 +65,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 - [bugs](bugs.md): the bugs that were found, what found each, and its test.
 - [outside-check](outside-check.md): judging the promises from what clients saw.
+- [checking-progress](checking-progress.md): holding a real grid to time limits from outside, and what it took to make it stick.
 - [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.
 - [measuring-waits](measuring-waits.md): measuring waits without adding to them.
 - [peer](peer.md): giving Restate a fair run.

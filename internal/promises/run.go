@@ -107,6 +107,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r.storm(h)
 	r.settle(ctx)
 	h.close()
+	r.logf("the services' states have been read")
 	r.report.Record = r.record
 	r.report.Violations = append(r.report.Violations, Judge(r.record)...)
 	return &r.report, ctx.Err()
@@ -202,7 +203,9 @@ func (r *run) settle(ctx context.Context) {
 		{Recovery, r.awaitMoves}, {Freed, r.awaitFreeing}, {OneOutcome, r.quiet},
 		{Recovery, r.readMoves}, {Recovery, func() error { return r.eachService(r.readBack) }},
 	} {
-		if r.alive.Err() != nil {
+		if ctx.Err() != nil {
+			return // the run was interrupted, which says nothing of the promises
+		} else if r.alive.Err() != nil {
 			limit = patience / 3
 		}
 		alive, cancel := context.WithTimeout(ctx, limit)
