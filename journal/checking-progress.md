@@ -33,7 +33,7 @@ as TCP would. It becomes a cut in both when a node gives up on the connection, s
 
 ## What was not heavy enough
 
-- **Full streams alone did not stick.** With 12 to 16 MiB waiting for a dead group, the old build gave every call its outcome after
+- **Full streams alone did not stick.** With 6 to 16 MiB waiting for a dead group, the old build gave every call its outcome after
   each of eight restarts. Its stream sticks only if the new leader drops the end of a window for want of room. Once clients also sent
   that group 192 calls of 96 KiB at a time, the second restart left 573 calls waiting, and the next two added to them.
 - **A small disk did not kill.** With 512 MiB left to fill, the old build passed twice: with 10 s of paced retries, and with 30 s of

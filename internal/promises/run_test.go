@@ -30,6 +30,11 @@ func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
 
 func TestCallsGoOnAfterEachScenario(t *testing.T) {
 	o := Options{Rounds: 1, Faults: []string{"cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded", "clocks-ahead", "clock-behind"}}
+	if localgrid.CanBoundDisks() {
+		o.DiskBytes, o.Faults = 1<<30, append(o.Faults, diskFaults...)
+	} else {
+		t.Logf("disks can't be bounded here, so %v are left out", diskFaults)
+	}
 	report := shortRun(t, o)
 	if got := len(report.Record.Faults); got != len(o.Faults) {
 		t.Errorf("%d of the scenarios %v were run", got, o.Faults)
