@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"meridian/internal/grid"
 	"meridian/internal/limits"
@@ -201,7 +202,7 @@ func (n *Node) Tick() {
 		n.ticks++
 		if n.ticks%2 == 0 || n.beatenAt != n.Log.Last() || n.floor != n.beatenAt {
 			n.beatenAt = n.Log.Last()
-			n.raft.Tick()
+			n.beat()
 		}
 		n.checkQuorum()
 		n.admit()
@@ -210,6 +211,25 @@ func (n *Node) Tick() {
 	}
 	n.countVotes()
 	n.maybeCampaign()
+	// Replicas whose ticks coincide would split their votes again and again, if they campaigned only at ticks.
+	if wait := n.vote.at - n.World.Elapsed(); wait > 0 && wait < n.Limits.TickInterval.Get() {
+		n.campaignAfter(wait)
+	}
+}
+
+// beat sends a heartbeat. Raft also counts these to time a hand-over.
+func (n *Node) beat() {
+	handingOver := n.raft.BasicStatus().LeadTransferee != raft.None
+	if n.raft.Tick(); handingOver && n.raft.BasicStatus().LeadTransferee == raft.None {
+		n.Limits.TransferTicks.Use()
+	}
+}
+
+// noteFullWindow records which limit has made Raft stop sending to a follower, if one has.
+func (n *Node) noteFullWindow(p *tracker.Progress) {
+	if p.State == tracker.StateReplicate && p.MsgAppFlowPaused && !n.Limits.MaxInflight.Reached(int(p.Next-1-p.Match)) {
+		n.Limits.MaxInflightBytes.Use()
+	}
 }
 
 func (n *Node) findFloor() {

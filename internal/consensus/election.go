@@ -14,6 +14,7 @@ import (
 
 type election struct {
 	at           time.Duration // when to campaign next
+	gaveWay      bool          // that has been put off for another candidate
 	ledAt        time.Duration // when a leader was last heard
 	leased       bool
 	tookOfficeAt time.Duration
@@ -41,7 +42,16 @@ func (n *Node) heardLeader() {
 	n.postpone()
 }
 
+// giveWay puts off our campaign, so as not to split a vote that we are about to give. It does so only once for each
+// campaign: a candidate that can't hear its votes never stops asking, and would keep all others from standing.
+func (n *Node) giveWay() {
+	if at := n.World.Elapsed() + n.Limits.ElectionSpread.Get(); at > n.vote.at && !n.vote.gaveWay {
+		n.vote.at, n.vote.gaveWay = at, true
+	}
+}
+
 func (n *Node) postpone() {
+	n.vote.gaveWay = false
 	n.vote.at = n.World.Elapsed() + n.Limits.ElectionTimeout.Get() + time.Duration(n.World.Random()%uint64(n.Limits.ElectionSpread.Use()))
 }
 
@@ -56,6 +66,10 @@ func (n *Node) Lost(index int) {
 	}
 	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * n.Limits.RankGap.Use()
 	n.vote.leased, n.vote.at = false, n.World.Elapsed()+wait
+	n.campaignAfter(wait)
+}
+
+func (n *Node) campaignAfter(wait time.Duration) {
 	n.Lane.After(wait, func() {
 		n.maybeCampaign()
 		n.Changed()
@@ -103,7 +117,7 @@ func (n *Node) onVoteRequest(from int, m *pb.Message) {
 	lastTerm, _ := n.Log.Term(last)
 	upToDate := m.GetLogTerm() > lastTerm || m.GetLogTerm() == lastTerm && m.GetIndex() >= last
 	if m.GetTerm() > status.GetTerm() && upToDate {
-		n.vote.at = max(n.vote.at, n.World.Elapsed()+n.Limits.ElectionSpread.Get()) // don't split the vote that we are about to give
+		n.giveWay()
 	}
 	n.step(m)
 }

@@ -35,6 +35,9 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		s.Failed(err)
 		return nil, raft.ErrCompacted // the one error that raft survives
 	}
+	if uint64(len(stored)) < hi-lo {
+		s.Limits.MaxMessageBytes.Use()
+	}
 	entries := make([]*pb.Entry, len(stored))
 	for i := range stored {
 		entries[i] = &pb.Entry{Index: &stored[i].Index, Term: &stored[i].Term, Data: stored[i].Data}

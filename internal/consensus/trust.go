@@ -232,6 +232,7 @@ func (n *Node) matches() *[grid.MaxReplicas]uint64 {
 		if i := indexOf(id); id == n.id() || id == n.peers[i].id {
 			n.trust.match[i] = progress.Match
 		}
+		n.noteFullWindow(&progress)
 	})
 	return &n.trust.match
 }

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/limits"
+)
+
+func TestReplicasWhoseTicksCoincideDoNotSplitTheirVotesForEver(t *testing.T) {
+	shape := calm(1, 5)
+	shape.limits = func(l *limits.Set) {
+		l.Consensus.ElectionSpread.Set(l.Consensus.TickInterval.Get())
+		l.Consensus.RankGap.Set(time.Microsecond)
+	}
+	story(t, shape, func(s *simulation) {
+		members := s.groups[0].members
+		s.cutPower(members)
+		for _, m := range members[1:] {
+			m.start()
+		}
+		s.await(10*time.Second, func() string { return unless(s.groups[0].leader() != nil, "the group has no leader") })
+	})
+}
+
+func TestADeafCandidateDoesNotKeepTheOthersFromStanding(t *testing.T) {
+	timeouts := func(least, spread time.Duration) func(*limits.Set) {
+		return func(l *limits.Set) {
+			l.Consensus.ElectionTimeout.Set(least)
+			l.Consensus.ElectionSpread.Set(spread)
+		}
+	}
+	shape := calm(1, 3)
+	shape.limits = timeouts(200*time.Millisecond, 50*time.Millisecond)
+	story(t, shape, func(s *simulation) {
+		g := s.groups[0]
+		deaf := g.leader()
+		s.setup.limits = timeouts(time.Second, 500*time.Millisecond)
+		for _, m := range g.members {
+			if m != deaf {
+				s.killOne(m)()
+				s.await(patience, s.unreadyReplicas)
+			}
+		}
+		s.sever(func(_, to grid.NodeID) bool { return to == deaf.id })
+		s.await(5*time.Second, func() string { return unless(g.leader() != nil && g.leader() != deaf, "no other replica leads") })
+	})
+}
