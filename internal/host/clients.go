@@ -81,6 +81,8 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	case lifetimes.OutcomeLife.Exceeded(wall.Sub(c.FirstSent)) || lifetimes.MaxStampLead.Exceeded(c.FirstSent.Sub(wall)):
 		w.env.Note("stamp out of step")
 		w.refuse(message, grid.BadStamp)
+	case c.Number > known.ran+1 && !w.mayHold(s, message):
+		w.refuse(message, grid.Gap)
 	case c.Number > known.ran+1:
 		w.env.Note("early client call")
 		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(lifetimes.MaxGapWait.Get()))
@@ -111,14 +113,32 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	known.ran++
 	s.sessions.put(s, id, known)
 	if next := (clientCallID{id, c.Number + 1}); s.earlyClients[next] != nil {
-		for _, attempt := range s.earlyClients[next].attempts {
+		for _, attempt := range s.endHold(next) {
 			s.lobby.pushFront(attempt)
 		}
-		delete(s.earlyClients, next)
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
 	used, _ := w.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
 	return used
+}
+
+// mayHold reports whether a call may wait for one with a lower number. Such calls get less than half of each
+// limit on mailboxes. If they could fill one, the calls that they wait for would be refused for as long as they
+// themselves were resent.
+func (w *crew) mayHold(s *service, message []byte) bool {
+	l, bytes := w.limits, 2*(w.heldBytes+len(message))
+	return !l.MaxMailboxMessages.Reached(2*(len(s.earlyClients)+1)) && !l.MaxMailboxBytes.Reached(bytes) &&
+		!l.MaxWaitingBytes.Reached(bytes*store.Parts)
+}
+
+// endHold returns the attempts that were held for a call. They still count in the service's mailbox.
+func (s *service) endHold(id clientCallID) [][]byte {
+	attempts := s.earlyClients[id].attempts
+	delete(s.earlyClients, id)
+	for _, attempt := range attempts {
+		s.crew.heldBytes -= len(attempt)
+	}
+	return attempts
 }
 
 func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid.Time) {
@@ -135,6 +155,7 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 		return
 	}
 	held.attempts = append(held.attempts, message)
+	w.heldBytes += len(message)
 	s.countMail(len(message))
 }
 

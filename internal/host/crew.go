@@ -28,6 +28,7 @@ type crew struct {
 	turns         queue[*service]
 	resting       []*service // until the next entry: slowed by their moves, or with only their lobbies left
 	mailBytes     int
+	heldBytes     int   // the part of that in clients' calls that wait for a lower number
 	budget, spent int64 // of fuel, in this round
 
 	// For the merge.

@@ -319,7 +319,7 @@ func (h *Host) depart(s *service) {
 		h.forward(r, s.early[key])
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
-		for _, attempt := range s.earlyClients[id].attempts {
+		for _, attempt := range s.endHold(id) {
 			h.forward(r, attempt)
 		}
 	}

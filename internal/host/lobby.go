@@ -26,5 +26,9 @@ func (s *service) renewWindow() {
 }
 
 func (s *service) admitsClients() bool {
-	return !s.crew.host.behind() || s.pending.len() < s.window || s.windowExpired()
+	if !s.crew.host.behind() || s.pending.len() < s.window {
+		return true
+	}
+	s.crew.limits.WindowCalls.Use()
+	return s.windowExpired()
 }

@@ -73,11 +73,10 @@ func (w *crew) expireHolds(s *service) grid.Time {
 		if _, ok := s.sessions.get(id.session); ok {
 			status = grid.Gap
 		}
-		for _, attempt := range held.attempts {
+		for _, attempt := range s.endHold(id) {
 			s.countMail(-len(attempt))
 			w.refuse(attempt, status)
 		}
-		delete(s.earlyClients, id)
 	}
 	return next
 }
