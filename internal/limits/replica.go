@@ -14,9 +14,8 @@ type Replica struct {
 	// MaxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog must wait in
 	// mailboxes, where control messages can pass it, and not in the log, where they can't.
 	MaxUnapplied Entries `default:"2" draw:"1..16"`
-	// MaxFollowerLag is how far a majority may trail in applying, which is a successor's first delay. Followers report
-	// only at intervals, so this also caps the entries in one StandingInterval.
-	MaxFollowerLag Entries `default:"1024" draw:"8.."`
+	// MaxFollowerLag is how far a majority may be known to trail in applying, which is a successor's first delay.
+	MaxFollowerLag Entries `default:"1024" draw:"1.."`
 	// MinGap is the least time between entries while inputs overlap.
 	MinGap Duration `default:"1ms" draw:"1us..5ms"`
 	// MaxGap is the most.
@@ -139,7 +138,7 @@ type Replica struct {
 	KeptAudits Count `default:"64" draw:"1.."`
 	// KeptTraces is how many of its own traces a replica keeps in memory. They must span the entries by which
 	// the replicas of a busy group differ.
-	KeptTraces Entries `default:"4096" draw:"256.."`
+	KeptTraces Entries `default:"4096" draw:"16.."`
 	// WitnessPatience is the silence after which a peer is taken to be out of touch. It must be long beside any delay
 	// of a healthy network.
 	WitnessPatience Duration `default:"2s" draw:"1s..4s"`

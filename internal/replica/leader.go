@@ -183,12 +183,14 @@ func (l *leader) propose() bool {
 // obstacle says what another entry has to wait for, or returns 0 if the log and the machines are near enough
 // to the last one.
 func (l *leader) obstacle(last, commit uint64) timeline.Kind {
+	// Followers report at each audited index, so they may have applied up to the next without our knowing.
+	followed := l.facts.majorityApplied + l.r.cfg.Limits.Machine.AuditEntries.Get()
 	switch {
 	case l.r.limits.MaxUncommitted.Reached(last - commit):
 		return timeline.AwaitCommit
 	case l.r.limits.MaxUnapplied.Reached(commit - min(commit, l.r.state.applied)):
 		return timeline.AwaitApply
-	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, l.facts.majorityApplied)):
+	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)):
 		return timeline.AwaitFollowers
 	}
 	return 0

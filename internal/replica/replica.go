@@ -104,7 +104,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
-	r.traces.ring = make([]uint64, r.limits.KeptTraces.Get())
+	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
 	r.gateways = map[uint16]gateway{}
 	r.steady, r.wall = steadyClock{world: w}, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openDisk(); err != nil {

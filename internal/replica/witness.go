@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/wire"
 )
@@ -24,7 +25,8 @@ import (
 type recentTraces struct {
 	mu          sync.Mutex
 	first, last uint64
-	ring        []uint64 // of limits.Replica.KeptTraces
+	ring        []uint64
+	kept        *limits.Entries // its length
 }
 
 // begin forgets all but the trace of a state that has just been opened.
@@ -45,7 +47,7 @@ func (t *recentTraces) add(index, trace uint64) {
 func (t *recentTraces) upTo(limit uint64) (index, trace uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if index = min(limit, t.last); index < t.first || t.last-index >= uint64(len(t.ring)) {
+	if index = min(limit, t.last); index < t.first || t.kept.Reached(t.last-index) {
 		return 0, 0
 	}
 	return index, t.ring[index%uint64(len(t.ring))]
