@@ -6,10 +6,12 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"meridian/internal/limits"
 	"meridian/internal/sim"
 )
 
@@ -24,7 +26,9 @@ func simCommand() *cobra.Command {
 		Short: "Run the deterministic simulation",
 		Long: `Sim runs whole grids of real replicas on a simulated clock, network and disks,
 with calls, moves and faults, and checks every promise. A seed decides all that
-happens, so the same seed on the same build replays a failure exactly.`,
+happens, so the same seed on the same build replays a failure exactly. Each
+seed also draws the bounds and timeouts, and a sweep names those that it never
+reached.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,
@@ -54,6 +58,7 @@ happens, so the same seed on the same build replays a failure exactly.`,
 type seedJSON struct {
 	Seed      uint64  `json:"seed"`
 	Grid      string  `json:"grid"`
+	Limits    string  `json:"limits"`
 	Violation string  `json:"violation,omitempty"`
 	Trace     string  `json:"trace"`
 	Events    uint64  `json:"events"`
@@ -61,7 +66,7 @@ type seedJSON struct {
 }
 
 func describeSeed(r sim.Result) seedJSON {
-	j := seedJSON{Seed: r.Seed, Grid: r.Grid, Trace: fmt.Sprintf("%016x", r.Trace), Events: r.Events, Simulated: r.Simulated.Seconds()}
+	j := seedJSON{Seed: r.Seed, Grid: r.Grid, Limits: r.Limits, Trace: fmt.Sprintf("%016x", r.Trace), Events: r.Events, Simulated: r.Simulated.Seconds()}
 	if r.Err != nil {
 		j.Violation = r.Err.Error()
 	}
@@ -113,6 +118,7 @@ func printSweep(cmd *cobra.Command, s sim.Summary, coverage bool, took time.Dura
 		}
 		return printJSON(out, map[string]any{
 			"seeds": s.Seeds, "failures": failures, "events": s.Events, "simulated_s": s.Simulated.Seconds(), "reached": s.Reached,
+			"unreached_limits": s.Unreached(),
 		})
 	}
 	if coverage {
@@ -120,7 +126,12 @@ func printSweep(cmd *cobra.Command, s sim.Summary, coverage bool, took time.Dura
 			return err
 		}
 	}
-	_, err := fmt.Fprintf(out, "%d of %d seeds passed in %v: %v simulated, %d calls checked, %d moves done, %d aborted\n",
+	unreached, all := s.Unreached(), len(limits.Specs())
+	fmt.Fprintf(out, "%d of %d limits were reached", all-len(unreached), all)
+	if len(unreached) > 0 {
+		fmt.Fprint(out, "; never: ", strings.Join(unreached, ", "))
+	}
+	_, err := fmt.Fprintf(out, "\n%d of %d seeds passed in %v: %v simulated, %d calls checked, %d moves done, %d aborted\n",
 		s.Seeds-len(s.Failures), s.Seeds, took.Round(time.Second), s.Simulated.Round(time.Second),
 		s.Reached["calls checked"].Times, s.Reached["move done"].Times, s.Reached["move aborted"].Times)
 	return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -43,7 +44,7 @@ func parseSpec(name string, tag reflect.StructTag) Spec {
 		most = usual
 	}
 	s := Spec{Name: name, Default: parse(name, usual), Least: parse(name, least), Most: parse(name, most), unit: strings.TrimLeft(usual, "0123456789")}
-	if !isRange || s.Least < 0 || s.Least >= s.Most || s.Default < s.Least || s.Default > s.Most {
+	if !isRange || s.Least < 1 || s.Least >= s.Most || s.Default < s.Least || s.Default > s.Most {
 		panic(fmt.Sprintf("limit %s needs a range to draw from that includes its default", name))
 	}
 	return s
@@ -111,12 +112,11 @@ func (c *Coverage) NewSet(value func(Spec) int64) *Set {
 	return s
 }
 
-// Reached returns the names of the limits that have been reached.
-func (c *Coverage) Reached() (names []string) {
-	for i, spec := range Specs() {
-		if c.reached[i].Load() {
-			names = append(names, spec.Name)
-		}
+// Has reports whether a limit has been reached. It panics if no limit has this name.
+func (c *Coverage) Has(name string) bool {
+	i := slices.IndexFunc(Specs(), func(s Spec) bool { return s.Name == name })
+	if i < 0 {
+		panic("there is no limit " + name)
 	}
-	return names
+	return c.reached[i].Load()
 }

@@ -4,8 +4,9 @@ package limits
 type Host struct {
 	// What one handler may do.
 
-	// MaxEffectBytes is how much it may write, overwrite and send.
-	MaxEffectBytes Bytes `default:"8MiB" draw:"1KiB.."`
+	// MaxEffectBytes is how much it may write, overwrite and send. The simulation's service needs
+	// 2 KiB to record an outcome.
+	MaxEffectBytes Bytes `default:"8MiB" draw:"2KiB.."`
 	// MaxEffects is how many calls, replies and timers it may make, of each.
 	MaxEffects Count `default:"1024" draw:"2.."`
 	// MaxTimerBytes is the size of a timer's name, method and body.
@@ -67,7 +68,7 @@ type Host struct {
 	// LongMailbox is the length from which a message is copied, so that it doesn't keep its whole entry in memory.
 	LongMailbox Count `default:"1024" draw:"1.."`
 	// SmallReplyBytes is the size of a reply that always has room, because its call reserved that.
-	SmallReplyBytes Bytes `default:"4KiB" draw:"1B.."`
+	SmallReplyBytes Bytes `default:"4KiB" draw:"64B.."`
 	// MaxRepliesBytes is the size of a mailbox at which its service gets no larger replies.
 	MaxRepliesBytes Bytes `default:"256MiB" draw:"1B.."`
 

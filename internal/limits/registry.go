@@ -16,12 +16,12 @@ type Registry struct {
 	MaxIdle Duration `default:"30s" draw:"1ms.."`
 	// MaxFrozen is how long a service may be frozen before its move is aborted.
 	MaxFrozen Duration `default:"3s" draw:"1ms.."`
-	// MaxCompile is how long a group has to compile a module.
-	MaxCompile Duration `default:"1m" draw:"1ms.."`
+	// MaxCompile is how long a group has to compile a module. With too little, nothing could be deployed.
+	MaxCompile Duration `default:"1m" draw:"1s.."`
 	// LeftWait is how long a move waits for the source's figure for the freeze before it is done without it.
 	LeftWait Duration `default:"1s" draw:"1ms.."`
-	// OwnerWait is how long a command waits for an owner to acknowledge its rows.
-	OwnerWait Duration `default:"20s" draw:"1ms.."`
+	// OwnerWait is how long a command waits for an owner to acknowledge its rows. It must outlast a round trip.
+	OwnerWait Duration `default:"20s" draw:"500ms.."`
 	// OthersWait is how long it waits for all other groups to.
 	OthersWait Duration `default:"1s" draw:"1ms.."`
 
@@ -41,16 +41,17 @@ type Registry struct {
 	MaxPending Count `default:"4096" draw:"1.."`
 	// MaxAskers is how many requests for one of those are answered.
 	MaxAskers Count `default:"4" draw:"1.."`
-	// MaxMemos is how many responses are kept for commands that are sent again.
-	MaxMemos Entries `default:"100000" draw:"1.."`
+	// MaxMemos is how many responses are kept for commands that are sent again. A command whose response has been
+	// forgotten would run twice, so they must outlast any resend.
+	MaxMemos Entries `default:"100000" draw:"64.."`
 	// MaxMemoBytes is the same in bytes.
-	MaxMemoBytes DiskBytes `default:"64MiB" draw:"1B.."`
+	MaxMemoBytes DiskBytes `default:"64MiB" draw:"16KiB.."`
 	// MaxAuditRecords is how many records of commands are kept.
 	MaxAuditRecords Entries `default:"100000" draw:"1.."`
 	// MaxTokens is how many tokens are listed. Half of the room is kept for revocations.
 	MaxTokens Count `default:"10000" draw:"2.."`
 	// MaxModuleBytes is the size of all modules together.
-	MaxModuleBytes DiskBytes `default:"1GiB" draw:"1B.."`
+	MaxModuleBytes DiskBytes `default:"1GiB" draw:"32B.."`
 
 	// Streams to groups.
 

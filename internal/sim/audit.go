@@ -16,8 +16,9 @@ type service struct {
 	edition uint8 // the last that was ordered
 	doomed  bool  // its deletion has been ordered
 	// diary is read through a gateway at the end. A deleted service takes its diary with it.
-	diary []witness.Line
-	route grid.Route // where it was read
+	diary  []witness.Line
+	route  grid.Route // where it was read
+	reader *session
 }
 
 // loose names something that a service is waiting for.
@@ -55,6 +56,8 @@ type audit struct {
 	services map[string]*service
 	// excusable reports whether a reject has a cause that the run has brought about.
 	excusable func(reason string) bool
+	// repliesDropped says that a mailbox has been too full for large replies.
+	repliesDropped bool
 
 	ran      map[*service]map[callID]witness.Mark
 	answered map[*service]map[callID]bool
@@ -183,7 +186,8 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
 		}
 	case grid.NoReply:
-		if o.ending < witness.AfterCalls || known && (!ran || a.answered[o.callee][o.callID]) {
+		dropped := a.repliesDropped && o.ending == witness.LargeReply
+		if o.ending < witness.AfterCalls && !dropped || known && (!ran || a.answered[o.callee][o.callID]) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:

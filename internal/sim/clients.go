@@ -66,6 +66,7 @@ func (c *session) received() uint64 {
 // perform has a session's service do a task. The outcome goes to the audit.
 func (s *simulation) perform(from *session, task witness.Task) *call {
 	task.Session, task.Number = from.name, from.numbers+1
+	task.Reserve = s.shared.Host.StoredBytes.Get() < 1<<30
 	s.clients.forgot = s.clients.forgot || task.Ending == witness.Never
 	return s.call(from, witness.Method, task.Encode(), func(o *outcome) {
 		o.ending = task.Ending
@@ -115,7 +116,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	from := c.session
 	o := &outcome{
 		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
-		mayExpire: s.TrueTime().Sub(c.firstSent) >= grid.OutcomeLife, waited: s.Now() - c.sentAt,
+		mayExpire: s.TrueTime().Sub(c.firstSent) >= s.shared.Client.OutcomeLife.Get(), waited: s.Now() - c.sentAt,
 	}
 	o.mayExpire = o.mayExpire || said.Code == code.Expired && s.wrongTimeMayHaveSettled()
 	s.count("gateway said " + said.Code.String())
@@ -145,10 +146,15 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 // hopeless reports whether a call may be refused for ever: for its age, or for a lower number that has expired.
 func (s *simulation) hopeless(c *call) bool {
 	from, now := c.session, s.TrueTime()
-	waited := s.Now()-c.sentAt > 2*grid.MaxGapWait
-	stale := waited && now.Sub(c.firstSent) >= grid.OutcomeLife && s.reached["event: stamp out of step"] > 0
-	idle := waited && now.Sub(from.began) >= grid.SessionLife
+	waited := s.Now()-c.sentAt > 2*s.shared.Client.MaxGapWait.Get()
+	stale := waited && now.Sub(c.firstSent) >= s.shared.Client.OutcomeLife.Get() && s.reached["event: stamp out of step"] > 0
+	idle := waited && s.mayBeForgotten(from)
 	return c.outcome == nil && from.pending[0] == c && (stale || c.number > 1 && (from.over || idle))
+}
+
+// mayBeForgotten reports whether a session is old enough for its service to have dropped its record.
+func (s *simulation) mayBeForgotten(c *session) bool {
+	return s.TrueTime().Sub(c.began) >= s.shared.Client.SessionLife.Get()
 }
 
 func (s *simulation) finish(c *call, o *outcome) {

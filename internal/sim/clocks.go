@@ -49,7 +49,7 @@ func (s *simulation) setClocks(skew time.Duration, clocks ...*simworld.Hardware)
 
 // wrongTimeMayHaveSettled reports whether a group may have had a wrong time for long enough to expire calls by it.
 func (s *simulation) wrongTimeMayHaveSettled() bool {
-	return s.steppedAt != 0 && s.TrueTime().Sub(s.steppedAt) >= s.nodeLimits().Machine.SettlingTime.Get()
+	return s.steppedAt != 0 && s.TrueTime().Sub(s.steppedAt) >= s.shared.Machine.SettlingTime.Get()
 }
 
 // checkClockRecovery is called when the clocks have just been put right. It makes a fresh call to every service,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,25 +26,39 @@ const (
 func (s *simulation) conclude() {
 	s.heal()
 	s.checkClockRecovery()
-	for _, g := range s.groups {
-		s.settleDisputes(g, 0)
+	s.attendToDisputes()
+	s.settle()
+	s.await(freedWithin, s.unfinishedBusiness)
+	s.await(patience, s.unreadyReplicas)
+	s.await(patience, s.laggingReplicas)
+
+	s.checkMoves()
+	a := audit{excusable: s.excusable, repliesDropped: s.ranInto("Host.MaxRepliesBytes")}
+	if err := a.check(s.services, s.clients.outcomes); err != nil {
+		s.fail("%w", err)
 	}
+	s.reached["calls checked"] += len(a.outcomes)
+}
+
+// settle waits for all replicas that are not lost to be ready, and for all commands, moves and calls to end.
+func (s *simulation) settle() {
 	s.await(patience, s.unreadyReplicas)
 	s.await(patience, s.operator.pending)
 	s.resumeMoves()
 	s.awaitMoves(patience)
 	s.awaitOutcomes(s.clients.pending)
 	s.readDiaries()
-	s.await(freedWithin, s.unfinishedBusiness)
-	s.await(patience, s.unreadyReplicas)
-	s.await(patience, s.laggingReplicas)
+}
 
-	s.checkMoves()
-	a := audit{excusable: s.excusable}
-	if err := a.check(s.services, s.clients.outcomes); err != nil {
-		s.fail("%w", err)
+// attendToDisputes is called when the faults end.
+func (s *simulation) attendToDisputes() {
+	if s.operator.attending {
+		return
 	}
-	s.reached["calls checked"] += len(a.outcomes)
+	s.operator.attending = true
+	for _, g := range s.groups {
+		s.settleDisputes(g, 0)
+	}
 }
 
 // settleDisputes plays the operator of a healed group: once that has reported a dispute for ten seconds on
@@ -80,20 +95,38 @@ func (m *member) disputed() bool {
 
 // awaitOutcomes allows for the deadline of a deferred reply, but only if one will never be given.
 func (s *simulation) awaitOutcomes(pending func() string) {
+	limit := patience
 	if s.clients.forgot {
-		s.await(patience+grid.MaxReplyWait, pending)
-	} else {
-		s.await(patience, pending)
+		limit += s.shared.Client.MaxReplyWait.Get()
 	}
+	s.awaitCallers(limit, pending)
 }
 
-// excusable reports whether the run has given the platform this reason to stop a handler.
+// awaitCallers is await for calls. A service that is at its limit of sessions or saved outcomes refuses calls
+// until its records expire, so in a run that has come to that, their lifetime passes every few seconds.
+func (s *simulation) awaitCallers(limit time.Duration, pending func() string) {
+	leaptAt := s.Now()
+	s.await(limit, func() string {
+		if s.Now()-leaptAt > patience/12 && s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") {
+			leaptAt = s.Now()
+			s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
+		}
+		return pending()
+	})
+}
+
+// excusable reports whether the run has given the platform this reason to reject a call.
 func (s *simulation) excusable(reason string) bool {
-	return s.diskShort && strings.Contains(reason, "disk") || s.reached["event: dead group retired"] > 0 && strings.Contains(reason, "retired")
+	retired := s.reached["event: dead group retired"] > 0 && strings.Contains(reason, "retired")
+	return retired || s.diskFull(reason) || s.overHostLimit(reason)
+}
+
+func (s *simulation) diskFull(reason string) bool {
+	return s.diskShort && strings.Contains(reason, "disk")
 }
 
 func (s *simulation) unreadyReplicas() string {
-	for _, m := range s.members() {
+	for _, m := range s.remaining() {
 		if !m.running() || !m.replica.Health().Ready {
 			return m.String()
 		}
@@ -105,7 +138,7 @@ func (s *simulation) unreadyReplicas() string {
 }
 
 func (s *simulation) laggingReplicas() string {
-	for _, m := range s.members() {
+	for _, m := range s.remaining() {
 		leader := m.group.leader()
 		if leader == nil || !m.running() || m.replica.Health().Applied < leader.replica.Health().Commit {
 			return fmt.Sprintf("replica %v is behind", m.id)
@@ -119,6 +152,17 @@ func (s *simulation) listMoves(filter *apiv1.ListMovesRequest) []*apiv1.Move {
 	list := new(apiv1.ListMovesResponse)
 	s.query(&request.Query{Kind: &request.Query_Moves{Moves: filter}}, list)
 	return list.Moves
+}
+
+// allMoves reads the registry's ledger, page by page, while no move is under way.
+func (s *simulation) allMoves() (moves []*apiv1.Move) {
+	for page := (&apiv1.ListMovesResponse{More: true}); page.More; moves = append(moves, page.Moves...) {
+		filter := &apiv1.ListMovesRequest{ChangedSince: new(page.Sequence)}
+		page = new(apiv1.ListMovesResponse)
+		s.query(&request.Query{Kind: &request.Query_Moves{Moves: filter}}, page)
+	}
+	slices.SortFunc(moves, func(a, b *apiv1.Move) int { return cmp.Compare(a.Id, b.Id) })
+	return moves
 }
 
 // resumeMoves undoes a pause that, being resent, has overtaken the command to resume.
@@ -154,14 +198,16 @@ func (s *simulation) readDiaries() {
 				continue
 			}
 			s.readPage(c, func(fresh, open int) {
-				if open > 0 {
+				if fresh < 0 {
+					pending = "the diary of " + c.address + " has not been read"
+				} else if open > 0 {
 					pending = fmt.Sprintf("%s waits for %d outcomes and timers", c.address, open)
 				} else if fresh > 0 && pending == "" {
 					pending = c.address + " is still being called"
 				}
 			})
 		}
-		s.await(patience, s.clients.pending)
+		s.awaitCallers(patience, s.clients.pending)
 		if pending != "" {
 			s.pass(100 * time.Millisecond)
 		}
@@ -169,6 +215,7 @@ func (s *simulation) readDiaries() {
 	})
 }
 
+// readPage reads the next lines of a diary. It gives done -1 lines if the answer expired before it came.
 func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 	var after witness.Mark
 	if len(c.diary) > 0 {
@@ -176,7 +223,14 @@ func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 	} else {
 		c.diary = []witness.Line{}
 	}
-	s.call(s.newSession(c), witness.MethodRead, witness.ReadRequest(after), func(o *outcome) {
+	if c.reader == nil || c.reader.over || s.mayBeForgotten(c.reader) {
+		c.reader = s.newSession(c)
+	}
+	s.call(c.reader, witness.MethodRead, witness.ReadRequest(after), func(o *outcome) {
+		if o.status > grid.NoReply && o.mayExpire {
+			done(-1, 0)
+			return
+		}
 		page, err := witness.DecodePage(after, o.body)
 		if o.status != grid.Replied || err != nil {
 			s.fail("the diary of %s can't be read: status %d: %s", c.address, o.status, o.body)
@@ -195,8 +249,7 @@ func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 	})
 }
 
-// unfinishedBusiness names something that a group still holds, though no call or move is under way.
-func (s *simulation) unfinishedBusiness() string {
+func (s *simulation) undrainedStreams() string {
 	for _, g := range s.allGroups() {
 		leader := g.leader()
 		if leader == nil {
@@ -205,9 +258,16 @@ func (s *simulation) unfinishedBusiness() string {
 		if h := leader.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth(); h == nil || len(h.Streams) > 0 {
 			return fmt.Sprintf("the streams of group %v have not drained: %v", g.id, h.GetStreams())
 		}
-		if g == s.registry {
-			continue
-		}
+	}
+	return ""
+}
+
+// unfinishedBusiness names something that a group still holds, though no call or move is under way.
+func (s *simulation) unfinishedBusiness() string {
+	if what := s.undrainedStreams(); what != "" {
+		return what
+	}
+	for _, g := range s.groups {
 		if l := s.loadOf(g); l == nil || l.Waiting > 0 || l.Leaving > 0 || l.Arriving > 0 || l.OldCopies > 0 {
 			return fmt.Sprintf("group %v still holds messages or copies: %v", g.id, l)
 		}
@@ -229,8 +289,10 @@ func (s *simulation) checkMoves() {
 	if s.reached["event: hollow: wrong digest"] > 0 && s.reached["replica diverged"] == 0 {
 		s.fail("a copy did not match its digest, though no replica had diverged")
 	}
+	// Once the registry has forgotten its oldest moves, a service's history may begin anywhere.
+	whole := !s.forgetsMoves()
 	final, routes := map[uint64]*apiv1.Move{}, map[string]grid.Route{}
-	for _, m := range s.listMoves(&apiv1.ListMovesRequest{}) {
+	for _, m := range s.allMoves() {
 		final[m.Id] = m
 		if m.Phase != apiv1.Phase_PHASE_DONE {
 			s.count("move aborted")
@@ -239,7 +301,7 @@ func (s *simulation) checkMoves() {
 		}
 		s.count("move done")
 		route, moved := routes[m.Address]
-		if moved && route.Owner != grid.GroupID(m.Source) || m.Receipt.GetEpoch() != uint32(max(route.Epoch, 1)+1) {
+		if moved && route.Owner != grid.GroupID(m.Source) || (moved || whole) && m.Receipt.GetEpoch() != uint32(max(route.Epoch, 1)+1) {
 			s.fail("promise 3: move %d of %s doesn't continue from its last", m.Id, m.Address)
 		}
 		if s.operator.aborted[m.Id] {
@@ -248,12 +310,13 @@ func (s *simulation) checkMoves() {
 		routes[m.Address] = grid.Route{Owner: grid.GroupID(m.Destination), Epoch: grid.Epoch(m.Receipt.GetEpoch())}
 	}
 	for _, m := range s.operator.accepted {
-		if final[m.Id].GetAddress() != m.Address {
+		forgotten := !whole && final[m.Id] == nil && uint64(len(final)) >= s.shared.Registry.MaxEndedMoves.Get()
+		if final[m.Id].GetAddress() != m.Address && !forgotten {
 			s.fail("promise 4: the registry has lost move %d", m.Id)
 		}
 	}
 	for _, c := range s.services {
-		if route, moved := routes[c.address]; !c.doomed && (moved && c.route != route || !moved && c.route.Epoch != 1) {
+		if route, moved := routes[c.address]; !c.doomed && (moved && c.route != route || !moved && whole && c.route.Epoch != 1) {
 			s.fail("promise 3: %s runs at %v, and its moves say %v", c.address, c.route, route)
 		}
 	}

@@ -111,14 +111,22 @@ func (s *simulation) besiege(g *group) {
 	})
 }
 
-// heal ends all faults, and puts all clocks right.
+// heal ends all faults, and brings back the machines that were lost.
 func (s *simulation) heal() {
 	s.say("HEALING")
+	for _, m := range s.members() {
+		m.bringBack()
+	}
+	s.endFaults()
+	s.MendAll()
+}
+
+// endFaults ends all faults but the losses. It puts all clocks right.
+func (s *simulation) endFaults() {
 	s.hostile = false
 	for _, r := range s.repairs {
 		r.make()
 	}
-	s.MendAll()
 	s.Weather = simworld.Calm
 	for _, m := range s.members() {
 		m.hardware = simworld.Hardware{}
@@ -205,7 +213,7 @@ func (s *simulation) stopGently(m *member) func() {
 }
 
 func (s *simulation) pause(m *member) func() {
-	if !m.running() || m.life.Paused() {
+	if !m.running() || m.life.Paused() || m.lost() {
 		return nil
 	}
 	m.life.Pause()

@@ -38,11 +38,11 @@ func (g *group) tolerates(down []*member, spoil bool) bool {
 	return bad <= len(g.members)-majority && (steady >= majority || bad <= oldDisks)
 }
 
-// leader returns the running member that leads in the highest term, or nil.
+// leader returns the member that leads in the highest term, and is running and not lost, or nil.
 func (g *group) leader() (leader *member) {
 	var term uint64
 	for _, m := range g.members {
-		if !m.running() {
+		if !m.running() || m.lost() {
 			continue
 		}
 		if h := m.replica.Health(); h.Role == "leader" && h.Term >= term {
@@ -64,7 +64,7 @@ func (s *simulation) startGateway(g *gateway) {
 	if g.life == nil || g.life.Ended() {
 		g.life = s.NewLife(g.id, &g.hardware)
 		g.router = router.New(router.Config{
-			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups), Replicas: s.setup.replicas, Repeats: true, Limits: s.nodeLimits(),
+			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups), Replicas: s.setup.replicas, Repeats: true, Limits: s.newLimits(),
 		}, g.life)
 		g.life.Listen(g.router)
 	}
@@ -73,6 +73,8 @@ func (s *simulation) startGateway(g *gateway) {
 // boot founds the grid, and waits until the registry knows every group.
 func (s *simulation) boot() {
 	s.say("%v", s.setup)
+	s.say("limits: %v", s.setup.drawn)
+	s.shared = &s.newLimits().Shared
 	s.Weather = s.setup.weather
 	s.registry = s.found(grid.Registry)
 	for id := range s.setup.groups {
@@ -115,6 +117,9 @@ func (s *simulation) allGroups() []*group {
 	}
 	return append(slices.Clone(s.groups), s.registry)
 }
+
+// remaining returns the members that are not lost.
+func (s *simulation) remaining() []*member { return slices.DeleteFunc(s.members(), (*member).lost) }
 
 func (s *simulation) members() (all []*member) {
 	for _, g := range s.allGroups() {

@@ -33,7 +33,10 @@ type member struct {
 	applied uint64
 	drafts  []draft
 
+	regain func() // undoes its loss; nil unless it is lost for good
+
 	wasReady bool // in this life
+	admitted bool // its vote has counted, in this life
 	spoiled  bool // its disk was wiped, rewound or damaged, and it has not been ready since
 	doomed   bool // a fault is set to end this life
 	excused  bool // a fault gives this life cause to stop
@@ -53,7 +56,7 @@ func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
 		FS: m.disk.Mount(), Ballast: m.disk.Ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
-		Tuning: m.tuning, Limits: m.s.nodeLimits(),
+		Tuning: m.tuning, Limits: m.s.newLimits(),
 		Applied: m.checkTrace,
 		Event:   m.event,
 		Stopped: func(err error) {
@@ -72,9 +75,9 @@ func (m *member) load(code []byte) (sandbox.Program, error) {
 
 func (m *member) running() bool { return m.life != nil && !m.life.Ended() }
 
-// start begins a life, unless one is under way.
+// start begins a life, unless one is under way or the machine is lost.
 func (m *member) start() {
-	if m.life != nil {
+	if m.life != nil || m.lost() {
 		return
 	}
 	m.s.say("%v starts", m.id)
@@ -112,7 +115,7 @@ func (m *member) end() {
 	m.life.End()
 	_ = m.replica.Close() // a replica whose disk has failed may say so again
 	m.life, m.replica, m.disk.BeforeSync = nil, nil, nil
-	m.wasReady, m.doomed, m.stray.armed = false, false, false
+	m.wasReady, m.admitted, m.doomed, m.stray.armed = false, false, false, false
 }
 
 // kill is the death of the process, which its peers soon hear of.
@@ -195,6 +198,8 @@ func (m *member) event(name string) {
 	if opening := m.life == nil; opening || m.running() {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
+		m.admitted = m.admitted || name == "admitted"
+		m.s.offerEvent(m.group, m.s.reached["event: "+name])
 	}
 }
 
@@ -246,9 +251,9 @@ func (m *member) Alarm(service, what string) {
 // Failed implements witness.Observer. A full disk may put a timer or an outcome off, whose handler must then
 // run later: the audit finds any that never did.
 func (m *member) Failed(address string, kind sandbox.Kind, err error) {
-	if kind == sandbox.KindTimer && m.s.excusable(err.Error()) {
+	if kind == sandbox.KindTimer && m.s.diskFull(err.Error()) {
 		m.s.count("timer put off by a full disk")
-	} else if m.s.excusable(err.Error()) {
+	} else if m.s.diskFull(err.Error()) {
 		m.s.count("outcome put off by a full disk")
 	} else if m.running() && m.stop.Load() == nil {
 		m.s.fail("promise 1: %s lost an outcome or a timer, whose handler was stopped: %w", address, err)
@@ -288,6 +293,9 @@ func (l memberLog) Write(line []byte) (int, error) {
 }
 
 func (m *member) String() string {
+	if m.lost() {
+		return fmt.Sprintf("%v is lost", m.id)
+	}
 	if !m.running() {
 		return fmt.Sprintf("%v is down", m.id)
 	}

@@ -3,25 +3,29 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/registry/request"
 	"meridian/internal/sim/witness"
+	"meridian/internal/store"
 )
 
 // operator is what is known to whoever gives the registry its commands.
 type operator struct {
-	commands int // given so far; it makes their keys
-	open     int // that have had no response
-	last     string
-	accepted []*apiv1.Move   // as their orders were answered
-	aborted  map[uint64]bool // moves that a cancel is said to have stopped
-	created  int
-	meddling bool // it gives commands that may be refused
+	commands  int // given so far; it makes their keys
+	open      int // that have had no response
+	last      string
+	accepted  []*apiv1.Move   // as their orders were answered
+	aborted   map[uint64]bool // moves that a cancel is said to have stopped
+	created   int
+	meddling  bool // it gives commands that may be refused
+	attending bool // to disputes
 }
 
 func (o *operator) pending() string {
@@ -59,10 +63,10 @@ func (s *simulation) command(c *request.Command, response proto.Message, done fu
 	submit()
 }
 
-// must is the done of a command that there is no cause to refuse.
+// must is the done of a command that only one of the registry's limits could refuse.
 func (s *simulation) must(what string) func(error) {
 	return func(err error) {
-		if err != nil {
+		if err != nil && !s.overRegistryLimit(err) {
 			s.fail("%s was refused: %w", what, err)
 		}
 	}
@@ -106,8 +110,9 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 			s.count("deploy refused") // its group is being drained, is down, or is too new
 			return
 		}
-		s.must("a deploy")(err)
-		s.services = append(s.services, services...)
+		if s.must("a deploy")(err); err == nil {
+			s.services = append(s.services, services...)
+		}
 	})
 	return services
 }
@@ -119,13 +124,19 @@ func (s *simulation) deployOn(on ...grid.GroupID) []*service {
 	return services
 }
 
-// deploy deals n witnesses out to the groups.
+// deploy deals n witnesses out to the groups, or as many as the registry has room for.
 func (s *simulation) deploy(n int) []*service {
-	on := make([]grid.GroupID, n)
-	for i := range on {
-		on[i] = grid.GroupID(i % len(s.groups))
-	}
-	return s.deployOn(on...)
+	n = min(n, s.shared.Registry.MaxServices.Get())
+	before := len(s.services)
+	s.await(patience, func() string {
+		var on []grid.GroupID
+		for i := len(s.services) - before; i < n && len(on) < s.shared.Registry.MaxBatch.Get(); i++ {
+			on = append(on, grid.GroupID(i%len(s.groups)))
+		}
+		s.deployOn(on...)
+		return unless(len(s.services)-before == n, "the services have not been deployed")
+	})
+	return slices.Clone(s.services[before:])
 }
 
 func (s *simulation) upgrade(c *service) {
@@ -207,7 +218,7 @@ func (s *simulation) order(o *apiv1.OrderRequest, done func(*apiv1.OrderResponse
 		s.reached["move refused"] += len(first.Refusals)
 		if first.Order != 0 && s.Chance(0.1) {
 			s.command(command, second, func(error) {
-				if second.Order != first.Order {
+				if second.Order != first.Order && !s.forgetsMoves() {
 					s.fail("order %d, given again, became order %d", first.Order, second.Order)
 				}
 			})
@@ -268,11 +279,56 @@ func (s *simulation) meddle() {
 		s.announce(g)
 	case n < 17:
 		s.drain(pick(s.Rand, s.groups...))
-	case n < 30:
+	case n < 21:
+		s.issueToken()
+	case n < 25:
+		s.export(c)
+	case n < 36:
 		s.bounce(c, 2+s.Rand.IntN(3))
 	default:
 		s.order(s.drawOrder(), s.secondThoughts)
 	}
+}
+
+func (s *simulation) issueToken() {
+	token := &apiv1.Token{Id: s.operator.key()}
+	s.command(&request.Command{Kind: &request.Command_IssueToken{IssueToken: token}}, nil, func(err error) {
+		if !refused(err, request.Response_EXISTS) { // it has been submitted again
+			s.must("a token")(err)
+		}
+	})
+}
+
+// export reads a service's state page by page, as far as it gets. What a whole export has read must have the
+// digest that the service has kept.
+func (s *simulation) export(c *service) {
+	through, sum := pick(s.Rand, s.gateways...).router, store.Sum{}
+	var read func(owner grid.GroupID, q *control.ExportQuestion)
+	read = func(owner grid.GroupID, q *control.ExportQuestion) {
+		through.Ask(owner, &control.Question{Kind: &control.Question_Export{Export: q}}, 15*time.Second, func(r *control.Report, _ error) {
+			page := r.GetExport()
+			if page == nil {
+				return
+			}
+			err := store.EachPair(page.Pairs, func(key, value []byte) error {
+				sum = sum.Plus(store.SumOf(key, value))
+				return nil
+			})
+			switch {
+			case err != nil || len(page.Next) == 0 && sum.Digest != page.Digest:
+				s.fail("the export of %s doesn't match its digest", c.address)
+			case len(page.Next) == 0:
+				s.count("service exported")
+			default:
+				read(owner, &control.ExportQuestion{Service: q.Service, Image: page.Image, From: page.Next})
+			}
+		})
+	}
+	through.Resolve(c.address, time.Second, func(row *control.Row, err error) {
+		if err == nil {
+			read(grid.GroupID(row.Owner), &control.ExportQuestion{Service: row.Service})
+		}
+	})
 }
 
 // drawOrder mixes moves and swaps. On so few groups, several moves often make a cycle.

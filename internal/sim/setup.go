@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,7 +14,8 @@ import (
 // bug that needs one thing to happen many times is hidden by a run that does a little of everything.
 type setup struct {
 	groups, replicas, gateways int
-	limits                     func(*limits.Set)     // changes the defaults, on every node
+	limits                     func(*limits.Set)     // a story's changes to the defaults, on every node
+	drawn                      draw                  // a seed's
 	tuning                     func() replica.Tuning // each replica has its own
 	weather                    simworld.Weather      // while no fault is on it
 
@@ -30,7 +30,9 @@ type setup struct {
 
 	faults   []fault
 	ambushes int
-	sieges   int // groups that suffer short faults, one upon another
+	triggers int  // faults that wait for an event on a replica
+	losses   bool // machines are lost for good
+	sieges   int  // groups that suffer short faults, one upon another
 }
 
 func (s setup) String() string {
@@ -43,7 +45,7 @@ func drawSetup(u *simworld.Universe) setup {
 	r := u.Rand
 	s := setup{
 		groups: pick(r, 2, 3, 3, 3, 4), replicas: pick(r, 3, 3, 3, 5, 5, 7), gateways: 2 + r.IntN(2),
-		limits:   drawLimits(r),
+		drawn:    drawLimits(r),
 		weather:  simworld.Weather{Delay: u.Between(200*time.Microsecond, 5*time.Millisecond)},
 		services: 3 + r.IntN(8), keys: pick(r, 8, 64, 1000), writers: pick(r, 0, 0, 1),
 		duration: time.Duration(4+r.IntN(5)) * time.Second,
@@ -52,43 +54,18 @@ func drawSetup(u *simworld.Universe) setup {
 		faultGap: u.Between(250*time.Millisecond, 4*time.Second),
 
 		wandering: pick(r, 0, 0.1, 0.5), impatience: pick(r, 0, 0.05, 0.3), forgetfulness: pick(r, 0, 0, 0, 0, 0, 0.02),
-		ambushes: 2 + r.IntN(6), sieges: pick(r, 0, 0, 1, 1, 2),
+		ambushes: 2 + r.IntN(6), sieges: pick(r, 0, 0, 1, 1, 2), triggers: pick(r, 0, 2, 6), losses: u.Chance(0.7),
 	}
 	if u.Chance(0.3) {
 		s.weather.Loss, s.weather.Repeat, s.weather.Stray = pick(r, 0, 0.002, 0.02), pick(r, 0, 0.02), pick(r, 0, 0.002, 0.02)
+	}
+	if u.Chance(0.1) { // heavy traffic, for a shorter time
+		s.callGap, s.duration = u.Between(2*time.Millisecond, 10*time.Millisecond), s.duration/2
 	}
 	share := pick(r, 0.1, 0.3, 1)
 	s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return !u.Chance(share) })
 	s.tuning = func() replica.Tuning { return drawTuning(u) }
 	return s
-}
-
-func drawLimits(r *rand.Rand) func(*limits.Set) {
-	h, m := limits.Default().Host, limits.Default().Move
-	m.SmallBytes.Set(pick(r, 1, 2<<10, 16<<10, m.SmallBytes.Get()))
-	h.BacklogBytes.Set(pick(r, 4<<10, 64<<10, h.BacklogBytes.Get()))
-	m.WindowBytes.Set(pick(r, 1<<10, 16<<10, m.WindowBytes.Get()))
-	h.ForgetAfter.Set(pick(r, 50*time.Millisecond, time.Second, h.ForgetAfter.Get()))
-	h.WindowCalls.Set(pick(r, 1, 4, h.WindowCalls.Get()))
-	m.RoundsAboveBytes.Set(pick(r, 1, 1, 1<<10, 16<<10, m.RoundsAboveBytes.Get()))
-	m.BatchBytes.Set(pick(r, 1, 1<<10, m.BatchBytes.Get()))
-	m.KeptChangesBytes.Set(pick(r, 1, m.KeptChangesBytes.Get()))
-	stepDelay := pick(r, time.Millisecond, time.Second, limits.Default().Clock.StepDelay.Get())
-	reserve := pick(r, 1<<20, 4<<20, limits.Default().Replica.ReserveBytes.Get())
-	return func(l *limits.Set) {
-		l.Host, l.Move = h, m
-		l.Replica.ReserveBytes.Set(reserve)
-		l.Clock.StepDelay.Set(stepDelay)
-	}
-}
-
-// nodeLimits returns the limits of one replica or gateway.
-func (s *simulation) nodeLimits() *limits.Set {
-	l := limits.Default()
-	if s.setup.limits != nil {
-		s.setup.limits(l)
-	}
-	return l
 }
 
 func drawTuning(u *simworld.Universe) replica.Tuning {

@@ -1,14 +1,17 @@
 // Package sim runs a whole grid in one goroutine, on a simulated clock, network and disks.
 //
 // The replicas and routers are the real ones, with their real log and store. A seed decides the size of
-// the grid, its tuning, the calls, the moves, the faults, and the order of every event, so a seed and a
-// commit replay any failure. A run has four parts:
+// the grid, its tuning and limits, the calls, the moves, the faults, and the order of every event, so a seed and a
+// commit replay any failure. A run has five parts:
 //
 //  1. Clients call, an operator moves, creates, upgrades and deletes services, and faults strike: some at
-//     random, some in ambush for one phase of a move. Meanwhile replicas must agree at every index.
-//  2. Everything is healed.
-//  3. The grid must come to rest: every call answered, move ended, stream drained and old copy freed.
-//  4. The services' diaries are read through a gateway, and held against what the callers saw.
+//     random, some in ambush for one phase of a move or an event on a replica. Meanwhile replicas must agree
+//     at every index.
+//  2. In most seeds the faults end, but a minority of each group stays lost. The rest must finish all calls,
+//     streams, moves and catch-ups, and new ones too.
+//  3. Everything is healed.
+//  4. The grid must come to rest: every call answered, move ended, stream drained and old copy freed.
+//  5. The services' diaries are read through a gateway, and held against what the callers saw.
 //
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim
@@ -23,6 +26,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/sandbox"
 	"meridian/internal/sim/simworld"
 	"meridian/internal/sim/witness"
@@ -32,11 +36,12 @@ import (
 type Result struct {
 	Seed      uint64
 	Grid      string         // its shape, in words
+	Limits    string         // those that it changed
 	Err       error          // nil if every promise held
 	Trace     uint64         // a digest of all that happened; a replay has the same
 	Events    uint64         // that were run
 	Simulated time.Duration  // how long it all took inside
-	Reached   map[string]int // how often each state, fault and ambush came about
+	Reached   map[string]int // how often each state, fault and ambush came about, and which limits were reached
 }
 
 // Run runs one seed. If log isn't nil, it gets the story of the run and the replicas' own logs.
@@ -47,6 +52,9 @@ func Run(seed uint64, log io.Writer) Result {
 		s.boot()
 		s.deploy(s.setup.services)
 		s.unleash(s.setup.duration)
+		if s.setup.losses {
+			s.outliveLosses()
+		}
 		s.conclude()
 	})
 }
@@ -54,9 +62,11 @@ func Run(seed uint64, log io.Writer) Result {
 // A simulation is one grid, and everyone who uses it or harms it.
 type simulation struct {
 	*simworld.Universe
-	seed  uint64
-	setup setup
-	log   io.Writer
+	seed     uint64
+	setup    setup
+	log      io.Writer
+	shared   *limits.Shared // as all nodes have them
+	coverage *limits.Coverage
 	// load compiles modules other than the witness, if the run has any.
 	load func(code []byte) (sandbox.Program, error)
 
@@ -67,6 +77,7 @@ type simulation struct {
 	clients  clients
 	operator operator
 	watch    watch
+	triggers []*trigger
 
 	hostile   bool      // faults may strike
 	repairs   []*repair // undo the faults that have
@@ -81,7 +92,7 @@ type simulation struct {
 
 func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
-		Universe: simworld.New(seed), seed: seed, log: log,
+		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
 		lines: map[lineID]authorship{}, reached: map[string]int{},
 		watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
@@ -100,7 +111,12 @@ func (s *simulation) play(story func()) (result Result) {
 		} else {
 			s.shutDown() // after a panic, locks may be held and Close would hang
 		}
-		result = Result{s.seed, s.setup.String(), s.err, s.Trace(), s.Steps(), s.Now(), s.reached}
+		for _, spec := range limits.Specs() {
+			if s.coverage.Has(spec.Name) {
+				s.count(limitPrefix + spec.Name)
+			}
+		}
+		result = Result{s.seed, s.setup.String(), s.setup.drawn.String(), s.err, s.Trace(), s.Steps(), s.Now(), s.reached}
 	}()
 	story()
 	return result

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"text/tabwriter"
 	"time"
+
+	"meridian/internal/limits"
 )
 
 // A Sweep is a range of seeds.
@@ -95,6 +97,19 @@ func (s *Summary) add(r Result) {
 			s.Reached[state] = Tally{t.Times + times, t.Seeds + 1}
 		}
 	}
+}
+
+const limitPrefix = "limit: "
+
+// Unreached returns the names of the limits that no seed has reached. The code behind each is untested.
+func (s *Summary) Unreached() []string {
+	names := []string{}
+	for _, spec := range limits.Specs() {
+		if s.Reached[limitPrefix+spec.Name].Seeds == 0 {
+			names = append(names, spec.Name)
+		}
+	}
+	return names
 }
 
 // WriteCoverage says how often each state was reached, and each phase of a move was struck.

@@ -43,7 +43,7 @@ func (s *simulation) chatter() {
 func (s *simulation) drawTask(to *service) witness.Task {
 	r := s.Rand
 	t := witness.Task{
-		Ending: pick(r, witness.Reply, witness.Reply, witness.Reply, witness.AfterCalls, witness.AfterCalls, witness.AfterTimer, witness.Reject),
+		Ending: pick(r, witness.Reply, witness.Reply, witness.Reply, witness.AfterCalls, witness.AfterCalls, witness.AfterTimer, witness.Reject, witness.LargeReply),
 		Keys:   s.setup.keys, Writes: r.IntN(3), ValueBytes: pick(r, 0, 8, 100, 400), Deletes: r.IntN(5) / 3, Scan: s.Chance(0.05),
 	}
 	if s.Chance(s.setup.forgetfulness) {
@@ -106,6 +106,9 @@ func (s *simulation) unleash(d time.Duration) {
 	})
 	for range s.setup.sieges {
 		s.besiege(pick(s.Rand, s.allGroups()...))
+	}
+	for range s.setup.triggers {
+		s.layTrigger(d)
 	}
 	s.layAmbushes(s.setup.ambushes, d)
 	s.pass(d)

@@ -11,6 +11,7 @@ type Ending uint8
 
 const (
 	Reply      Ending = iota // at once
+	LargeReply               // at once, with padding
 	Reject                   // after making all its writes and calls, none of which may then happen
 	AfterCalls               // when the last of its own calls has an outcome
 	AfterTimer               // when its timer fires
@@ -31,6 +32,9 @@ type Task struct {
 	Work       time.Duration // charged as fuel
 	Timer      time.Duration // set a timer this far ahead
 
+	// Reserve has each call and timer set room aside in the store, which its handler frees for its own lines.
+	Reserve bool
+
 	Path []string // call the first of these, which calls the next, and so on
 	Fan  int      // how many times to call the first
 }
@@ -40,7 +44,7 @@ func (t *Task) Encode() []byte {
 	b := wire.Uint(wire.Uint(wire.Bytes(nil, t.Session), t.Number), t.Ending)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, t.Keys), t.Writes), t.ValueBytes), t.Deletes)
 	b = wire.Uint(wire.Uint(wire.Bool(b, t.Scan), t.Work), t.Timer)
-	b = wire.Uint(wire.Uint(b, t.Fan), len(t.Path))
+	b = wire.Uint(wire.Uint(wire.Bool(b, t.Reserve), t.Fan), len(t.Path))
 	for _, address := range t.Path {
 		b = wire.Bytes(b, address)
 	}
@@ -52,7 +56,7 @@ func decodeTask(b []byte) (Task, error) {
 	t := Task{
 		Session: string(r.Bytes()), Number: r.Uint(), Ending: Ending(r.Uint()),
 		Keys: int(r.Uint()), Writes: int(r.Uint()), ValueBytes: int(r.Uint()), Deletes: int(r.Uint()),
-		Scan: r.Bool(), Work: time.Duration(r.Uint()), Timer: time.Duration(r.Uint()), Fan: int(r.Uint()),
+		Scan: r.Bool(), Work: time.Duration(r.Uint()), Timer: time.Duration(r.Uint()), Reserve: r.Bool(), Fan: int(r.Uint()),
 	}
 	for range r.Count() {
 		t.Path = append(t.Path, string(r.Bytes()))

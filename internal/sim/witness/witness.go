@@ -29,7 +29,10 @@ const (
 	AsAsked = "rejected as asked"
 
 	pageLines = 2000
-	magic     = "witness edition "
+	// paddingBytes is what a LargeReply adds. reserveBytes holds the lines that any outcome or timer writes.
+	paddingBytes = 200
+	reserveBytes = 400
+	magic        = "witness edition "
 )
 
 // Module returns the code of an edition. All editions behave alike, but sign the diary differently.
@@ -67,6 +70,7 @@ const (
 	prefixLine = 'l' // and a line's number: the line
 	prefixData = 'd' // and a shelf and a key: a value
 	prefixSum  = 's' // and a shelf: the sum of its pairs
+	prefixRoom = 'r' // and a handler's kind and number: room that is set aside for it
 	keyStray   = "x"
 )
 
@@ -193,6 +197,8 @@ func (r *run) task() {
 	case r.err != nil:
 	case t.Ending == Reply:
 		r.err = r.host.Reply(debt.mark.append(nil))
+	case t.Ending == LargeReply:
+		r.err = r.host.Reply(append(debt.mark.append(nil), make([]byte, paddingBytes)...))
 	case t.Ending == AfterCalls && !sentLast:
 		r.answer(debt)
 	}
@@ -205,11 +211,22 @@ func (r *run) task() {
 	}
 }
 
+func roomKey(kind sandbox.Kind, number uint64) []byte {
+	return wire.Uint([]byte{prefixRoom, byte(kind)}, number)
+}
+
+// open counts an outcome or a timer that the service now waits for.
+func (r *run) open(t *Task, kind sandbox.Kind, number uint64) {
+	if r.head.open++; t.Reserve {
+		r.put(roomKey(kind, number), make([]byte, reserveBytes))
+	}
+}
+
 func (r *run) setTimer(t *Task, n note) {
 	n.number, n.due, n.owed = n.mark.Line, r.m.Now+int64(t.Timer), t.Ending == AfterTimer
 	name := strconv.AppendUint(nil, n.number, 10)
 	r.write(Line{Deed: SetTimer, Number: n.number})
-	r.head.open++
+	r.open(t, sandbox.KindTimer, n.number)
 	if r.err == nil {
 		r.err = r.host.SetTimer(name, n.due, []byte("fired"), n.encode())
 	}
@@ -220,14 +237,14 @@ func (r *run) callOn(t *Task, n note) (accepted bool) {
 	for i := 0; i < t.Fan && len(t.Path) > 0 && r.err == nil; i++ {
 		next := Task{
 			Number: r.head.calls + 1, Path: t.Path[1:], Fan: 1,
-			Keys: t.Keys, Writes: min(t.Writes, 1), ValueBytes: t.ValueBytes,
-			Ending: [...]Ending{Reject, AfterCalls, AfterCalls, AfterTimer, 15: Reply}[r.random.Uint64()%16],
+			Keys: t.Keys, Writes: min(t.Writes, 1), ValueBytes: t.ValueBytes, Reserve: t.Reserve,
+			Ending: [...]Ending{Reject, AfterCalls, AfterCalls, AfterTimer, LargeReply, 15: Reply}[r.random.Uint64()%16],
 		}
 		n.number, n.owed = next.Number, t.Ending == AfterCalls && i == t.Fan-1
 		err := r.host.Call([]byte(t.Path[0]), []byte(Method), next.Encode(), []byte("heard"), n.encode())
 		if accepted = err == nil; accepted {
 			r.head.calls++
-			r.head.open++
+			r.open(t, sandbox.KindOutcome, next.Number)
 			r.write(Line{Deed: Called, Peer: t.Path[0], Number: next.Number, Detail: uint8(next.Ending)})
 		} else if !errors.Is(err, sandbox.ErrNoRoom) && !errors.Is(err, sandbox.ErrUnknownAddress) {
 			r.err = err
@@ -243,6 +260,7 @@ func (r *run) resume() {
 		encoded = r.m.Body
 	}
 	n, err := decodeNote(encoded)
+	r.check(r.host.Delete(roomKey(r.m.Kind, n.number)))
 	switch {
 	case err != nil:
 		r.alarm("the context of an outcome or a timer came back garbled")
