@@ -53,6 +53,23 @@ type Registry struct {
 	// MaxModuleBytes is the size of all modules together.
 	MaxModuleBytes DiskBytes `default:"1GiB" draw:"32B.."`
 
+	// Room for moves at each group, for those that leave and those that arrive together.
+
+	// SmallMoveBytes is the size up to which a move is small.
+	SmallMoveBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	// SmallMoves is how many small moves run at once.
+	SmallMoves Count `default:"64" draw:"1.."`
+	// SmallMovesBytes is their size together.
+	SmallMovesBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// MediumMoveBytes is the size up to which any other move is of medium size.
+	MediumMoveBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// MediumMoves is how many of those run at once.
+	MediumMoves Count `default:"8" draw:"1.."`
+	// MediumMovesBytes is their size together.
+	MediumMovesBytes DiskBytes `default:"512MiB" draw:"1B.."`
+	// LargeMoves is how many larger ones run at once. Two would only share one disk and one link.
+	LargeMoves Count `default:"1" draw:"1..3"`
+
 	// Streams to groups.
 
 	// RowsPerMessage is how many rows one message carries.

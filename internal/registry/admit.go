@@ -3,6 +3,7 @@ package registry
 import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/registry/record"
 )
 
@@ -26,41 +27,68 @@ func reliefOf(m *record.Move) float64 { return grid.Relief(m.Load, m.View.Bytes)
 // A laneID names one lane of one group.
 type laneID struct {
 	group uint32
-	size  int // in laneSizes
+	size  moveSize
 }
 
+type moveSize int
+
+const (
+	smallMove moveSize = iota
+	mediumMove
+	largeMove
+)
+
 type lane struct {
-	slots, bytes int64 // that are left
-	reserved     bool
-	relief       float64 // the highest of the moves that run in it
+	maxMoves *limits.Count
+	maxBytes *limits.DiskBytes // nil if there is no limit
+	moves    int
+	bytes    int64
+	reserved bool
+	relief   float64 // the highest of the moves that run in it
 }
 
 // lanes is worked out afresh from the moves, so it can't drift from them.
-type lanes map[laneID]*lane
+type lanes struct {
+	limits *limits.Registry
+	byID   map[laneID]*lane
+}
 
-func sizeOf(bytes int64) (size int) {
-	for bytes > laneSizes[size].moveBytes {
-		size++
+func sizeOf(l *limits.Registry, bytes int64) moveSize {
+	switch {
+	case !l.SmallMoveBytes.Exceeded(bytes):
+		return smallMove
+	case !l.MediumMoveBytes.Exceeded(bytes):
+		return mediumMove
 	}
-	return size
+	return largeMove
 }
 
 // of returns the lanes that a move needs.
 func (ls lanes) of(v *apiv1.Move) (source, destination *lane) {
-	return ls.get(laneID{v.Source, sizeOf(v.Bytes)}), ls.get(laneID{v.Destination, sizeOf(v.Bytes)})
+	size := sizeOf(ls.limits, v.Bytes)
+	return ls.get(laneID{v.Source, size}), ls.get(laneID{v.Destination, size})
 }
 
 func (ls lanes) get(id laneID) *lane {
-	l := ls[id]
-	if l == nil {
-		l = &lane{slots: laneSizes[id.size].slots, bytes: laneSizes[id.size].bytes}
-		ls[id] = l
+	if ls.byID[id] == nil {
+		ls.byID[id] = ls.empty(id.size)
 	}
-	return l
+	return ls.byID[id]
+}
+
+func (ls lanes) empty(size moveSize) *lane {
+	switch l := ls.limits; size {
+	case smallMove:
+		return &lane{maxMoves: &l.SmallMoves, maxBytes: &l.SmallMovesBytes}
+	case mediumMove:
+		return &lane{maxMoves: &l.MediumMoves, maxBytes: &l.MediumMovesBytes}
+	}
+	return &lane{maxMoves: &ls.limits.LargeMoves}
 }
 
 func (l *lane) fits(m *record.Move) bool {
-	return l.slots > 0 && l.bytes >= m.View.Bytes || m.Load > 0 && l.relief > 0 && reliefOf(m) > passingRelief*l.relief
+	full := l.maxMoves.Reached(l.moves) || l.moves > 0 && l.maxBytes != nil && l.maxBytes.Exceeded(l.bytes+m.View.Bytes)
+	return !full || m.Load > 0 && l.relief > 0 && reliefOf(m) > passingRelief*l.relief
 }
 
 func (l *lane) run(m *record.Move) {
@@ -69,14 +97,14 @@ func (l *lane) run(m *record.Move) {
 }
 
 func (l *lane) take(bytes int64) {
-	l.slots--
-	l.bytes -= bytes
+	l.moves++
+	l.bytes += bytes
 }
 
 // admit starts the waiting moves for which there is room, oldest first.
 func (r *Registry) admit() {
 	var waiting []*record.Move
-	room := make(lanes)
+	room := lanes{r.limits, map[laneID]*lane{}}
 	for _, m := range r.moves.Values() {
 		switch {
 		case !undecided(m):

@@ -261,6 +261,9 @@ func (r *Registry) mark(p *record.Pending) {
 
 func fingerprint(m proto.Message) uint64 { return xxh3.Hash(control.Append(nil, m)) }
 
+// maxNameBytes is the size of a key, a subject, a token's id or a replica's address.
+const maxNameBytes = 256
+
 func invalid(format string, args ...any) error {
 	return request.Refuse(request.Response_INVALID, format, args...)
 }

@@ -46,7 +46,7 @@ func (r *Registry) begun(from uint32, b *control.Begun) {
 	if !ok || from != m.View.Source || m.View.Phase != apiv1.Phase_PHASE_COPYING || m.Begun {
 		return
 	}
-	underrated := sizeOf(b.Bytes) > sizeOf(m.View.Bytes)
+	underrated := sizeOf(r.limits, b.Bytes) > sizeOf(r.limits, m.View.Bytes)
 	m.Begun, m.InRounds, m.View.Bytes = true, b.InRounds, max(b.Bytes, 0)
 	if m.Admitted = !underrated; m.Admitted {
 		r.expect(m)
