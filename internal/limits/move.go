@@ -20,7 +20,8 @@ type Move struct {
 	// CreditWindows is how many of those a service's writes may run ahead of what is sent, before it is slowed.
 	CreditWindows Count `default:"16" draw:"1.."`
 	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs, beyond keeping up with new writes.
-	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"1B.."`
+	// A move takes its backlog divided by this, so with less the backlog of a few seconds would take minutes.
+	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"64B.."`
 	// DrainBurst is how much time's worth of that one entry may send.
 	DrainBurst Duration `default:"8ms" draw:"1us.."`
 	// DrainInterval is the longest time between entries while there is such a backlog, and room to send it.
