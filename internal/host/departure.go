@@ -175,7 +175,8 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		if d.mirror == nil || d.stage == frozen {
 			continue
 		}
-		mayFreeze := d.mayFreeze(facts.GetReachable())
+		// Getting ready to freeze is itself a write, so it must not add to a backlog that can't be sent.
+		mayFreeze := d.mayFreeze(facts.GetReachable()) && d.mirror.storedBytes == 0 && h.hasRoomFor(d)
 		if mayFreeze {
 			d.service.updateTimes() // this entry may be its last here
 		}

@@ -226,3 +226,24 @@ func TestAStuckMoveIsAbortedBeforeItsMirrorFillsTheDisk(t *testing.T) {
 		mend()
 	})
 }
+
+// The window carries less than the source's entries would write, if each of them got the service ready to freeze.
+func TestAMoveDoesNotAddToItsOwnBacklog(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Move.WindowBytes.Set(1 << 10)
+		l.Move.BatchBytes.Set(1 << 10)
+		l.Move.FreezeInterval.Set(time.Millisecond)
+		l.Replica.AckDelay.Set(30 * time.Millisecond)
+	}
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		stop := s.keepCalling(mover, 5*time.Millisecond, witness.Task{Keys: 50, Writes: 3, ValueBytes: 200})
+		s.when(phaseChecked, func(*sighting) { stop() })
+		began := s.Now()
+		s.move(mover, 1)
+		s.expect(s.Now()-began < 10*time.Second, "the move took %v", s.Now()-began)
+	})
+}
