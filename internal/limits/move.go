@@ -23,7 +23,8 @@ type Move struct {
 	// A move takes its backlog divided by this, so with less the backlog of a few seconds would take minutes.
 	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"64B.."`
 	// DrainBurst is how much time's worth of that one entry may send.
-	DrainBurst Duration `default:"8ms" draw:"1us.."`
+	// Much less than the time between entries would lower the rate.
+	DrainBurst Duration `default:"8ms" draw:"2ms.."`
 	// DrainInterval is the longest time between entries while there is such a backlog, and room to send it.
 	DrainInterval Duration `default:"2ms" draw:"100us..20ms"`
 	// FreezeInterval is the longest time between entries while a move waits only for an answer from the registry

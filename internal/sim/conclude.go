@@ -26,7 +26,7 @@ const (
 func (s *simulation) conclude() {
 	s.heal()
 	s.checkClockRecovery()
-	s.attendToDisputes()
+	s.attend()
 	s.settle()
 	s.await(freedWithin, s.unfinishedBusiness)
 	s.await(patience, s.unreadyReplicas)
@@ -50,12 +50,13 @@ func (s *simulation) settle() {
 	s.readDiaries()
 }
 
-// attendToDisputes is called when the faults end.
-func (s *simulation) attendToDisputes() {
+// attend starts the help that a grid gets once the faults have ended.
+func (s *simulation) attend() {
 	if s.operator.attending {
 		return
 	}
 	s.operator.attending = true
+	s.expireRecords()
 	for _, g := range s.groups {
 		s.settleDisputes(g, 0)
 	}
@@ -95,24 +96,22 @@ func (m *member) disputed() bool {
 
 // awaitOutcomes allows for the deadline of a deferred reply, but only if one will never be given.
 func (s *simulation) awaitOutcomes(pending func() string) {
-	limit := patience
 	if s.clients.forgot {
-		limit += s.shared.Client.MaxReplyWait.Get()
+		s.await(patience+s.shared.Client.MaxReplyWait.Get(), pending)
+	} else {
+		s.await(patience, pending)
 	}
-	s.awaitCallers(limit, pending)
 }
 
-// awaitCallers is await for calls. A service that is at its limit of sessions or saved outcomes refuses calls
-// until its records expire, so in a run that has come to that, their lifetime passes every few seconds.
-func (s *simulation) awaitCallers(limit time.Duration, pending func() string) {
-	leaptAt := s.Now()
-	s.await(limit, func() string {
-		if s.Now()-leaptAt > patience/12 && s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") {
-			leaptAt = s.Now()
-			s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
-		}
-		return pending()
-	})
+// expireRecords helps a service that is at its limit of sessions or saved outcomes, which refuses calls until its
+// records expire. In a run that has come to that, their lifetime passes whenever a call has waited for seconds.
+func (s *simulation) expireRecords() {
+	const wait = 3 * time.Second
+	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
+	if s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") && slices.ContainsFunc(s.clients.sessions, waiting) {
+		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
+	}
+	s.After(wait, s.expireRecords)
 }
 
 // excusable reports whether the run has given the platform this reason to reject a call.
@@ -207,7 +206,7 @@ func (s *simulation) readDiaries() {
 				}
 			})
 		}
-		s.awaitCallers(patience, s.clients.pending)
+		s.await(patience, s.clients.pending)
 		if pending != "" {
 			s.pass(100 * time.Millisecond)
 		}

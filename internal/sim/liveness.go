@@ -93,7 +93,7 @@ func (s *simulation) outliveLosses() {
 		}
 	}
 	s.endFaults()
-	s.attendToDisputes()
+	s.attend()
 	for _, g := range s.allGroups() {
 		// A group is at its weakest while it recovers, so further machines are lost then.
 		for range s.Rand.IntN(grid.Majority(len(g.members))) {

@@ -25,7 +25,7 @@ type operator struct {
 	aborted   map[uint64]bool // moves that a cancel is said to have stopped
 	created   int
 	meddling  bool // it gives commands that may be refused
-	attending bool // to disputes
+	attending bool // see simulation.attend
 }
 
 func (o *operator) pending() string {
