@@ -116,6 +116,7 @@ func TestAMoveToAGroupWithNoMajorityAbortsAndTheSourceServes(t *testing.T) {
 				s.fill(mover, 300<<10)
 				s.awaitCalls()
 				stop := s.keepCalling(mover, 100*time.Millisecond, witness.Task{Writes: 1})
+				s.watch.promptly = phase // a move that has been prepared meanwhile would rightly be committed
 				s.when(phase, func(*sighting) { s.killMajority(s.groups[1].members[0]) })
 
 				s.expectAborted(s.startMove(mover, 1))
