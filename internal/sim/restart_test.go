@@ -56,9 +56,12 @@ func TestALeaderThatIsStillReplayingGivesWayToAFollowerThatHasFinished(t *testin
 			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
 		}
 		s.pass(time.Second)
-		slow := g.members[0] // the first to campaign
+		slow := g.members[0] // the first to campaign, if all start at once
 		slow.hardware.Drag[world.Compute] = 500 * time.Millisecond
-		s.cutPower(g.members)()
+		s.cutPower(g.members)
+		for _, m := range g.members {
+			m.start()
+		}
 		s.ask(keeper, witness.Task{Writes: 1})
 		s.expectCallsWithin(time.Second)
 		s.expectEvent("leadership handed over")
