@@ -49,7 +49,8 @@ type Transfer struct {
 	// RetryInterval is the time before a fetch that was refused is tried again.
 	RetryInterval Duration `default:"10ms" draw:"1ms.."`
 	// CheckpointPatience is how long one replica is given to write the checkpoint that a page needs.
-	CheckpointPatience Duration `default:"3s" draw:"1ms.."`
+	// It doubles as they all fail, and must then outlast Replica.WitnessPatience, which may hold a state back.
+	CheckpointPatience Duration `default:"3s" draw:"1500ms.."`
 	// ImagePatience is how long the holder of a half-read image is given to come back.
 	ImagePatience Duration `default:"15s" draw:"3s.."`
 	// SpaceInterval is the least time between tries at a copy for which the disk has no space.

@@ -105,10 +105,11 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 
 // expireRecords helps a service that is at its limit of sessions or saved outcomes, which refuses calls until its
 // records expire. In a run that has come to that, their lifetime passes whenever a call has waited for seconds.
+// That ends all leases too, so it waits for the catch-ups.
 func (s *simulation) expireRecords() {
 	const wait = 3 * time.Second
 	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
-	if s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") && slices.ContainsFunc(s.clients.sessions, waiting) {
+	if s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
 	s.After(wait, s.expireRecords)

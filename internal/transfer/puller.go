@@ -251,7 +251,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 	case l.forgottenBy != 0 && l.refusals >= p.Replicas: // all have been asked, the leader too
 		l.lost, l.Near = true, true
 		p.report()
-	case v == soon && !p.Limits.CheckpointPatience.Reached(now-l.turnedAt):
+	case v == soon && !p.Limits.CheckpointPatience.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
 	case l.image != 0 && v != unknown && !p.Limits.ImagePatience.Reached(now-l.heardAt):
 	default:
 		if l.image != 0 {
