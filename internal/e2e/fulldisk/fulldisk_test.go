@@ -1,6 +1,7 @@
 package fulldisk
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -77,9 +78,10 @@ func TestAMoveIsAbortedIfItsDestinationFillsUp(t *testing.T) {
 	f.awaitEnd(f.move("resident", 0), apiv1.Phase_PHASE_DONE)
 	n := uint64(*diskMiB / 4)
 	f.store("mover", n)
+	before := f.freeMiB()[1]
 
 	id := f.move("mover", int64(n)<<20/8)
-	f.awaitMove(id, "was copying", func(m *apiv1.Move) bool { return m.Copied > 0 })
+	f.awaitMove(id, "had copied a third", func(m *apiv1.Move) bool { return m.Copied > int64(n)<<20/3 })
 	f.each(1, func(n *localgrid.Node) error { return n.FillDisk(8 << 20) })
 	m := f.awaitMove(id, "ended", func(m *apiv1.Move) bool {
 		f.read("resident", 0)
@@ -89,5 +91,6 @@ func TestAMoveIsAbortedIfItsDestinationFillsUp(t *testing.T) {
 		t.Fatalf("the move should be aborted for the disks: %v", m)
 	}
 	f.read("mover", n-1)
-	f.awaitFree(1, 8)
+	f.each(1, (*localgrid.Node).UnfillDisk)
+	f.awaitFree(1, slices.Min(before)-int64(n)/8)
 }
