@@ -45,7 +45,10 @@ func New() *Disk {
 }
 
 // Mount returns the file system for one life. After a Crash, what is written to it goes nowhere.
-func (d *Disk) Mount() vfs.FS { return mount{d.files, d} }
+func (d *Disk) Mount() vfs.FS {
+	d.space.refundStaged()
+	return mount{d.files, d}
+}
 
 // Wipe empties the disk.
 func (d *Disk) Wipe() {

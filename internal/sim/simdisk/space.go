@@ -62,6 +62,19 @@ func (s *space) forget(name string, refund bool) {
 	delete(s.charged, name)
 }
 
+// refundStaged refunds the tables that the last life left unfinished. Which of them a crash has kept, for the next
+// life to remove, depends on Pebble's goroutines.
+func (s *space) refundStaged() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, bytes := range s.charged {
+		if strings.HasSuffix(name, ".staged") {
+			s.free += bytes
+			delete(s.charged, name)
+		}
+	}
+}
+
 // Ballast returns the disk's ballast, which outlasts a crash.
 func (d *Disk) Ballast() diskspace.Ballast { return ballast{&d.space} }
 
