@@ -41,7 +41,9 @@ still right. An outcome whose handler fails for lack of space is parked with its
   reserve, and writers also leave what the next compaction needs. I first asked that only of growth. It then stopped with 140 MiB free, and
   the overwrites took those and stuck just the same. With both held to it, they pass in 8 to 11 s.
 - **Paced compactions then cost a third of the disk.** On 8 GiB, growth stopped at 4,889 MiB with 2.4 GiB free, and stayed so for 81 s:
-  with no inflow, compactions run at 12 MiB/s. The pace is now lifted while space is low.
+  with no inflow, compactions run at 12 MiB/s. The pace is now lifted while space is low, and growth stops at
+  6,875 MiB, with about 490 MiB free beside the reserve. That holds through 8 GiB of rejected calls. A move away then took 1.2 s, and
+  three quarters of the disk were free 9.6 s after the deletion (`-disk 8192`, three replicas).
 - **I had ranked the log above everything.** But a log that takes the checkpoint's space can never be cut. It can't wait in its flush
   either, since only a later flush frees its segments. So it is held back before that, where entries are accepted. A story then showed
   that the bound on its backlog is not enough where checkpoints have used up the rest, so it also takes no entries below their rank.
