@@ -53,6 +53,19 @@ log may be the only one that can win.
 the service is read in order into the cache's free room (`replica/prefetch.go`). For 384 MiB that takes about 2.2 s of CPU on each replica, of which 0.5 s is on the lane that applies entries. At first it began during the replay, and
 took a third of that lane while callers were waiting, so now it begins afterwards.
 
+## Results
+
+| workload | load | serves again after | `healed_s` |
+|---|---|---|---|
+| [`restart`](../workloads/restart.toml): the group that runs 1.5 GiB under 18,000 scattered writes a second | 50 | 1.2 s or less | |
+| the same run: the group that it is arriving at | 50 | 1.2 s or less | 10.2; the source was 6 s behind before the fault |
+| [`two-down`](../workloads/two-down.toml), on 16 cores | 74 | 1.9 s and about 2.5 s | 31.8 |
+| `two-down`, on 32 cores | 75 | about 2 s | 25.5 |
+
+The aim for `healed_s` is 10, and is **missed**. In the last run all but the large service's calls were answered within 4 s. Then the cache, which that service
+nearly fills, ran out of room, and its leader answered about 6,500 calls a second, at 150 µs each against 25 µs when all is cached. That is no more than were arriving. Reads of the
+disk rose throughout. Probably the ring evicts live records before it reaches dead ones, and each miss passes the 10 to 30 sublevels of L0, to which more frequent checkpoints add. Neither has been tested.
+
 ## What is left
 
 - A service that is larger than the cache still drains its backlog at the speed of random reads.
