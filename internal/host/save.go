@@ -60,6 +60,19 @@ func (h *Host) Save() []byte {
 	return h.appendMoves(b)
 }
 
+// IdenticalSpaces returns, in order, the services' spaces that have the same pairs on every replica that saves
+// after the same entry. An arriving service's is not among them: each replica fetches its own copy.
+func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
+	for s := range h.services {
+		spaces = append(spaces, s.space)
+	}
+	for _, old := range h.oldCopies {
+		spaces = append(spaces, old.space)
+	}
+	slices.Sort(spaces)
+	return spaces
+}
+
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
@@ -275,7 +288,9 @@ func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	if err != nil {
 		r.Fail()
 	}
-	if a.copy == copyVerifying {
+	// A catch-up may take the saved state from one peer and the copy from another. So only the copy's own record
+	// can say that it has been verified.
+	if a.copy == copyVerifying || a.copy == copyVerified {
 		a.copy = copyUnverified
 	}
 	if a.copy == copyUnverified && progress.Done {

@@ -51,7 +51,13 @@ type Transfer struct {
 	// CheckpointPatience is how long one replica is given to write the checkpoint that a page needs.
 	// It doubles as they all fail, and must then outlast Replica.WitnessPatience, which may hold a state back.
 	CheckpointPatience Duration `default:"3s" draw:"1500ms.."`
-	// ImagePatience is how long the holder of a half-read image is given to come back.
+	// SharedImagePatience is how long a catch-up waits for the followers to pin an image together, which takes a
+	// commit. After that, one peer's own checkpoint will do.
+	SharedImagePatience Duration `default:"1s" draw:"1ms.."`
+	// RewindPatience is how long a catch-up waits for its sender, if no other peer can go on without sending some
+	// pages again. Without it, a sender that is only slow could keep a large space from ever being finished.
+	RewindPatience Duration `default:"2s" draw:"1s.."`
+	// ImagePatience is how long a half-read image is kept while no peer serves it.
 	ImagePatience Duration `default:"15s" draw:"3s.."`
 	// SpaceInterval is the least time between tries at a copy for which the disk has no space.
 	SpaceInterval Duration `default:"1s" draw:"10ms.."`
@@ -62,6 +68,8 @@ type Transfer struct {
 	StatusInterval Duration `default:"200ms" draw:"1us.."`
 	// ImageLease is how long an image stays pinned with nobody reading it.
 	ImageLease Duration `default:"40s" draw:"5s.."`
+	// RenewInterval is the time between a catch-up's renewals of its image's lease on all peers.
+	RenewInterval Duration `default:"1s" draw:"50ms.."`
 	// MaxImages is how many images a replica pins.
 	MaxImages Count `default:"16" draw:"2.."`
 	// LiveBytes is the size up to which a space is read through the cache. An order of many such would otherwise

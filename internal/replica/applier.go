@@ -116,6 +116,7 @@ func (a *applier) lead(l *leader) {
 		return
 	}
 	a.machine.Lead(l != nil)
+	a.imageDue = a.imageDue && l == nil
 	a.stock()
 	defer a.run() // a leader waits for no transcript
 	if l != nil {
@@ -139,7 +140,7 @@ func (a *applier) take(generation int, term uint64, entries []wal.Entry) {
 // run applies the entries in the queue, until one has to wait.
 func (a *applier) run() {
 	began, unreported := a.r.world.Elapsed(), false
-	for len(a.queue) > 0 && a.machine != nil && !a.overfull() {
+	for len(a.queue) > 0 && a.machine != nil && !a.overfull() && !a.imageDue {
 		if a.r.limits.RunTime.Exceeded(a.r.world.Elapsed() - began) {
 			a.lane.Do(a.run)
 			break
@@ -290,7 +291,7 @@ func (a *applier) takeChores() *host.Chores {
 func (a *applier) stock() {
 	a.r.server.Stock(transfer.Shelf{
 		Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Lacking: a.machine == nil || a.chores.Hollow,
-		Leading: a.leader != nil, Pressed: a.pressed,
+		Sharing: a.imageDue || a.sharing, Leading: a.leader != nil, Pressed: a.pressed,
 	})
 }
 
@@ -343,20 +344,20 @@ func (a *applier) abandon(err error) {
 
 func (a *applier) drop() {
 	a.machine, a.host, a.queue, a.blocked, a.chores, a.copies = nil, nil, nil, false, host.Chores{}, nil
-	a.saved, a.sound, a.transcripts = 0, false, transcripts{}
+	a.saved, a.sound, a.imageDue, a.sharing, a.transcripts = 0, false, false, false, transcripts{}
 	clear(a.compiling)
 	a.prefetcher.stop()
 	a.stock()
 }
 
 // restore has a peer's state fetched, once nothing else uses the store.
-func (a *applier) restore(generation int, atLeast uint64) {
+func (a *applier) restore(generation int, atLeast, fresh uint64) {
 	a.drop()
 	r := a.r
 	through([]world.Lane{a.writer, a.lane, r.server.Lane}, func() {
 		r.server.Close()
 		r.puller.Lane.Do(func() {
-			r.puller.Restore(atLeast, func() {
+			r.puller.Restore(atLeast, fresh, func() {
 				a.lane.Do(func() {
 					if _, err := a.open(); err != nil {
 						r.fail(err)

@@ -20,6 +20,10 @@ const entryOverheadBytes = 2048
 // replaying the log. The bytes say little of that time: a short call may compute for long, or use many keys
 // that a restarted replica must read from its disk. Only the leader can estimate it, because followers skip most
 // handlers. So the leader puts its estimate in the log (takeReplayCost), and each replica adds that up.
+//
+// For a catch-up, the log names an entry after which every sound follower cuts one and pins it (transfer.Server.Share).
+// A follower that is still writing the one before applies nothing until it can. So the leader takes no part, nor does
+// a replica whose disk is full.
 type checkpoints struct {
 	writer  world.Lane
 	saved   uint64 // the index of the last one written
@@ -30,6 +34,9 @@ type checkpoints struct {
 
 	writingBytes int64 // about
 	starved      bool  // the one being written was refused disk space
+
+	imageDue bool // the last entry has asked for a shared image, which is not cut yet
+	sharing  bool // the one being written is such an image
 
 	bytesLeft  int64         // of log, until the next is due
 	replayLeft time.Duration // the same in the time to replay
@@ -66,6 +73,10 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 		a.r.limits.ReplayTime.Use()
 	}
 	a.bytesLeft -= int64(bytes + entryOverheadBytes)
+	if facts.GetPinImage() && a.leader == nil && !a.chores.Hollow && !a.starved {
+		a.imageDue = true
+		a.stock()
+	}
 	a.provideMemory()
 	a.maybeCheckpoint()
 }
@@ -88,7 +99,7 @@ func (a *applier) maybeCheckpoint() {
 		return
 	}
 	switch wanted := a.saved < a.needed && a.needed <= index; {
-	case dirty > a.dirtyLimit()*3/2:
+	case a.imageDue || dirty > a.dirtyLimit()*3/2:
 		a.cut()
 	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.bytesLeft <= 0 || a.replayLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
 		a.tidying = true
@@ -112,11 +123,18 @@ func (a *applier) cut() {
 	m, index, sound := a.machine, a.machine.Index(), !a.chores.Hollow
 	a.writingBytes = int64(a.r.store.Dirty())
 	checkpoint := m.Cut()
-	a.tidying, a.writing = false, true
+	a.tidying, a.writing, a.sharing, a.imageDue = false, true, a.imageDue, false
 	a.schedule()
+	trace, identical := m.Trace(), []store.SpaceID(nil)
+	if a.sharing && a.host != nil {
+		identical = a.host.IdenticalSpaces()
+	}
 	a.write(checkpoint, m, func() {
 		a.r.cfg.Event("checkpoint")
-		a.saved, a.sound = index, sound
+		if a.sharing {
+			a.share(trace, identical)
+		}
+		a.saved, a.sound, a.sharing = index, sound, false
 		a.stock()
 		a.report(nil, nil)
 	})
@@ -139,8 +157,10 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 			return
 		}
 		a.r.cfg.Event("checkpoint waited for disk space")
-		a.starved = true
+		a.starved, a.imageDue, a.sharing = true, false, false
+		a.stock()
 		a.write(checkpoint, m, saved)
+		a.run()
 	}
 	a.writer.Do(func() {
 		switch err := checkpoint.Write(); {
@@ -154,5 +174,19 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 				end()
 			})
 		}
+	})
+}
+
+// share gives the server an image of the checkpoint that has just been written. The writer pins it, so no later
+// checkpoint can come first.
+func (a *applier) share(trace uint64, identical []store.SpaceID) {
+	a.writer.Do(func() {
+		snapshot, err := a.r.store.Pin()
+		if err != nil {
+			a.r.fail(err)
+			return
+		}
+		a.r.cfg.Event("shared image pinned")
+		a.r.server.Lane.Do(func() { a.r.server.Share(snapshot, trace, identical) })
 	})
 }

@@ -40,7 +40,7 @@ func (r *Replica) stand() {
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), SteadyTime: int64(r.steady.now()), Chasing: r.chasing,
-		FlushNanos: int64(r.node.FlushTime()),
+		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest,
 	}
 	for _, c := range r.state.copies {
 		if c.Near {
@@ -134,6 +134,9 @@ func newFacts(r *Replica) facts {
 func (f *facts) take(from int, s *control.Standing) {
 	if f.heardAt[from] = f.r.world.Elapsed(); !f.standings[from].GetChasing() {
 		f.chasingSince[from] = f.heardAt[from]
+	}
+	if s.ImageRequest != 0 && s.ImageRequest != f.standings[from].GetImageRequest() {
+		f.note().PinImage = true
 	}
 	f.standings[from] = s
 	f.takeClocks(from, s)

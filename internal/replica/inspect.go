@@ -21,6 +21,7 @@ func (r *Replica) publishHealth() {
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
 		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()),
 	}
+	h.CatchUpBytes, h.CatchUpSender = r.puller.CatchUpProgress()
 	switch {
 	case !r.node.Trusted():
 		h.Role = "recovering"

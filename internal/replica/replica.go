@@ -92,6 +92,8 @@ type state struct {
 	compiled   [][]byte
 	copies     []transfer.Status
 	inquiry    inquiry
+
+	imageRequest uint64 // see control.Standing
 }
 
 // Open starts a replica from whatever its disk holds, which may be nothing.
@@ -121,7 +123,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies,
 		Strain:    func() transfer.Strain { return transfer.Strain(r.strain.Load()) },
-		Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
+		NeedImage: r.needImage, Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
 	}
 	r.verifier = &transfer.Verifier{
 		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: 4 * cfg.PageBytes,
@@ -230,6 +232,7 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 
 // Lost implements world.Node.
 func (r *Replica) Lost(peer grid.NodeID) {
+	r.puller.Lane.Do(func() { r.puller.Lost(peer) })
 	r.control.Do(func() {
 		if peer.Group == r.cfg.Self.Group {
 			r.node.Lost(int(peer.Index))
@@ -333,15 +336,24 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	r.chasing = r.restoredAt != 0 && !r.limits.ChaseWindow.Reached(r.world.Elapsed()-r.restoredAt)
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
 	// that is half fetched is worth finishing.
-	if _, resuming := r.store.Restoring(); !resuming {
-		atLeast = max(atLeast, r.node.Commit())
-	}
+	fresh := max(atLeast, r.node.Commit())
 	r.state = state{generation: r.state.generation + 1, restoring: true}
 	r.space.Hold(r.space.Usage().Low())
 	r.server.Confirm(0)
 	r.node.Distrust()
 	generation := r.state.generation
-	r.applier.lane.Do(func() { r.applier.restore(generation, atLeast) })
+	r.applier.lane.Do(func() { r.applier.restore(generation, atLeast, fresh) })
+}
+
+// needImage asks the leader to have the followers pin an image, or stops asking. It may be called from any lane.
+func (r *Replica) needImage(needed bool) {
+	r.control.Do(func() {
+		if r.state.imageRequest = 0; needed {
+			r.state.imageRequest = r.world.Random() | 1
+			r.stand()
+			r.settle()
+		}
+	})
 }
 
 // onProgress takes the machine lane's report.

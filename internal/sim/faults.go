@@ -52,6 +52,7 @@ func allFaults() []fault {
 		{"diverged replica", (*simulation).diverge},
 		{"grid power cut", (*simulation).cutPowerOfGrid},
 		{"gateway killed", (*simulation).killGateway},
+		{"catch-up's sender killed", (*simulation).killSender},
 	}...)
 }
 
@@ -333,6 +334,29 @@ func (s *simulation) spoil(m *member, change func()) func() {
 }
 
 func (s *simulation) wipe(m *member) func() { return s.spoil(m, m.disk.Wipe) }
+
+// killSender wipes a replica, and kills the first peer that is seen to be sending it a state.
+func (s *simulation) killSender(m *member) func() {
+	start := s.wipe(m)
+	if start == nil {
+		return nil
+	}
+	start()
+	s.often(10*time.Millisecond, func() bool {
+		if !s.hostile || !m.running() || m.replica.Health().Ready {
+			return false
+		}
+		h := m.replica.Health()
+		if h.CatchUpBytes == 0 {
+			return true
+		}
+		if undo := s.killOne(m.group.members[h.CatchUpSender]); undo != nil {
+			s.repairAfter(s.faultLength(), undo)
+		}
+		return false
+	})
+	return start
+}
 
 // rewind puts back the copy of the disk that takeBackups last made.
 func (s *simulation) rewind(m *member) func() {

@@ -156,7 +156,7 @@ func TestRestoreResumesAfterCrash(t *testing.T) {
 	s.Put(9, []byte("old"), nil)
 	checkpoint(t, s, 1)
 	stale := s.Cut(2, nil)
-	in, err := s.Restore(7)
+	in, err := s.Restore(ImageID{Pin: 7})
 	must(t, err)
 	if err := stale.Write(); !errors.Is(err, ErrClosed) {
 		t.Fatalf("a checkpoint from before the restore was written: %v", err)
@@ -168,10 +168,10 @@ func TestRestoreResumesAfterCrash(t *testing.T) {
 	for id, resumes := range map[uint64]bool{7: true, 8: false} {
 		s := openSmall(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 		index, _, err := s.Saved()
-		if got, ok := s.Restoring(); err != nil || index != 0 || !ok || got != 7 {
+		if got, ok := s.Restoring(); err != nil || index != 0 || !ok || got.Pin != 7 {
 			t.Fatalf("mid-restore: saved %d (%v), restoring %d (%v)", index, err, got, ok)
 		}
-		in, err := s.Restore(id)
+		in, err := s.Restore(ImageID{Pin: id})
 		must(t, err)
 		if (in.Progress().Next != nil) != resumes {
 			t.Fatalf("restore %d starts from %+v", id, in.Progress())
@@ -370,7 +370,7 @@ func FuzzPage(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{0xff}, 12), []byte{})
 	f.Fuzz(func(t *testing.T, page, next []byte) {
 		s := openSmall(t, vfs.NewMem())
-		in, err := s.Restore(1)
+		in, err := s.Restore(ImageID{Pin: 1})
 		must(t, err)
 		defer in.Close()
 		if len(next) == 0 {

@@ -42,12 +42,19 @@ func (p Progress) After(page Page, until uint64) Progress {
 	return p
 }
 
+// An ImageID names the [Snapshot] of a peer that a restore is reading.
+type ImageID struct {
+	Pin   uint64 // the peer's own number for it, never 0
+	Index uint64
+	Trace uint64 // of the state at Index, if other peers have pinned that state too; otherwise 0
+}
+
 // An Intake writes a bulk copy straight into tables, past the cache. One lane at a time may use it.
 type Intake struct {
 	store    *Store
 	era      uint64
 	whole    bool // a restore, not one space
-	id       uint64
+	id       ImageID
 	space    SpaceID
 	progress Progress
 	table    *table
@@ -89,7 +96,7 @@ func (s *Store) Arrived(sp SpaceID) (Progress, error) {
 // Restore starts to replace the whole store with the pages of a peer's [Snapshot], or resumes if
 // the restore with this id is unfinished. It supersedes every snapshot, intake and checkpoint.
 // The machine lane must be stopped from before this call until the last page is in.
-func (s *Store) Restore(id uint64) (*Intake, error) {
+func (s *Store) Restore(id ImageID) (*Intake, error) {
 	s.life.Lock()
 	defer s.life.Unlock()
 	if err := s.usable(); err != nil {
@@ -121,11 +128,11 @@ func (s *Store) Restore(id uint64) (*Intake, error) {
 }
 
 // Restoring returns the id of the unfinished restore, if there is one. Any lane may ask.
-func (s *Store) Restoring() (id uint64, ok bool) {
+func (s *Store) Restoring() (id ImageID, ok bool) {
 	if id := s.restore.Load(); id != nil {
 		return *id, true
 	}
-	return 0, false
+	return ImageID{}, false
 }
 
 // Progress counts every page that has been added. It is durable when the intake is new or done.
@@ -149,6 +156,32 @@ func (in *Intake) StartOver() error {
 		in.table.discard()
 		in.progress = Progress{}
 		return in.store.ingestProgress(in.space, Progress{}, spaceRange(in.space))
+	})
+}
+
+// ContinueWith makes a restore go on with another peer's snapshot of the same index, from the key that
+// [ResumeKey] has given. It erases what has been copied from that key on, in one step with the change of id.
+func (in *Intake) ContinueWith(id ImageID, from []byte) error {
+	if bytes.Compare(from, in.progress.Next) > 0 || from != nil && !contains(sharedRange, from) {
+		return fmt.Errorf("%w: the copy has not reached that key", ErrBadPage)
+	}
+	return in.do(func() error {
+		s, erase := in.store, sharedRange
+		if err := in.land(in.progress); err != nil {
+			return err
+		}
+		if from != nil {
+			erase.Start = from
+		}
+		in.id, in.progress.Next = id, bytes.Clone(from)
+		record := s.newTable(CategoryIntake)
+		defer record.discard()
+		record.set(restoreKey, encodeProgress(id, in.progress))
+		if err := s.ingest(erase, nil, record); err != nil {
+			return err
+		}
+		s.restore.Store(&id)
+		return nil
 	})
 }
 
@@ -242,7 +275,7 @@ func (in *Intake) land(p Progress) error {
 func (s *Store) ingestProgress(sp SpaceID, p Progress, erase pebble.KeyRange, tables ...*table) error {
 	record := s.newTable(CategoryIntake)
 	defer record.discard()
-	record.set(arrivalKey(sp), encodeProgress(0, p))
+	record.set(arrivalKey(sp), encodeProgress(ImageID{}, p))
 	return s.ingest(erase, func() error { return s.mayTakeIn(sp) }, append(tables, record)...)
 }
 
@@ -269,27 +302,29 @@ func (in *Intake) Close() {
 	in.err = ErrClosed
 }
 
-func encodeProgress(id uint64, p Progress) []byte {
-	b := wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Fixed(nil, id), p.Since), p.Newest), p.Oldest), p.Bytes)
+func encodeProgress(id ImageID, p Progress) []byte {
+	b := wire.Fixed(wire.Uint(wire.Fixed(nil, id.Pin), id.Index), id.Trace)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, p.Since), p.Newest), p.Oldest), p.Bytes)
 	return append(wire.Bool(wire.Bool(b, p.Done), p.Verified), p.Next...)
 }
 
-func decodeProgress(record []byte) (id uint64, p Progress, err error) {
+func decodeProgress(record []byte) (id ImageID, p Progress, err error) {
 	r := wire.Read(record)
-	id, p.Since, p.Newest, p.Oldest, p.Bytes = r.Fixed(), r.Uint(), r.Uint(), r.Uint(), int64(r.Uint())
+	id = ImageID{r.Fixed(), r.Uint(), r.Fixed()}
+	p.Since, p.Newest, p.Oldest, p.Bytes = r.Uint(), r.Uint(), r.Uint(), int64(r.Uint())
 	p.Done, p.Verified = r.Bool(), r.Bool()
 	if p.Next = append(p.Next, r.Rest()...); r.Err() != nil {
-		return 0, Progress{}, fmt.Errorf("%w: a copy's record is cut short", ErrDamaged)
+		return ImageID{}, Progress{}, fmt.Errorf("%w: a copy's record is cut short", ErrDamaged)
 	}
 	return id, p, nil
 }
 
-func (s *Store) readProgress(key []byte) (id uint64, p Progress, found bool, err error) {
+func (s *Store) readProgress(key []byte) (id ImageID, p Progress, found bool, err error) {
 	record, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, p, false, nil
+		return id, p, false, nil
 	} else if err != nil {
-		return 0, p, false, s.fail(err)
+		return id, p, false, s.fail(err)
 	}
 	defer closer.Close()
 	id, p, err = decodeProgress(record)

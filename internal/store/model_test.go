@@ -192,7 +192,7 @@ func (m *model) transplant(t *rapid.T) {
 	m.fs = vfs.NewCrashableMem()
 	other, err := Open(m.fs, "replica/store", m.options)
 	must(t, err)
-	in, err := other.Restore(1)
+	in, err := other.Restore(ImageID{Pin: 1})
 	must(t, err)
 	must(t, pump(in, -1, func(from []byte) (Page, error) { return snap.ReadPage(from, 3000) }))
 	must(t, m.store.Close())

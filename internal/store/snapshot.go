@@ -98,6 +98,19 @@ func (p *Snapshot) ReadPage(from []byte, maxBytes int) (Page, error) {
 	return p.readPage(r, 0, maxBytes)
 }
 
+// ResumeKey returns the key from which a restore that has reached a cursor can go on with another replica's
+// snapshot of the same index. That is the cursor itself inside a space that has the same pairs on all replicas, the
+// start of any other space, and nil inside the saved state, which comes first.
+func ResumeKey(cursor []byte, identical func(SpaceID) bool) []byte {
+	if len(cursor) < dataPrefixBytes || cursor[0] != tagSpaces {
+		return nil
+	}
+	if sp := SpaceID(be.Uint64(cursor[1:])); !identical(sp) {
+		return arrivalKey(sp)
+	}
+	return cursor
+}
+
 // ReadSpace is [Store.ReadPage] as of the snapshot.
 func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (Page, error) {
 	return p.readPage(dataRange(sp, from), dataPrefixBytes, maxBytes)

@@ -66,7 +66,7 @@ func TestAMovesCopyStopsAtTheReserveAndARestoreGoesFurther(t *testing.T) {
 	in.Close()
 
 	allow(diskspace.Essential) // a restore begins by freeing the store, so it can begin on any disk
-	in, err = s.Restore(1)
+	in, err = s.Restore(ImageID{Pin: 1})
 	must(t, err)
 	defer in.Close()
 	allow(diskspace.CatchUp)

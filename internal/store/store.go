@@ -93,8 +93,8 @@ type Store struct {
 
 	failure  atomic.Pointer[error]
 	onDamage atomic.Pointer[func(error)]
-	restore  atomic.Pointer[uint64] // the id of the unfinished restore
-	staged   atomic.Uint64          // numbers the tables being built
+	restore  atomic.Pointer[ImageID] // the id of the unfinished restore
+	staged   atomic.Uint64           // numbers the tables being built
 	ingests  atomic.Uint64
 	dropped  recentDrops
 

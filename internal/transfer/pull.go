@@ -23,9 +23,7 @@ type pull struct {
 	roundBytes int64 // that the last round was expected to have, or 0
 	lost       bool  // no replica has the changes since at.Since any more
 
-	// Of the whole store:
-	image   uint64
-	atLeast uint64
+	catchUp // of the whole store
 
 	replica     int // of the source
 	refusals    int // since the last page
@@ -67,7 +65,7 @@ func (l *pull) until() uint64 {
 // oldestUseful returns the lowest index from which the next page may come.
 func (l *pull) oldestUseful() uint64 {
 	if l.Copy.Move == 0 {
-		return l.atLeast
+		return l.oldestImage()
 	}
 	if l.at.Next == nil || l.at.Oldest >= l.Until { // this round can be the last
 		return l.Until

@@ -37,6 +37,8 @@ type Puller struct {
 
 	// Progressed says how far the wanted copies are: when one ends, and now and then between.
 	Progressed func([]Status)
+	// NeedImage says whether a catch-up is waiting for the followers to pin an image.
+	NeedImage func(needed bool)
 	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
 	Replacing func()
 	Strain    func() Strain
@@ -44,7 +46,7 @@ type Puller struct {
 	Event     func(name string)
 
 	pulls      []*pull
-	restored   func()
+	caughtUp   catchUpMeter
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
 	roundTrips map[grid.GroupID]time.Duration // the shortest seen
 	pressedAt  time.Duration                  // when a source last said that it is overloaded
@@ -103,36 +105,6 @@ func (p *Puller) Need(move grid.MoveID) {
 		}
 	}
 	p.run()
-}
-
-// Restore replaces the whole store with a peer's, as of an index or later, and then calls done. The state
-// machine must have stopped.
-func (p *Puller) Restore(atLeast uint64, done func()) {
-	p.Close()
-	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: urgentSpeed * p.BytesPerSecond})
-	l.atLeast, p.pulls, p.restored = atLeast, []*pull{l}, done
-	p.turn(l)
-	if image, ok := p.Store.Restoring(); ok && ownerOf(image) < p.Replicas {
-		if !p.openImage(l, image) {
-			return
-		}
-		p.Event("catch-up resumed")
-		l.replica = ownerOf(image)
-	}
-	p.run()
-}
-
-func (p *Puller) openImage(l *pull, image uint64) bool {
-	l.close()
-	p.Replacing()
-	intake, err := p.Store.Restore(image)
-	if err != nil {
-		p.Failed(err)
-		return false
-	}
-	l.intake, l.image = intake, image
-	l.resume(intake.Progress())
-	return true
 }
 
 // Close abandons every copy, on Lane or after that has stopped.
@@ -200,7 +172,10 @@ func (p *Puller) fetch(l *pull) {
 		p.charge(l.charged)
 	}
 	l.nonce, l.askedAt, l.dueAt = p.World.Random()|1, now, now+p.Limits.FetchTimeout.Get()<<min(3, l.refusals/p.Replicas)
-	f := fetch{l.nonce, l.Copy.Move, l.image, l.at.Since, l.oldestUseful(), l.refusals >= p.Replicas-1, size, l.at.Next}
+	if l.Copy.Move == 0 && l.image.Pin == 0 {
+		p.requestImage(l)
+	}
+	f := fetch{l.nonce, l.Copy.Move, l.image, l.at.Since, l.oldestUseful(), l.refusals >= p.Replicas-1, l.unshared, size, l.at.Next}
 	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
 }
 
@@ -252,15 +227,22 @@ func (p *Puller) refused(l *pull, v verdict) {
 		l.lost, l.Near = true, true
 		p.report()
 	case v == soon && !p.Limits.CheckpointPatience.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
-	case l.image != 0 && v != unknown && !p.Limits.ImagePatience.Reached(now-l.heardAt):
+	case l.image.Pin != 0:
+		p.seekImage(l)
 	default:
-		if l.image != 0 {
-			p.Event("catch-up begun again")
-			l.image, l.at = 0, store.Progress{}
-		}
 		l.refusals++
 		p.turn(l)
 	}
+}
+
+// Lost says that the connection to a peer has ended, so that no fetch waits for its answer.
+func (p *Puller) Lost(peer grid.NodeID) {
+	for _, l := range p.pulls {
+		if l.nonce != 0 && l.Source == peer.Group && l.replica == int(peer.Index) {
+			p.refused(l, busy)
+		}
+	}
+	p.run()
 }
 
 // Receive takes a grid.FramePage without its first byte.
@@ -277,10 +259,13 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 	if got.pressed {
 		p.pressedAt = now
 	}
-	if got.verdict != served {
-		p.refused(l, got.verdict)
-	} else {
+	switch {
+	case got.verdict == served:
 		p.take(l, got)
+	case got.verdict == equivalent && l.image.Pin != 0:
+		p.changeSender(l, got)
+	default:
+		p.refused(l, got.verdict)
 	}
 	p.run()
 }
@@ -321,7 +306,7 @@ func (p *Puller) take(l *pull, got page) {
 	switch {
 	case l.Done && l.Copy.Move == 0:
 		p.pulls = nil
-		p.restored()
+		l.restored()
 	case l.Done || l.Near != wasNear || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
 		p.report()
 	}
@@ -330,7 +315,7 @@ func (p *Puller) take(l *pull, got page) {
 // open makes sure that there is an intake for a page, and reports whether the page is the next for it.
 func (p *Puller) open(l *pull, got page) bool {
 	if l.Copy.Move == 0 {
-		return l.image != 0 || p.openImage(l, got.image) && l.at.Next == nil
+		return p.openCatchUp(l, got)
 	}
 	return p.openIntake(l)
 }
@@ -365,7 +350,8 @@ func (p *Puller) awaitSpace(l *pull) {
 	if l.Copy.Move == 0 {
 		// The peer must not keep its image for us. Each try copies all that fits, so a long one means a long pause.
 		l.dueAt += min(4*(now-l.turnedAt), p.Limits.ImageLease.Get())
-		l.image, l.at, l.turnedAt = 0, store.Progress{}, l.dueAt
+		l.turnedAt = l.dueAt
+		l.dropImage()
 	} else if progress, err := p.Store.Arrived(l.Space); err != nil {
 		p.Failed(err)
 	} else {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAPageWithAnyBitFlippedIsRefused(t *testing.T) {
-	content := (&page{nonce: 5, image: 9, Page: store.Page{Next: []byte("k"), Pairs: []byte("some pairs")}}).frame()[1:]
+	content := (&page{nonce: 5, image: store.ImageID{Pin: 9}, Page: store.Page{Next: []byte("k"), Pairs: []byte("some pairs")}}).frame()[1:]
 	if _, err := decodePage(content); err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +26,7 @@ func TestAReplicaWithNoStateToGiveKeepsNobodyWaiting(t *testing.T) {
 		asked := false
 		s := &Server{NeedWitnesses: func() {}, NeedCheckpoint: func(uint64) { asked = true }}
 		s.Stock(Shelf{Checkpoint: 7, Lacking: lacking})
-		if got := s.serveStore(&fetch{atLeast: 5}).verdict; got != want || asked == lacking {
+		if got := s.serveStore(&fetch{atLeast: 5, unshared: true}, s.stocked()).verdict; got != want || asked == lacking {
 			t.Errorf("lacking: %v; its verdict is %d, want %d; it asked for a checkpoint: %v", lacking, got, want, asked)
 		}
 	}

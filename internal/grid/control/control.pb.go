@@ -1820,7 +1820,9 @@ type Facts struct {
 	// How long the entries since the last such figure would take to apply after a restart. It makes checkpoints due.
 	ReplayMicros uint32 `protobuf:"varint,20,opt,name=replay_micros,json=replayMicros,proto3" json:"replay_micros,omitempty"`
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
-	Wall          *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
+	Wall *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
+	// A replica needs a whole state. Each sound follower pins a checkpoint of exactly this entry, so that any of them can serve it.
+	PinImage      bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1946,6 +1948,13 @@ func (x *Facts) GetWall() int64 {
 	return 0
 }
 
+func (x *Facts) GetPinImage() bool {
+	if x != nil {
+		return x.PinImage
+	}
+	return false
+}
+
 // A DiskCredit says how much a replica's disk can take, in bytes.
 type DiskCredit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2036,8 +2045,10 @@ type Standing struct {
 	Chasing    bool  `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
 	FlushNanos int64 `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
 	// From the leader instead: see whether this group answers. To the leader: it has been heard from.
-	Reach         *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
-	Answered      bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"` // and that was an answer, so the link works both ways
+	Reach    *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
+	Answered bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"` // and that was an answer, so the link works both ways
+	// While it waits for a peer's image: a random number, which is new each time that its catch-up begins.
+	ImageRequest  uint64 `protobuf:"fixed64,60,opt,name=image_request,json=imageRequest,proto3" json:"image_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2189,6 +2200,13 @@ func (x *Standing) GetAnswered() bool {
 		return x.Answered
 	}
 	return false
+}
+
+func (x *Standing) GetImageRequest() uint64 {
+	if x != nil {
+		return x.ImageRequest
+	}
+	return 0
 }
 
 // A Question is answered by one replica from what it has, outside the log.
@@ -2768,8 +2786,10 @@ type Health struct {
 	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
 	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
 	Clock         *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
-	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"` // of those that have lately asked it something
-	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`   // for how long it has had inputs or entries to apply, and has applied none
+	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately asked it something
+	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how long it has had inputs or entries to apply, and has applied none
+	CatchUpBytes  int64                  `protobuf:"varint,60,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`    // of peers' states, that it has received since it was opened
+	CatchUpSender uint32                 `protobuf:"varint,61,opt,name=catch_up_sender,json=catchUpSender,proto3" json:"catch_up_sender,omitempty"` // the replica that sent the last of them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2905,6 +2925,20 @@ func (x *Health) GetGatewayClocks() []*GatewayClock {
 func (x *Health) GetStalledNanos() int64 {
 	if x != nil {
 		return x.StalledNanos
+	}
+	return 0
+}
+
+func (x *Health) GetCatchUpBytes() int64 {
+	if x != nil {
+		return x.CatchUpBytes
+	}
+	return 0
+}
+
+func (x *Health) GetCatchUpSender() uint32 {
+	if x != nil {
+		return x.CatchUpSender
 	}
 	return 0
 }
@@ -3598,7 +3632,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xbd\x03\n" +
+	"\tVERIFYING\x10\x03\"\xda\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -3614,7 +3648,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"workMicros\x12\x1b\n" +
 	"\x06scribe\x18\t \x01(\rH\x00R\x06scribe\x88\x01\x01\x12#\n" +
 	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
-	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01B\t\n" +
+	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01\x12\x1b\n" +
+	"\tpin_image\x18< \x01(\bR\bpinImageB\t\n" +
 	"\a_scribeB\a\n" +
 	"\x05_wallJ\x04\b\a\x10\b\"z\n" +
 	"\n" +
@@ -3624,7 +3659,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x98\x04\n" +
+	"compaction\"\xbd\x04\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -3645,7 +3680,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vflush_nanos\x18\v \x01(\x03R\n" +
 	"flushNanos\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
-	"\banswered\x18\r \x01(\bR\bansweredB\b\n" +
+	"\banswered\x18\r \x01(\bR\banswered\x12#\n" +
+	"\rimage_request\x18< \x01(\x06R\fimageRequestB\b\n" +
 	"\x06_reachJ\x04\b\a\x10\b\"\x89\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
@@ -3685,7 +3721,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
-	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xfa\x03\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xc8\x04\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -3707,7 +3743,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04live\x18\f \x03(\rR\x04live\x12-\n" +
 	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clock\x12E\n" +
 	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"9\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12$\n" +
+	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
+	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"9\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
 	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\"S\n" +
