@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/limits"
+	"meridian/internal/replica"
+	"meridian/internal/sim/witness"
+	"meridian/internal/world"
+)
+
+// catchUpShape keeps so little of the log that a wiped replica needs a whole state, which comes in many pages.
+func catchUpShape(groups, replicas int) setup {
+	shape := calm(groups, replicas)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.CheckpointBytes, t.SegmentBytes, t.KeepLogBytes, t.PageBytes = 64<<10, 8<<10, 1<<10, 4<<10
+		return t
+	}
+	return shape
+}
+
+// wipeFollower returns a follower that has lost its disk, and takes a while over each page.
+func (s *simulation) wipeFollower(g *group, perPage time.Duration) *member {
+	s.pass(3 * time.Second) // for the logs to be cut
+	m := s.follower(g)
+	m.hardware.Drag[world.Background] = perPage
+	s.wipe(m)()
+	return m
+}
+
+// senderAfter waits until a replica has fetched some bytes since it last started, and returns their sender.
+func (s *simulation) senderAfter(m *member, bytes int64) *member {
+	s.await(patience, func() string { return unless(m.replica.Health().CatchUpBytes > bytes, "the catch-up has stopped") })
+	s.expect(!m.replica.Health().Ready, "the catch-up was too quick to show anything")
+	return m.group.members[m.replica.Health().CatchUpSender]
+}
+
+// fetchedInAll waits for a replica to be ready, and returns what it has fetched since it last started.
+func (s *simulation) fetchedInAll(m *member) int64 {
+	s.await(patience, func() string { return unless(m.replica.Health().Ready, m.String()) })
+	s.expect(s.reached["event: catch-up begun again"] == 0, "the catch-up began again")
+	return m.replica.Health().CatchUpBytes
+}
+
+func TestCatchUpGoesOnWhenItsSendersDie(t *testing.T) {
+	const stateBytes = 4 << 20
+	for name, lose := range map[string]func(*simulation, *member) func(){
+		"killed": (*simulation).killOne, "power cut": (*simulation).cutPowerOfOne, "cut off": (*simulation).cutOff,
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := catchUpShape(1, 7)
+			shape.limits = func(l *limits.Set) { l.Transfer.ImageLease.Set(5 * time.Second) } // the catch-up outlasts it
+			story(t, shape, func(s *simulation) {
+				big := s.deployOn(0)[0]
+				s.fill(big, stateBytes)
+				s.awaitCalls()
+				stop := s.keepCalling(big, 50*time.Millisecond, witness.Task{Keys: 1000, Writes: 2, ValueBytes: 100})
+				newcomer := s.wipeFollower(s.groups[0], 30*time.Millisecond)
+				undoFirst := lose(s, s.senderAfter(newcomer, stateBytes/3))
+				undoSecond := lose(s, s.senderAfter(newcomer, stateBytes*2/3))
+				fetched := s.fetchedInAll(newcomer)
+				s.expect(fetched < stateBytes*11/10, "%d bytes were fetched for a state of %d", fetched, stateBytes)
+				s.expect(s.reached["event: catch-up changed its sender"] >= 2, "the senders were not missed")
+				undoFirst()
+				undoSecond()
+				stop()
+			})
+		})
+	}
+}
+
+func TestCatchUpGoesOnWhenBothEndsLosePower(t *testing.T) {
+	const stateBytes = 8 << 20
+	story(t, catchUpShape(1, 5), func(s *simulation) {
+		s.fill(s.deployOn(0)[0], stateBytes)
+		s.awaitCalls()
+		newcomer := s.wipeFollower(s.groups[0], 5*time.Millisecond)
+		sender := s.senderAfter(newcomer, stateBytes*3/4)
+		sender.cutPower()
+		newcomer.cutPower()
+		newcomer.start()
+		fetched := s.fetchedInAll(newcomer)
+		s.expect(fetched < stateBytes/2, "%d more bytes were fetched for a state of %d", fetched, stateBytes)
+		sender.start()
+	})
+}
+
+// Each replica has its own copy of an arriving service, so that one space must come from one sender.
+func TestCatchUpGoesOnWhenItsSenderDiesDuringAMove(t *testing.T) {
+	const residentBytes, arrivingBytes = 4 << 20, 2 << 20
+	for name, c := range map[string]struct {
+		copied     bool
+		afterBytes int64
+		rewinds    int
+	}{
+		"copying, in another space":   {false, residentBytes / 2, 0},
+		"copied, in another space":    {true, residentBytes / 2, 0},
+		"copied, in the move's space": {true, residentBytes + arrivingBytes/2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, catchUpShape(2, 5), func(s *simulation) {
+				services := s.deployOn(0, 1)
+				resident, nomad := services[0], services[1]
+				s.fill(resident, residentBytes)
+				s.fill(nomad, arrivingBytes)
+				s.awaitCalls()
+				stop := s.keepCalling(resident, 20*time.Millisecond, witness.Task{Keys: 100, Writes: 1})
+				stopNomad := s.keepCalling(nomad, 100*time.Millisecond, witness.Task{Keys: 1000, Writes: 2, ValueBytes: 100})
+				order := &apiv1.OrderRequest{Moves: []*apiv1.Placement{to(nomad, 0)}, BytesPerSecond: arrivingBytes / 12}
+				if c.copied {
+					order.BytesPerSecond = arrivingBytes
+				}
+				id := s.give(order).Moves[0].Id
+				s.expectEvent("destination expecting")
+				mend := s.cutLinks(grid.Registry, 1) // so the source won't freeze
+				s.await(patience, func() string {
+					return unless(!c.copied || s.reached["event: copy read back"] >= 5, "the copies are not verified")
+				})
+				newcomer := s.wipeFollower(s.groups[0], 2*time.Millisecond)
+				readBack := s.reached["event: copy read back"]
+				sender := s.senderAfter(newcomer, c.afterBytes)
+				sender.kill()
+				fetched := s.fetchedInAll(newcomer)
+				s.expect(fetched < residentBytes+arrivingBytes*int64(1+c.rewinds), "%d bytes were fetched", fetched)
+				s.expect(s.reached["event: catch-up rewound"] == c.rewinds, "it was rewound %d times", s.reached["event: catch-up rewound"])
+				s.await(5*time.Second, func() string {
+					return unless(!c.copied || s.reached["event: copy read back"] > readBack, "one peer's word was taken for another's copy")
+				})
+				mend()
+				s.expectDone(id)
+				sender.start()
+				stop()
+				stopNomad()
+				s.awaitCalls()
+				s.await(patience, s.laggingReplicas)
+				s.expect(newcomer.replica.Health().CatchUpBytes == fetched, "the copy was no good, and cost a second catch-up")
+			})
+		})
+	}
+}
+
+// A shared image takes a commit, and its followers' disks. No recovery may depend on either.
+func TestCatchUpNeedsNoSharedImage(t *testing.T) {
+	story(t, catchUpShape(1, 3), func(s *simulation) {
+		s.fill(s.deployOn(0)[0], 1<<20)
+		s.awaitCalls()
+		newcomer := s.wipeFollower(s.groups[0], 0)
+		leader := s.groups[0].leader()
+		mend := s.sever(func(from, to grid.NodeID) bool {
+			return s.reached["event: catch-up begun"] > 0 && from == newcomer.id && to == leader.id
+		})
+		s.expectEvent("catch-up from an unshared image")
+		s.expectEvent("catch-up done")
+		mend()
+	})
+}
