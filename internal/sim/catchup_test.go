@@ -9,25 +9,25 @@ import (
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
-	"meridian/internal/world"
 )
 
 // catchUpShape keeps so little of the log that a wiped replica needs a whole state, which comes in many pages.
-func catchUpShape(groups, replicas int) setup {
+// A catch-up may go at several times the given rate.
+func catchUpShape(groups, replicas int, bytesPerSecond int64) setup {
 	shape := calm(groups, replicas)
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()
 		t.CheckpointBytes, t.SegmentBytes, t.KeepLogBytes, t.PageBytes = 64<<10, 8<<10, 1<<10, 4<<10
+		t.CopyBytesPerSecond = bytesPerSecond
 		return t
 	}
 	return shape
 }
 
-// wipeFollower returns a follower that has lost its disk, and takes a while over each page.
-func (s *simulation) wipeFollower(g *group, perPage time.Duration) *member {
+// wipeFollower returns a follower that has lost its disk.
+func (s *simulation) wipeFollower(g *group) *member {
 	s.pass(3 * time.Second) // for the logs to be cut
 	m := s.follower(g)
-	m.hardware.Drag[world.Background] = perPage
 	s.wipe(m)()
 	return m
 }
@@ -52,14 +52,14 @@ func TestCatchUpGoesOnWhenItsSendersDie(t *testing.T) {
 		"killed": (*simulation).killOne, "power cut": (*simulation).cutPowerOfOne, "cut off": (*simulation).cutOff,
 	} {
 		t.Run(name, func(t *testing.T) {
-			shape := catchUpShape(1, 7)
+			shape := catchUpShape(1, 7, 48<<10)
 			shape.limits = func(l *limits.Set) { l.Transfer.ImageLease.Set(5 * time.Second) } // the catch-up outlasts it
 			story(t, shape, func(s *simulation) {
 				big := s.deployOn(0)[0]
 				s.fill(big, stateBytes)
 				s.awaitCalls()
 				stop := s.keepCalling(big, 50*time.Millisecond, witness.Task{Keys: 1000, Writes: 2, ValueBytes: 100})
-				newcomer := s.wipeFollower(s.groups[0], 30*time.Millisecond)
+				newcomer := s.wipeFollower(s.groups[0])
 				undoFirst := lose(s, s.senderAfter(newcomer, stateBytes/3))
 				undoSecond := lose(s, s.senderAfter(newcomer, stateBytes*2/3))
 				fetched := s.fetchedInAll(newcomer)
@@ -75,10 +75,10 @@ func TestCatchUpGoesOnWhenItsSendersDie(t *testing.T) {
 
 func TestCatchUpGoesOnWhenBothEndsLosePower(t *testing.T) {
 	const stateBytes = 8 << 20
-	story(t, catchUpShape(1, 5), func(s *simulation) {
+	story(t, catchUpShape(1, 5, 1<<20), func(s *simulation) {
 		s.fill(s.deployOn(0)[0], stateBytes)
 		s.awaitCalls()
-		newcomer := s.wipeFollower(s.groups[0], 5*time.Millisecond)
+		newcomer := s.wipeFollower(s.groups[0])
 		sender := s.senderAfter(newcomer, stateBytes*3/4)
 		sender.cutPower()
 		newcomer.cutPower()
@@ -102,7 +102,7 @@ func TestCatchUpGoesOnWhenItsSenderDiesDuringAMove(t *testing.T) {
 		"copied, in the move's space": {true, residentBytes + arrivingBytes/2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, catchUpShape(2, 5), func(s *simulation) {
+			story(t, catchUpShape(2, 5, 512<<10), func(s *simulation) {
 				services := s.deployOn(0, 1)
 				resident, nomad := services[0], services[1]
 				s.fill(resident, residentBytes)
@@ -120,7 +120,7 @@ func TestCatchUpGoesOnWhenItsSenderDiesDuringAMove(t *testing.T) {
 				s.await(patience, func() string {
 					return unless(!c.copied || s.reached["event: copy read back"] >= 5, "the copies are not verified")
 				})
-				newcomer := s.wipeFollower(s.groups[0], 2*time.Millisecond)
+				newcomer := s.wipeFollower(s.groups[0])
 				readBack := s.reached["event: copy read back"]
 				sender := s.senderAfter(newcomer, c.afterBytes)
 				sender.kill()
@@ -145,10 +145,10 @@ func TestCatchUpGoesOnWhenItsSenderDiesDuringAMove(t *testing.T) {
 
 // A shared image takes a commit, and its followers' disks. No recovery may depend on either.
 func TestCatchUpNeedsNoSharedImage(t *testing.T) {
-	story(t, catchUpShape(1, 3), func(s *simulation) {
+	story(t, catchUpShape(1, 3, 1<<20), func(s *simulation) {
 		s.fill(s.deployOn(0)[0], 1<<20)
 		s.awaitCalls()
-		newcomer := s.wipeFollower(s.groups[0], 0)
+		newcomer := s.wipeFollower(s.groups[0])
 		leader := s.groups[0].leader()
 		mend := s.sever(func(from, to grid.NodeID) bool {
 			return s.reached["event: catch-up begun"] > 0 && from == newcomer.id && to == leader.id
