@@ -14,7 +14,7 @@ import (
 // A catchUp is what a pull of the whole store has beyond a move's. It is fetched, paced and written in the same way.
 //
 // While it has no image, it asks the leader to have the followers pin one together, and takes its first page from
-// any of them. It then keeps to that sender. When the sender fails it asks the other peers in turn, and the first
+// any of them. It then keeps to that sender. When the sender fails it also asks the other peers in turn, and the first
 // that holds an image of the same state becomes the sender. It begins again only if none does.
 type catchUp struct {
 	image    store.ImageID // zero until the first page
@@ -23,6 +23,7 @@ type catchUp struct {
 	restored func()
 
 	renewedAt time.Duration
+	lastAsked int // of the peers other than the sender
 
 	// While it has no image:
 	requested   bool
@@ -66,7 +67,7 @@ func (p *Puller) Restore(atLeast, fresh uint64, done func()) {
 			return
 		}
 		p.Event("catch-up resumed")
-		l.replica = ownerOf(image.Pin)
+		l.replica, l.lastAsked = ownerOf(image.Pin), ownerOf(image.Pin)
 	}
 	p.run()
 }
@@ -92,6 +93,7 @@ func (l *pull) dropImage() {
 func (p *Puller) openCatchUp(l *pull, got page) bool {
 	p.caughtUp.bytes.Add(int64(len(got.Pairs)))
 	p.caughtUp.sender.Store(uint32(l.replica))
+	l.refusals, l.lastAsked = 0, l.replica
 	if l.image.Pin == 0 {
 		if got.image.Trace == 0 {
 			p.Event("catch-up from an unshared image")
@@ -135,18 +137,25 @@ func (p *Puller) renewLeases(l *pull) {
 // senderForgot reports whether the last sender has said that it no longer has the image.
 func (l *pull) senderForgot() bool { return l.unknownTo&(1<<ownerOf(l.image.Pin)) != 0 }
 
-// seekImage chooses whom to ask next for a half-read image, after a fetch that has brought no page.
+// seekImage chooses whom to ask next for a half-read image, after a fetch that has brought no page. Every second
+// fetch goes to the sender, so that one lost page doesn't cost a wait for each peer that is down.
 func (p *Puller) seekImage(l *pull) {
-	shared := l.image.Trace != 0
+	sender, shared := ownerOf(l.image.Pin), l.image.Trace != 0
 	gone := l.senderForgot() && (!shared || bits.OnesCount(l.unknownTo) >= p.Replicas-1)
-	if gone || p.Limits.ImagePatience.Reached(p.World.Elapsed()-l.heardAt) {
+	switch {
+	case gone || p.Limits.ImagePatience.Reached(p.World.Elapsed()-l.heardAt):
 		p.Event("catch-up begun again")
 		l.dropImage()
-	} else if !shared {
-		return
+		l.refusals++
+		p.turn(l)
+	case !shared || l.replica != sender && !l.senderForgot():
+		l.replica = sender
+	default:
+		l.replica = l.lastAsked
+		l.refusals++
+		p.turn(l)
+		l.lastAsked = l.replica
 	}
-	l.refusals++
-	p.turn(l)
 }
 
 // changeSender takes a peer's offer to go on with its own image of the same state.
