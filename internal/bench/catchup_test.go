@@ -20,7 +20,7 @@ import (
 var (
 	catchUpMiB      = flag.Int64("catch-up-mib", 0, "the size of the service in TestCatchUpOutlivesItsSender, which is skipped without it")
 	catchUpReplicas = flag.Int("catch-up-replicas", 5, "the size of its group")
-	catchUpTraffic  = flag.Duration("catch-up-traffic", time.Minute, "how long its traffic lasts")
+	catchUpTraffic  = flag.Duration("catch-up-traffic", 75*time.Second, "how long its traffic lasts")
 )
 
 // A follower is wiped while its group's one large service is rewritten all over, and the peer that is sending it the
@@ -59,8 +59,8 @@ traffic = [{from = "app", to = "large", rate = 3000, payload = "128B", writes = 
 	}
 }
 
-// loseSender wipes a follower, and kills its sender after some bytes. It returns all that the follower has fetched
-// by the time that it is ready, and only then restarts the sender.
+// loseSender wipes a follower, and kills its sender after some bytes. The sender is restarted, without its image,
+// once another has taken its place. It returns all that the follower has fetched by the time that it is ready.
 func loseSender(t *testing.T, g *localgrid.Grid, afterBytes int64) (fetched int64, err error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
@@ -91,7 +91,8 @@ func loseSender(t *testing.T, g *localgrid.Grid, afterBytes int64) (fetched int6
 	first := h.CatchUpSender
 	err = group[first].Kill()
 	await("has another sender", func() bool { return h != nil && h.CatchUpSender != first })
+	err = errors.Join(err, group[first].Restart())
 	await("has the state", func() bool { return h.GetApplied() > 0 })
 	await("is ready", func() bool { return h.GetReady() })
-	return h.GetCatchUpBytes(), errors.Join(err, group[first].Restart())
+	return h.GetCatchUpBytes(), err
 }
