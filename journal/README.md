@@ -44,6 +44,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
 - [full-disks](full-disks.md): a real reserve, and a rank for every writer.
 - [transport-wakeups](transport-wakeups.md): why a frame is written by whoever sends it.
+- [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.

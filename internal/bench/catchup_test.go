@@ -53,7 +53,7 @@ traffic = [{from = "app", to = "large", rate = 3000, payload = "128B", writes = 
 	if err := faults.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	t.Logf("%d MiB were fetched for %d MiB of values; the longest wait was %v ms", fetched>>20, plan.Bytes()>>20, r.Calls.Max)
+	t.Logf("%d MiB were fetched for %d MiB of values; the longest wait was %v", fetched>>20, plan.Bytes()>>20, time.Duration(r.Calls.Max))
 	if fetched < plan.Bytes() || fetched > plan.Bytes()*5/4 {
 		t.Error("want the state to be fetched once")
 	}
