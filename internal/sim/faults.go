@@ -115,6 +115,7 @@ func (s *simulation) besiege(g *group) {
 // heal ends all faults, and brings back the machines that were lost.
 func (s *simulation) heal() {
 	s.say("HEALING")
+	s.lively = false
 	for _, m := range s.members() {
 		m.bringBack()
 	}

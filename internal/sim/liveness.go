@@ -45,6 +45,20 @@ func (s *simulation) loseForGood(m *member) func() {
 	return func() {}
 }
 
+// recoveryEvents mark the steps by which a group replaces its leader, or takes a replica back.
+var recoveryEvents = []string{"elected", "leadership handed over", "log rebased", "catch-up begun", "catch-up done", "admitted"}
+
+// loseAt is told of each event in a group. Each seed has one step of a recovery at which machines are often lost.
+func (s *simulation) loseAt(g *group, event string) {
+	if s.setup.losses && event == s.setup.lossAt && s.Chance(0.7) {
+		s.After(0, func() {
+			if s.lively {
+				s.strike(loss, g, 0)
+			}
+		})
+	}
+}
+
 func (m *member) lost() bool { return m.regain != nil }
 
 // bringBack ends a loss. A machine that is down may then be started.
@@ -101,6 +115,7 @@ func (s *simulation) outliveLosses() {
 		}
 	}
 	s.pass(time.Second)
+	s.lively = false
 	if !slices.ContainsFunc(s.members(), (*member).lost) {
 		return
 	}

@@ -199,6 +199,7 @@ func (m *member) event(name string) {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
 		m.admitted = m.admitted || name == "admitted"
+		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])
 	}
 }

@@ -72,7 +72,7 @@ func TestFiveHundredMovesAtOnceWithSwapsAndCycles(t *testing.T) {
 			s.fill(c, map[bool]int{true: 100 << 10, false: 1 << 10}[i%25 == 0])
 		}
 		s.awaitCalls()
-		s.hostile, s.setup.callGap, s.setup.keys = true, 2*time.Millisecond, 16
+		s.lively, s.setup.callGap, s.setup.keys = true, 2*time.Millisecond, 16
 		s.chatter()
 
 		order := new(apiv1.OrderRequest)

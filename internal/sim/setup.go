@@ -30,9 +30,10 @@ type setup struct {
 
 	faults   []fault
 	ambushes int
-	triggers int  // faults that wait for an event on a replica
-	losses   bool // machines are lost for good
-	sieges   int  // groups that suffer short faults, one upon another
+	triggers int    // faults that wait for an event on a replica
+	losses   bool   // machines are lost for good
+	lossAt   string // one of recoveryEvents, at which they are most often
+	sieges   int    // groups that suffer short faults, one upon another
 }
 
 func (s setup) String() string {
@@ -54,7 +55,7 @@ func drawSetup(u *simworld.Universe) setup {
 		faultGap: u.Between(250*time.Millisecond, 4*time.Second),
 
 		wandering: pick(r, 0, 0.1, 0.5), impatience: pick(r, 0, 0.05, 0.3), forgetfulness: pick(r, 0, 0, 0, 0, 0, 0.02),
-		ambushes: 2 + r.IntN(6), sieges: pick(r, 0, 0, 1, 1, 2), triggers: pick(r, 0, 2, 6), losses: u.Chance(0.7),
+		ambushes: 2 + r.IntN(6), sieges: pick(r, 0, 0, 1, 1, 2), triggers: pick(r, 0, 2, 6), losses: u.Chance(0.7), lossAt: pick(r, recoveryEvents...),
 	}
 	if u.Chance(0.3) {
 		s.weather.Loss, s.weather.Repeat, s.weather.Stray = pick(r, 0, 0.002, 0.02), pick(r, 0, 0.02), pick(r, 0, 0.002, 0.02)

@@ -80,6 +80,7 @@ type simulation struct {
 	triggers []*trigger
 
 	hostile   bool      // faults may strike
+	lively    bool      // clients call and machines may be lost, until a second after that
 	repairs   []*repair // undo the faults that have
 	steppedAt grid.Time // the true time at which a clock was first stepped, or 0
 	diskShort bool      // a disk has been nearly full

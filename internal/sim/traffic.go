@@ -23,7 +23,7 @@ func (s *simulation) stream(to *service, mean time.Duration, going func() bool, 
 	})
 }
 
-// chatter has clients call services at random, in bursts, until the faults end.
+// chatter has clients call services at random, in bursts.
 func (s *simulation) chatter() {
 	sessions := make([]*session, 2*len(s.services))
 	s.often(s.setup.callGap, func() bool {
@@ -32,11 +32,11 @@ func (s *simulation) chatter() {
 			sessions[i] = s.newSession(pick(s.Rand, s.services...))
 		}
 		for range pick(s.Rand, 1, 1, 1, 2, 5) {
-			if from := sessions[i]; len(from.pending) < window && s.hostile {
+			if from := sessions[i]; len(from.pending) < window && s.lively {
 				s.perform(from, s.drawTask(from.service))
 			}
 		}
-		return s.hostile
+		return s.lively
 	})
 }
 
@@ -78,11 +78,11 @@ func (s *simulation) unleash(d time.Duration) {
 			s.fill(to, 1000<<s.Rand.IntN(7))
 		}
 	}
-	s.hostile = true
-	hostile := func() bool { return s.hostile }
+	s.hostile, s.lively = true, true
+	lively := func() bool { return s.lively }
 	s.chatter()
 	for range s.setup.writers {
-		s.stream(pick(s.Rand, s.services...), s.setup.callGap*2, hostile, func() witness.Task {
+		s.stream(pick(s.Rand, s.services...), s.setup.callGap*2, lively, func() witness.Task {
 			return witness.Task{Keys: 500, Writes: 12, ValueBytes: 200, Deletes: 2}
 		})
 	}
