@@ -105,7 +105,11 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 		services = append(services, &service{address: address, edition: 1})
 		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(uint32(id))})
 	}
-	s.command(&request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}, nil, func(err error) {
+	command := &request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}
+	if s.operator.meddling && s.Chance(0.3) { // an impatient operator, whose key must keep it from deploying twice
+		s.command(command, nil, func(error) {})
+	}
+	s.command(command, nil, func(err error) {
 		if s.operator.meddling && (refused(err, request.Response_CONFLICT) || refused(err, request.Response_NOT_FOUND)) {
 			s.count("deploy refused") // its group is being drained, is down, or is too new
 			return
@@ -283,11 +287,19 @@ func (s *simulation) meddle() {
 		s.issueToken()
 	case n < 25:
 		s.export(c)
-	case n < 36:
+	case n < 30:
+		s.survey()
+	case n < 40:
 		s.bounce(c, 2+s.Rand.IntN(3))
 	default:
 		s.order(s.drawOrder(), s.secondThoughts)
 	}
+}
+
+// survey asks what the status would. Whatever state the registry is in, that must not stop it.
+func (s *simulation) survey() {
+	q := &request.Query{Kind: &request.Query_Survey{Survey: &request.SurveyQuery{Services: true, Now: int64(s.TrueTime())}}}
+	pick(s.Rand, s.gateways...).router.Ask(grid.Registry, q.Question(), time.Second, func(*control.Report, error) {})
 }
 
 func (s *simulation) issueToken() {
