@@ -51,3 +51,8 @@ because what a seed does changes with the code.
 | the same | Opening the store waited for a compaction, which is paced to be slow. A restarted group was down for 10 s and more. | None starts until the store is open. | `internal/store`: `TestOpenDoesNotWaitForACompactionThatIsDue` |
 | a real Prometheus | A group whose replicas were all dead paged nobody, since the rules read only its own metrics. A stuck stream or a frozen service left its group `healthy`. | The gateways [judge health](health.md), and the rules read that. | `deploy`: `TestTheAlertsPageForRealFailuresAndNothingElse` |
 | real processes | Calls that were rejected for a nearly full disk still passed through the log, and compactions and copies heeded no limit. The disks filled, the store failed, and opening it again panicked. Outcomes and deferred replies could write without bound too. | A reserve, and a rank for every writer: see [full-disks](full-disks.md). | `internal/e2e/fulldisk`; `TestAGroupWithNoFreeByteGivesAServiceAway`; `internal/host`: `TestOutcomesWaitForDiskSpaceAndAreNotLost` |
+| up to 28 seeds in 300, with drawn limits | Calls that waited for a lower number of their session counted toward the limits on mailboxes. Once they had filled one, that number was refused, for as long as they were resent. | They get less than half of each limit. Further ones are told at once that there is a gap. | `internal/host`: `TestEarlyCallsLeaveRoomForTheOneThatTheyWaitFor` |
+| 1 seed in 400, with a machine lost | Replicas campaigned only at their ticks. With a spread of one tick, four that had started together split their votes for ever. | A campaign has its own timer. | `TestReplicasWhoseTicksCoincideDoNotSplitTheirVotesForEver` |
+| 2 seeds in 935, with a machine lost | Each request for votes put off the hearer's own campaign. A deaf replica never stopped asking, so nobody else stood. | A campaign is put off only once. | `TestADeafCandidateDoesNotKeepTheOthersFromStanding` |
+| 1 seed in 935, with drawn limits | A leader held entries back for followers that had applied them and not yet said so. With a small limit on their lag, it made a few entries for each report. | The limit counts from the next index at which they report. | `TestFollowersThatHaveNotYetReportedHoldNoEntryBack` |
+| 1 seed in 240, with drawn limits | A move that was ready to freeze wrote its service's clock in every entry, though it had a backlog. On a slow link that alone outran the link, and the slowed service ran nothing until the move was aborted. | It gets ready only when the backlog can be sent. | `TestAMoveDoesNotAddToItsOwnBacklog` |

@@ -6,6 +6,8 @@ The promises have to hold under faults that a test on real processes meets once 
 `meridian sim` runs the real replicas and routers, log and store included, on one seeded queue of events.
 The package comment of `internal/sim` says what a run does.
 
+[drawing-the-limits](drawing-the-limits.md) tells how seeds later came to draw every bound, and to leave machines down.
+
 ## Choices
 
 - **Real Pebble, not a map in its place.** Its goroutines make its files differ from run to run. So chance only
@@ -56,6 +58,11 @@ Each was reviewed by someone who didn't write the change.
 | `2310c98`: the lobby's test follows the new window | **No.** The old test passes on the new code. | **It was not.** It gained that a window outlasts a restart, but lost that a waiting client is let in each second. With windows that never widen, the old test failed and all tests of `host` and `sim` passed. `4225fd8` put that back, and catches it. |
 | `2310c98`: the store's model uses all parts, `Fetch` and `Trim`; seeds draw `WindowCalls` for `LobbyCalls` | No, but it was narrow: the model used one part. | Stricter. Its two live spaces may now be in different parts, and no check changed. The seeds' draw is the same. |
 | `86f5868`: two stories of old disks share their ending | No, and neither had failed. | Yes. The same steps, in the same order. The other changes to `sim` from `dec8b80` to `602955a` only add: two stories and a mutant. |
+
+Two more changes are yet to be reviewed. In each the story had left its premise to chance, and no check was changed.
+
+- `f5eafe3`: the story of a move to a group with no majority shuts its trap at once. In the failing run Prepared had left before the trap shut, so the move was rightly committed.
+- `7a1444d`: the story of a leader that is still replaying starts all replicas at once. In the failing run the slow replica never led. It still fails without the fix that it is about.
 
 ### What `settleDisputes` lets through
 

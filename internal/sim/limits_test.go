@@ -4,8 +4,10 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"meridian/internal/limits"
+	"meridian/internal/sim/witness"
 )
 
 func TestTheLimitsThatAreNamedExist(t *testing.T) {
@@ -13,4 +15,16 @@ func TestTheLimitsThatAreNamedExist(t *testing.T) {
 	for _, name := range slices.Concat(append(slices.Collect(maps.Values(rejectingLimits)), oftenDrawn)...) {
 		coverage.Has(name)
 	}
+}
+
+func TestFollowersThatHaveNotYetReportedHoldNoEntryBack(t *testing.T) {
+	shape := calm(1, 3)
+	shape.limits = func(l *limits.Set) { l.Replica.MaxFollowerLag.Set(8) }
+	story(t, shape, func(s *simulation) {
+		c := s.deployOn(0)[0]
+		for range 300 {
+			s.outcomeOf(s.ask(c, witness.Task{}))
+		}
+		s.expect(s.longestWait(c, 0) < 250*time.Millisecond, "a call waited %v", s.longestWait(c, 0))
+	})
 }
