@@ -107,12 +107,12 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 // records expire. In a run that has come to that, their lifetime passes whenever a call has waited for seconds.
 // That ends all leases too, so it waits for the catch-ups.
 func (s *simulation) expireRecords() {
-	const wait = 3 * time.Second
+	wait := min(3*time.Second, s.shared.Client.OutcomeLife.Get()/2) // or the call would expire first
 	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
 	if s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
-	s.After(wait, s.expireRecords)
+	s.After(3*time.Second, s.expireRecords)
 }
 
 // excusable reports whether the run has given the platform this reason to reject a call.
