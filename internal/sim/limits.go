@@ -116,6 +116,8 @@ func (s *simulation) overRegistryLimit(err error) bool {
 			"Registry.MaxTokens", "Registry.MaxBacklogBytes")
 	case refused(err, request.Response_INVALID):
 		return s.ranInto("Registry.MaxBatch")
+	case refused(err, request.Response_EXISTS): // a deploy was given again after its key had been forgotten
+		return s.ranInto("Registry.MaxMemos", "Registry.MaxMemoBytes")
 	case refused(err, request.Response_NOT_FOUND):
 		return s.forgetsMoves()
 	case refused(err, request.Response_CONFLICT):
