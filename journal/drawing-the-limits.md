@@ -79,7 +79,20 @@ Each is one run, so the figures say only that it takes hundreds of seeds.
 
 ## What stays out of reach
 
-SWEEP
+| seeds | failed | never reached |
+|---|---|---|
+| 1 to 1,574, a few commits before `e5d4012` | 1 | `Consensus.VouchTime`, `Replica.ChaseGrace`, `Replica.RunTime` |
+| 1 to 2,380, at `e5d4012` | 1 | `Consensus.VouchTime`, `Replica.RunTime` |
+
+The second sweep reached 215 of 217 limits, simulated 27 hours, checked 2,274,906 calls, and checked progress with machines lost in
+1,632 seeds. Both failures were faults of the simulation, and each seed passes with its correction, which is yet to be reviewed.
+In seed 464 calls expired before they had waited long enough for the simulation to let a full service's records expire (`e5d4012`).
+In seed 434 a deploy was given again after a registry that kept 64 responses had forgotten its key, and was rightly refused (`e313427`).
+
+No seed's operator vouches for disks, so `VouchTime` is never used. `RunTime` can't be reached, because a function takes no
+simulated time. `ChaseGrace` and `ChaseSilence` were each reached by one seed, which is little better.
+
+A seed now completes about 6 moves, where it completed 10, since more are aborted and the operator has other things to do. The other mutants have not been run again.
 
 `internal/limits/fixed_test.go` lists the numbers that are not limits, each with its reason. The limits of the store, the log, the
 transport and the gateway's front door are not drawn, except for the sizes in `replica.Tuning`. A limit that is a period, or the size
