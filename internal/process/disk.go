@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +15,9 @@ import (
 )
 
 const (
-	tableBufferBytes = 128 << 10 // Pebble would make a system call for each block of 4 KiB
+	// tableBufferBytes is how much of a table goes to the disk at a time. Pebble would make a system call for each
+	// block of 4 KiB, and the kernel would queue megabytes ahead of the log's flushes.
+	tableBufferBytes = 128 << 10
 	// A table's writer rests after it has worked for this long. Go lets a goroutine keep its processor for
 	// 10 ms, and looks at the network only when one is free: on one or two cores, each hop of each call would
 	// wait that long while a checkpoint or a compaction runs.
@@ -29,7 +32,22 @@ const (
 	compactionFactor = 4
 	inflowMemory     = 10 * time.Second
 	hurryMemory      = time.Second // a disk that is low on space says so more often than this
+
+	uncongestedWait = time.Millisecond      // for a buffer to reach the disk
+	longestWait     = 20 * time.Millisecond // that a writer yields for
 )
+
+// yield returns how many times as long as a writer has had to wait for the disk it then leaves the disk alone.
+// Calls wait for checkpoints once the cache is full, an operator waits for a copy, and a compaction can be put off.
+func yield(category vfs.DiskWriteCategory) time.Duration {
+	switch category {
+	case store.CategoryCheckpoint:
+		return 0
+	case store.CategoryIntake:
+		return 2
+	}
+	return 16
+}
 
 // Disk returns the real file system, on which the store's tables are written in the background's manner.
 func Disk() vfs.FS { return &disk{FS: vfs.Default} }
@@ -87,7 +105,8 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if err != nil || !isTable(name) {
 		return f, err
 	}
-	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(f, tableBufferBytes), restedAt: time.Now()}, nil
+	out := &trickle{file: f, yield: yield(category)}
+	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), restedAt: time.Now()}, nil
 }
 
 // A table is a file that is written once, from start to end.
@@ -129,9 +148,36 @@ func (t *table) Sync() error     { return t.flushed(t.File.Sync) }
 func (t *table) SyncData() error { return t.flushed(t.File.SyncData) }
 func (t *table) Close() error    { return errors.Join(t.buffer.Flush(), t.File.Close()) }
 
-func (t *table) SyncTo(length int64) (fullSync bool, err error) {
-	if err := t.buffer.Flush(); err != nil {
-		return false, err
+// SyncTo has nothing to add to what the trickle does.
+func (t *table) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+// A trickle keeps at most one buffer of a file on its way to the disk, so a log's flush never queues behind more
+// than that from each writer. If the last buffer hasn't arrived when the next is ready, the disk is congested, and
+// the writer yields to the others.
+type trickle struct {
+	file    vfs.File
+	yield   time.Duration
+	written int64
+}
+
+func (t *trickle) Write(p []byte) (n int, err error) {
+	for chunk := range slices.Chunk(p, tableBufferBytes) {
+		began := time.Now()
+		if t.written > 0 { // a length of 0 would mean the whole file
+			if _, err := t.file.SyncTo(t.written); err != nil {
+				return n, err
+			}
+		}
+		if waited := time.Since(began); waited > uncongestedWait {
+			time.Sleep(t.yield * min(waited-uncongestedWait, longestWait))
+		}
+		written, err := t.file.Write(chunk)
+		if n, t.written = n+written, t.written+int64(written); err != nil {
+			return n, err
+		}
+		if _, err := t.file.SyncTo(t.written); err != nil {
+			return n, err
+		}
 	}
-	return t.File.SyncTo(length)
+	return n, nil
 }

@@ -46,7 +46,6 @@ type Replica struct {
 	verifier *transfer.Verifier
 	stop     sync.Once
 	stopped  atomic.Bool
-	strain   atomic.Uint32 // a transfer.Strain
 	health   atomic.Pointer[control.Health]
 	traces   recentTraces
 
@@ -59,7 +58,6 @@ type Replica struct {
 	steady     steadyClock
 	wall       *world.WallClock
 	stoodAt    time.Duration // when it last told the leader its standing
-	calmFlush  time.Duration // the log's flush time while nothing is being copied
 	preparing  bool
 	disk       diskState
 	lastRepair string
@@ -122,7 +120,6 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies,
-		Strain:    func() transfer.Strain { return transfer.Strain(r.strain.Load()) },
 		NeedImage: r.needImage, Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
 	}
 	r.verifier = &transfer.Verifier{
@@ -456,24 +453,9 @@ func (r *Replica) tick() {
 	} else if r.space.Usage().Low() {
 		r.measureDisk()
 	}
-	r.measureStrain()
 	r.ticks++
 	r.settle()
 	r.publishHealth()
-}
-
-// measureStrain compares flushes with calm ones. A long copy slowly becomes the calm, since the load may have
-// risen, and a replica that has restarted in the middle of one has known nothing else.
-func (r *Replica) measureStrain() {
-	switch flush := r.node.FlushTime(); {
-	case r.ticks < r.ticksPerSecond():
-		r.calmFlush = flush
-	case len(r.state.chores.Copies) == 0:
-		r.calmFlush += (flush - r.calmFlush) / 32
-	default:
-		r.calmFlush += (flush - r.calmFlush) / 1024
-	}
-	r.strain.Store(uint32(transfer.StrainOf(r.node.FlushTime(), r.calmFlush)))
 }
 
 // truncateLog cuts the log behind the checkpoint, but keeps what a lagging replica needs, within reason.

@@ -41,7 +41,6 @@ type Puller struct {
 	NeedImage func(needed bool)
 	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
 	Replacing func()
-	Strain    func() Strain
 	Failed    func(error)
 	Event     func(name string)
 
@@ -50,8 +49,6 @@ type Puller struct {
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
 	roundTrips map[grid.GroupID]time.Duration // the shortest seen
 	pressedAt  time.Duration                  // when a source last said that it is overloaded
-	speed      int64
-	adjustedAt time.Duration
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
