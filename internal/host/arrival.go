@@ -181,6 +181,7 @@ func (h *Host) openCopy(a *arrival) {
 		a.copy = copyMissing
 	default:
 		a.resume(progress)
+		h.env.Store.Adopt(a.service.space)
 		a.service.loadRecords()
 	}
 }

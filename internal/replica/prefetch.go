@@ -35,8 +35,12 @@ func (p *prefetcher) consider() {
 
 func (p *prefetcher) fetchPage() {
 	prefetch, ticket := p.active, p.active.Ticket()
+	size := p.a.r.limits.PrefetchPageBytes.Use()
+	if !p.a.pressed { // the group keeps up, and its calls would only wait behind the pages
+		size = max(1, size/64)
+	}
 	p.reader.Do(func() {
-		pairs := prefetch.Read(p.a.r.limits.PrefetchPageBytes.Use())
+		pairs := prefetch.Read(size)
 		p.a.lane.Do(func() {
 			switch {
 			case p.active != prefetch:

@@ -25,7 +25,7 @@ type Checkpoint struct {
 	state   [][]byte
 	drops   []SpaceID
 	tracked []Tracked
-	parts   [Parts]frozenPart
+	parts   []frozenPart
 	written bool
 
 	items []sortItem // scratch
@@ -45,8 +45,8 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 		panic("store: a checkpoint is already running")
 	}
 	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, tracked: s.tracked}
-	for i, in := range s.parts {
-		s.running.parts[i] = frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}}
+	for _, in := range s.parts {
+		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
 		clear(in.misses)
 	}
 	s.drops = nil
@@ -66,6 +66,7 @@ func (s *Store) Finish(c *Checkpoint) {
 		in.closeIterators()
 		in.cache.thaw()
 	}
+	s.releaseAdopted(c.drops)
 }
 
 // Write makes the checkpoint durable, all or nothing, while the machine lane goes on.
@@ -213,7 +214,7 @@ type sortItem struct {
 }
 
 func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
-	in := &c.parts[sp.Part()]
+	in := &c.parts[slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp] != 0 })]
 	c.items = in.sortSpace(sp, c.items[:0])
 	for _, item := range c.items {
 		r := in.memory.at(item.address)

@@ -65,7 +65,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		const last = 100
 		in, err := destination.Intake(9)
 		must(t, err)
-		for !in.Progress().Done {
+		for in.Warm(); !in.Progress().Done; in.Warm() {
 			if index < last {
 				write()
 			}
@@ -89,6 +89,19 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		}
 		if got := readAll(t, space(destination.Store, 9)); !maps.Equal(got, want) {
 			t.Fatalf("seed %d: the copy has %d pairs, the source %d, or they differ", seed, len(got), len(want))
+		}
+		// The cache that the intake filled must agree, and go when its space does.
+		destination.Adopt(9)
+		adopted := len(destination.parts) > Parts
+		for n := range 500 {
+			value, ok := destination.Get(9, fmt.Append(nil, n))
+			if wanted, present := want[fmt.Sprint(n)]; ok != present || string(value) != wanted {
+				t.Fatalf("seed %d: the cache has %q for key %d, not %q", seed, value, n, wanted)
+			}
+		}
+		destination.Drop(9)
+		if checkpoint(t, destination.Store, 1); adopted && destination.room.bytes.Load() != 0 {
+			t.Fatalf("seed %d: the cache still counts %d bytes", seed, destination.room.bytes.Load())
 		}
 	}
 }

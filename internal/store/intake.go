@@ -58,6 +58,8 @@ type Intake struct {
 	space    SpaceID
 	progress Progress
 	table    *table
+	room     *room
+	cache    *cache // nil unless it is warming one
 	key      []byte
 	err      error
 }
@@ -68,7 +70,7 @@ func (s *Store) Intake(sp SpaceID) (*Intake, error) {
 		return nil, err
 	}
 	defer s.leave()
-	in := &Intake{store: s, era: s.era, space: sp, table: s.newTable(CategoryIntake)}
+	in := &Intake{store: s, era: s.era, space: sp, room: s.room, table: s.newTable(CategoryIntake)}
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
 	if in.err = in.allowed(); in.err == nil {
@@ -103,7 +105,7 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 		return nil, err
 	}
 	s.forget()
-	s.machine = s.newMachine(s.parts[0].cache.room.budget)
+	s.machine = s.newMachine(s.room.budget)
 	in := &Intake{store: s, era: s.era, whole: true, id: id, table: s.newTable(CategoryIntake)}
 
 	unfinished, progress, found, err := s.readProgress(restoreKey)
@@ -155,6 +157,7 @@ func (in *Intake) StartOver() error {
 	return in.do(func() error {
 		in.table.discard()
 		in.progress = Progress{}
+		in.dropCache()
 		return in.store.ingestProgress(in.space, Progress{}, spaceRange(in.space))
 	})
 }
@@ -232,6 +235,9 @@ func (in *Intake) add(page Page, p Progress) error {
 		return err
 	}
 	err := EachChange(page.Pairs, func(key, value []byte, present bool) error {
+		if in.cache != nil {
+			in.cacheChange(key, value, present)
+		}
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key
@@ -246,10 +252,13 @@ func (in *Intake) add(page Page, p Progress) error {
 	if err == nil && (p.Next == nil || in.table.bytes >= in.store.intakeBytes) {
 		err = in.land(p)
 	}
-	if err == nil {
-		in.progress = p
+	if err != nil {
+		return err
 	}
-	return err
+	if in.progress = p; p.Done {
+		in.offerCache()
+	}
+	return nil
 }
 
 // land ingests the pairs so far with the record of them. The record has a table of its own, so that
@@ -299,6 +308,7 @@ func (s *Store) mayTakeIn(sp SpaceID) error {
 // Close abandons the pages that aren't durable yet.
 func (in *Intake) Close() {
 	in.table.discard()
+	in.dropCache()
 	in.err = ErrClosed
 }
 

@@ -18,15 +18,19 @@ func (sp SpaceID) Part() int { return int(sp >> 56 % Parts) }
 
 // A machine is what only the machine lane touches of the store.
 type machine struct {
-	parts   [Parts]*part
-	drops   []SpaceID // since the last cut
-	tracked []Tracked
-	running *Checkpoint
+	room         *room
+	parts        []*part // the common ones, and then the adopted ones: see warm.go
+	adopted      map[SpaceID]*part
+	sparedBefore int64     // by parts that have been released
+	drops        []SpaceID // since the last cut
+	tracked      []Tracked
+	running      *Checkpoint
 }
 
 type part struct {
 	store *Store
 	cache *cache
+	only  SpaceID // that an adopted part serves
 
 	misses     map[SpaceID]int // since the last cut
 	mostMissed SpaceID
@@ -39,14 +43,19 @@ type part struct {
 }
 
 func (s *Store) newMachine(cacheBytes int) (m machine) {
-	shared := &room{budget: cacheBytes}
-	for i := range m.parts {
-		m.parts[i] = &part{store: s, cache: newCache(shared)}
+	m.room, m.adopted = &room{budget: cacheBytes}, map[SpaceID]*part{}
+	for range Parts {
+		m.parts = append(m.parts, &part{store: s, cache: newCache(m.room)})
 	}
 	return m
 }
 
-func (s *Store) partOf(sp SpaceID) *part { return s.parts[sp.Part()] }
+func (s *Store) partOf(sp SpaceID) *part {
+	if in := s.adopted[sp]; in != nil {
+		return in
+	}
+	return s.parts[sp.Part()]
+}
 
 // Get returns a key's value, which is valid until the next call for its part.
 func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
@@ -137,6 +146,9 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 func (s *Store) Drop(sp SpaceID) {
 	s.drops = append(s.drops, sp)
 	s.dropped.add(sp)
+	if c := s.warm.take(sp); c != nil {
+		c.close()
+	}
 }
 
 // Dirty returns the memory taken by the writes since the last cut, in bytes.
@@ -154,13 +166,13 @@ func (s *Store) SparedReads() (n int64) {
 	for _, in := range s.parts {
 		n += in.cache.spared
 	}
-	return n
+	return n + s.sparedBefore
 }
 
 // Trim keeps a little of the cache free, at the cost of the part that has the oldest records. A part that
 // finds the cache full can only evict its own, so without this an idle one would keep its share for ever.
 func (s *Store) Trim() {
-	shared := s.parts[0].cache.room
+	shared := s.room
 	for swept := 0; swept < sweepChunks && shared.free() < shared.budget/64; swept++ {
 		var oldest *cache
 		for _, in := range s.parts {
@@ -187,8 +199,13 @@ const FetchKeys = 32
 // Fetch brings the cached records of keys in one part near the processor, and changes nothing. Finding a
 // record is two waits for memory, which is most of what a write costs; those of many keys can overlap.
 func (s *Store) Fetch(keys []Key) {
-	if len(keys) > 0 {
-		s.partOf(keys[0].Space).cache.fetch(keys[:min(len(keys), FetchKeys)])
+	for len(keys) > 0 {
+		in, n := s.partOf(keys[0].Space), 1
+		for n < min(len(keys), FetchKeys) && (len(s.adopted) == 0 || s.partOf(keys[n].Space) == in) {
+			n++
+		}
+		in.cache.fetch(keys[:n])
+		keys = keys[n:]
 	}
 }
 

@@ -31,7 +31,7 @@ func (s *Store) MostMissed() (sp SpaceID, misses int) {
 }
 
 func (s *Store) hasSpareRoom() bool {
-	shared := s.parts[0].cache.room
+	shared := s.room
 	return shared.free() > shared.budget/8
 }
 

@@ -113,7 +113,14 @@ func (g *ring) headAge() int64 { return g.room.serial.Load() - g.chunks[g.queue[
 // allocate returns a place for a record. It never moves or frees another.
 func (g *ring) allocate(size int) address {
 	if size > g.chunkBytes/4 {
-		number := g.add(chunk{memory: make([]byte, size), used: size})
+		c := chunk{used: size}
+		if size >= mappedChunkBytes { // in Go's heap, the collector would let as much garbage gather again
+			c.memory = mapMemory(size)
+		}
+		if c.mapped = c.memory != nil; !c.mapped {
+			c.memory = make([]byte, size)
+		}
+		number := g.add(c)
 		g.enqueue(number)
 		g.count(size)
 		return g.address(number, 0)
@@ -186,5 +193,5 @@ func (g *ring) close() {
 		}
 	}
 	g.chunks = nil
-	g.room.close()
+	g.count(-g.bytes)
 }

@@ -99,6 +99,7 @@ type Store struct {
 	dropped  recentDrops
 
 	increments increments
+	warm       warmCaches
 
 	// Background work holds life for reading; Close and Restore wait for it, and start a new era.
 	life   sync.RWMutex
@@ -296,6 +297,8 @@ func (s *Store) forget() {
 		in.closeIterators()
 		in.cache.close()
 	}
+	s.warm.close()
+	s.room.close()
 	s.dropped.newer, s.dropped.older = nil, nil
 }
 

@@ -1,0 +1,113 @@
+package store
+
+import (
+	"slices"
+	"sync"
+)
+
+// A miss costs more than the rest of a call, so a busy service that arrived with a cold cache would fall behind at
+// once. Filling the cache on the machine lane would hold up calls for a time that grows with the state. So the
+// intake of a large copy fills a cache of its own, on its own lane, from the pages that it writes to the disk. When
+// the copy is done the machine lane adopts that cache, in one step, as an additional part that serves only this space.
+//
+// Such a cache is always a subset of the disk: the machine lane touches neither before it adopts it. It takes its
+// memory from the common budget, and competes for it as any part does.
+
+// Warm has the intake fill a cache for its space from now on. [Store.Adopt] puts that to use.
+func (in *Intake) Warm() {
+	if in.cache == nil && !in.whole {
+		in.cache = newCache(in.room)
+	}
+}
+
+// cacheChange keeps the intake's cache in step with a change that it is writing to the disk.
+func (in *Intake) cacheChange(key, value []byte, present bool) {
+	c, room := in.cache, in.room
+	p := c.find(in.space, key)
+	switch {
+	case p.record != nil && recordSize(len(key), len(value)) <= int(p.size):
+		p.valueLen, p.absent = uint32(len(value)), !present
+		copy(p.value(), value)
+	case p.record != nil:
+		c.replace(p, in.space, key, value)
+	// Trim keeps a little room free, at the cost of records that are not in use. Up to half of the cache may be won so.
+	case present && (room.free() > room.budget/32 || room.free() > 0 && c.bytes < room.budget/2):
+		c.replace(p, in.space, key, value)
+		if room.wantsMemory() {
+			room.provide()
+		}
+	}
+}
+
+// dropCache gives back the memory of a cache that will not be adopted.
+func (in *Intake) dropCache() {
+	if in.cache != nil {
+		in.cache.close()
+		in.cache = nil
+	}
+}
+
+// warmCaches holds the caches of copies that are done, until they are adopted or their spaces are dropped.
+type warmCaches struct {
+	mu     sync.Mutex
+	caches map[SpaceID]*cache
+}
+
+// offerCache hands over the cache of an intake that is done.
+func (in *Intake) offerCache() {
+	s := in.store
+	s.warm.mu.Lock()
+	defer s.warm.mu.Unlock()
+	if in.cache == nil || s.dropped.has(in.space) {
+		return
+	}
+	if s.warm.caches == nil {
+		s.warm.caches = map[SpaceID]*cache{}
+	}
+	s.warm.caches[in.space], in.cache = in.cache, nil
+}
+
+func (w *warmCaches) take(sp SpaceID) *cache {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := w.caches[sp]
+	delete(w.caches, sp)
+	return c
+}
+
+func (w *warmCaches) close() {
+	for _, c := range w.caches {
+		c.close()
+	}
+	w.caches = nil
+}
+
+// Adopt puts to use the cache that an intake has filled for a space, if there is one. The machine lane calls it
+// before it first touches the space.
+func (s *Store) Adopt(sp SpaceID) {
+	c := s.warm.take(sp)
+	if c == nil {
+		return
+	}
+	c.tracked = s.tracked
+	s.adopted[sp] = &part{store: s, cache: c, only: sp}
+	s.parts = append(s.parts, s.adopted[sp])
+}
+
+// releaseAdopted ends a checkpoint. It frees the adopted parts whose spaces that has dropped, and those that
+// have little left and nothing unwritten. Their spaces go back to the common parts.
+func (s *Store) releaseAdopted(dropped []SpaceID) {
+	kept := slices.DeleteFunc(s.parts[Parts:], func(in *part) bool {
+		c := in.cache
+		if !slices.Contains(dropped, in.only) && (len(c.dirty.latest) > 0 || c.bytes > c.mustKeep()) {
+			return false
+		}
+		delete(s.adopted, in.only)
+		common := s.partOf(in.only).cache
+		common.sweeps = max(common.sweeps, c.sweeps) + 1 // to a Prefetch, this is an eviction
+		s.sparedBefore += c.spared
+		c.close()
+		return true
+	})
+	s.parts = s.parts[:Parts+len(kept)]
+}
