@@ -72,9 +72,6 @@ type Transfer struct {
 	RenewInterval Duration `default:"1s" draw:"50ms.."`
 	// MaxImages is how many images a replica pins.
 	MaxImages Count `default:"16" draw:"2.."`
-	// LiveBytes is the size up to which a space is read through the cache. An order of many such would otherwise
-	// have all replicas of its sources write their checkpoints at the same moment.
-	LiveBytes DiskBytes `default:"16MiB" draw:"1B.."`
 	// WarmAboveBytes is the size above which a copy brings a cache of its own, which has a fixed cost of about 1 MiB.
 	WarmAboveBytes DiskBytes `default:"2MiB" draw:"1B.."`
 	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A

@@ -269,7 +269,7 @@ func (a *applier) takeChores() *host.Chores {
 		a.r.puller.Lane.Do(func() { a.r.puller.Want(chores.Copies) })
 	}
 	for move, offer := range chores.Offers {
-		if offer.InRounds && offer != a.chores.Offers[move] && a.leader == nil {
+		if (offer.InRounds || offer.Mirrored != 0) && offer != a.chores.Offers[move] && a.leader == nil {
 			a.needed = max(a.needed, offer.Since, offer.Mirrored) // the destination is about to ask for it
 		}
 	}

@@ -77,7 +77,7 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 		a.imageDue = true
 		a.stock()
 	}
-	a.provideMemory()
+	a.r.provideMemory()
 	a.maybeCheckpoint()
 }
 
@@ -189,4 +189,11 @@ func (a *applier) share(trace uint64, identical []store.SpaceID) {
 		a.r.cfg.Event("shared image pinned")
 		a.r.server.Lane.Do(func() { a.r.server.Share(snapshot, trace, identical) })
 	})
+}
+
+// provideMemory has memory made ready if the cache is growing. It may be called from any lane that uses the store.
+func (r *Replica) provideMemory() {
+	if r.store.WantsMemory() {
+		r.chore.Do(r.store.Provide)
+	}
 }

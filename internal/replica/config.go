@@ -78,7 +78,7 @@ func DefaultTuning() Tuning {
 		KeepLogBytes:       256 << 20,
 		ScribeAbove:        0.01,
 		SpreadAbove:        400 * time.Microsecond,
-		PageBytes:          256 << 10,
+		PageBytes:          1 << 20,
 		CopyBytesPerSecond: 160 << 20,
 	}
 }

@@ -16,6 +16,9 @@ import (
 // ErrFormat means that the disk or the log holds something that only a newer Meridian can read.
 var ErrFormat = errors.New("this replica is too old for its data")
 
+// maxIntakeBytes is the most of a copy that is lost in a crash, and the size of its tables.
+const maxIntakeBytes = 32 << 20
+
 // What a replica keeps in its folder.
 const (
 	logDir     = "log"
@@ -84,7 +87,7 @@ func (r *Replica) openDisk() (err error) {
 func (r *Replica) openStore() (err error) {
 	r.store, err = store.Open(r.cfg.FS, r.cfg.path(stateDir), store.Options{
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, Log: r.cfg.Log, OnDamage: r.fail,
-		IntakeBytes: 128 * r.cfg.PageBytes, Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
+		IntakeBytes: min(128*r.cfg.PageBytes, maxIntakeBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
 	})
 	return err
 }

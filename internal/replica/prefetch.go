@@ -45,7 +45,7 @@ func (p *prefetcher) fetchPage() {
 			switch {
 			case p.active != prefetch:
 			case pairs != nil && prefetch.Add(pairs, ticket):
-				p.a.provideMemory()
+				p.a.r.provideMemory()
 				p.fetchPage()
 			default:
 				p.stop()

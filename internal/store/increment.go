@@ -144,6 +144,7 @@ func (s *Store) linkIncrements(tracked []Tracked, tables map[SpaceID]*table, ind
 
 // link gives a table a second name. If there is no table, it makes an empty file.
 func (s *Store) link(t *table, path string) error {
+	_ = s.fs.Remove(path) // left by an attempt at this checkpoint that ran out of space
 	if t == nil || t.path == "" {
 		f, err := s.fs.Create(path, CategoryCheckpoint)
 		if err != nil {
@@ -177,7 +178,10 @@ func (s *Store) keepIncrements(tracked []Tracked, added []increment) (err error)
 		}
 	}
 	slices.Reverse(kept)
-	s.increments.list = kept
+	if s.increments.list = kept; len(kept) < len(all) {
+		// Otherwise it would depend on Pebble's timing whether a crash brings them back, and a seed would not replay.
+		err = errors.Join(err, syncDir(s.fs, s.dir))
+	}
 	return err
 }
 

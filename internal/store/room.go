@@ -50,9 +50,7 @@ func (r *room) close() {
 }
 
 // WantsMemory reports, once, that the cache is growing, and that Provide should be called.
-func (s *Store) WantsMemory() bool { return s.room.wantsMemory() }
-
-func (r *room) wantsMemory() bool { return r.low.Load() && r.low.Swap(false) }
+func (s *Store) WantsMemory() bool { return s.room.low.Load() && s.room.low.Swap(false) }
 
 // Provide makes memory ready for the cache, on a background lane. The system takes milliseconds to find and
 // clear a huge page, and a call must not wait for that.
@@ -61,10 +59,7 @@ func (s *Store) Provide() {
 		return
 	}
 	defer s.leave()
-	s.room.provide()
-}
-
-func (r *room) provide() {
+	r := s.room
 	r.mu.Lock()
 	enough := len(r.spare)*r.chunkBytes() > hugePageBytes
 	r.mu.Unlock()

@@ -33,9 +33,6 @@ func (in *Intake) cacheChange(key, value []byte, present bool) {
 	// Trim keeps a little room free, at the cost of records that are not in use. Up to half of the cache may be won so.
 	case present && (room.free() > room.budget/32 || room.free() > 0 && c.bytes < room.budget/2):
 		c.replace(p, in.space, key, value)
-		if room.wantsMemory() {
-			room.provide()
-		}
 	}
 }
 

@@ -39,6 +39,8 @@ type Puller struct {
 	Progressed func([]Status)
 	// NeedImage says whether a catch-up is waiting for the followers to pin an image.
 	NeedImage func(needed bool)
+	// Cached says that a page may have been added to a cache.
+	Cached func()
 	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
 	Replacing func()
 	Failed    func(error)
@@ -294,11 +296,12 @@ func (p *Puller) take(l *pull, got page) {
 		return
 	}
 	l.Status.Bytes += int64(len(got.Pairs))
+	p.Cached()
 	if l.Done = l.at.Done; l.Done {
 		if l.close(); l.needed {
 			p.Event("copy fetched late")
 		}
-		p.charge(2 * int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
+		p.charge(int64(p.PageBytes) / 2) // ending a copy takes several syncs, whatever its size
 	}
 	switch {
 	case l.Done && l.Copy.Move == 0:

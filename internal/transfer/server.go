@@ -24,7 +24,7 @@ type Shelf struct {
 	Pressed    bool // the group is overloaded
 }
 
-// A Server answers fetches. It reads from checkpoints where it can, which holds up no state machine.
+// A Server answers fetches. It reads from checkpoints, which holds up no state machine.
 type Server struct {
 	Self   grid.NodeID
 	Store  *store.Store
@@ -35,8 +35,6 @@ type Server struct {
 	NeedCheckpoint func(index uint64)
 	// NeedWitnesses asks for the state to be compared with the peers', and for Confirm to be called.
 	NeedWitnesses func()
-	// ReadLive reads a page of a move's space as the state machine has it, and calls done on any lane.
-	ReadLive func(move grid.MoveID, from []byte, maxBytes int, done func(page store.Page, ok bool))
 
 	mu        sync.Mutex
 	shelf     Shelf
@@ -78,7 +76,7 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	}
 	switch {
 	case f.move != 0:
-		s.serveMove(&f, shelf, answer)
+		answer(s.serveMove(&f, shelf))
 	case from.Group != s.Self.Group:
 		answer(page{verdict: unknown})
 	case f.maxBytes == 0:
@@ -88,30 +86,18 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	}
 }
 
-func (s *Server) serveMove(f *fetch, shelf Shelf, answer func(page)) {
+func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 	offer, offered := shelf.Offers[f.move]
-	oldest := max(offer.Since, f.since, f.atLeast)
-	switch live := !offer.InRounds && !shelf.Leading && !s.Limits.LiveBytes.Exceeded(offer.Bytes); {
+	switch oldest := max(offer.Since, f.since, f.atLeast); {
 	case !offered:
-		answer(page{verdict: unknown})
+		return page{verdict: unknown}
 	case shelf.Leading && !f.insist:
-		answer(page{verdict: busy})
-	case shelf.Checkpoint >= oldest:
-		answer(s.readCheckpoint(f, offer))
-	case !live:
+		return page{verdict: busy}
+	case shelf.Checkpoint < oldest:
 		s.NeedCheckpoint(oldest)
-		answer(page{verdict: soon})
-	case offer.Mirrored == 0: // until then the space lacks the records that the host holds back
-		answer(page{verdict: soon})
-	default:
-		s.ReadLive(f.move, f.from, f.maxBytes, func(read store.Page, ok bool) {
-			p := page{Page: read}
-			if !ok {
-				p.verdict = unknown
-			}
-			s.Lane.Do(func() { answer(p) })
-		})
+		return page{verdict: soon}
 	}
+	return s.readCheckpoint(f, offer)
 }
 
 func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
