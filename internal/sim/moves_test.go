@@ -160,7 +160,7 @@ func TestAMoveEndsWhateverTheRhythmOfItsServicesWrites(t *testing.T) {
 				session, going := s.newSession(writer), true
 				var job func()
 				job = func() {
-					for i := 0; i < 30 && len(session.pending) < 60; i++ {
+					for i := 0; going && i < 30 && len(session.pending) < 60; i++ {
 						s.perform(session, witness.Task{Keys: 60000, Writes: 1000, ValueBytes: 60})
 					}
 					if going {
