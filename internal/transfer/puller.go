@@ -226,6 +226,9 @@ func (p *Puller) refused(l *pull, v verdict) {
 		l.lost, l.Near = true, true
 		p.report()
 	case v == soon && !p.Limits.CheckpointPatience.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
+	case v == unknown && l.Copy.Move != 0 && !l.needed && !p.Limits.FetchTimeout.Reached(now-l.heardAt):
+		// A follower learns of a move a little after its leader. Were we to turn, all our peers would end up
+		// at whichever replica learns first, and that may be the leader.
 	case l.image.Pin != 0:
 		p.seekImage(l)
 	default:
