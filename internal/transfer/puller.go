@@ -329,7 +329,7 @@ func (p *Puller) openIntake(l *pull) bool {
 		l.intake, err = p.Store.Intake(l.Space)
 		if err != nil {
 			p.abandon(l, err)
-		} else if p.Limits.WarmAboveBytes.Exceeded(l.Copy.Bytes) {
+		} else if p.Limits.WarmAboveBytes.Exceeded(l.Copy.Bytes) && l.worthCaching() {
 			l.intake.Warm()
 		}
 	}
