@@ -28,8 +28,7 @@ var fixed = map[string]string{
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.stepWork
 		registry.passingRelief replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
-	"it scales a copy's rate, which seeds draw": `transfer.urgentSpeed transfer.adjustInterval transfer.leastSpeed
-		transfer.firstSpeed transfer.usualSpeed transfer.mostSpeed transfer.sharedRate transfer.charge`,
+	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning`,
 	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,
 }

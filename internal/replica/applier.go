@@ -182,10 +182,7 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	if output.Wake > output.Now {
 		a.clearAt = output.Now
 	}
-	if pressed := a.r.limits.PressedAfter.Exceeded(output.Now.Sub(a.clearAt)); pressed != a.pressed {
-		a.pressed = pressed
-		a.stock()
-	}
+	a.pressed = a.r.limits.PressedAfter.Exceeded(output.Now.Sub(a.clearAt))
 	chores := a.takeChores()
 	if chores != nil {
 		a.sendVouchers() // the group will be waiting for its followers
@@ -291,7 +288,7 @@ func (a *applier) takeChores() *host.Chores {
 func (a *applier) stock() {
 	a.r.server.Stock(transfer.Shelf{
 		Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Lacking: a.machine == nil || a.chores.Hollow,
-		Sharing: a.imageDue || a.sharing, Leading: a.leader != nil, Pressed: a.pressed,
+		Sharing: a.imageDue || a.sharing, Leading: a.leader != nil,
 	})
 }
 

@@ -112,18 +112,18 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.applier = newApplier(r)
 	r.server = &transfer.Server{
-		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
+		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Bulk), Limits: &r.cfg.Limits.Transfer,
 		NeedCheckpoint: r.applier.needCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.inquire) },
 	}
 	r.puller = &transfer.Puller{
-		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Background),
+		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Bulk),
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
 		NeedImage: r.needImage, Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
 	}
 	r.verifier = &transfer.Verifier{
-		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
+		Store: r.store, Lane: w.NewLane("verify", world.Bulk), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
 	}
 	index, err := r.applier.open()
 	if err == nil {

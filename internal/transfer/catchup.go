@@ -59,7 +59,7 @@ func (p *Puller) CatchUpProgress() (bytes int64, sender uint32) {
 // the index atLeast or later. A new image is of the index fresh or later. The state machine must have stopped.
 func (p *Puller) Restore(atLeast, fresh uint64, done func()) {
 	p.Close()
-	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: urgentSpeed * p.BytesPerSecond})
+	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: catchUpSpeed * p.BytesPerSecond})
 	l.catchUp, p.pulls = catchUp{atLeast: atLeast, fresh: fresh, restored: done}, []*pull{l}
 	p.turn(l)
 	if image, ok := p.Store.Restoring(); ok && image.Index >= atLeast && ownerOf(image.Pin) < p.Replicas {

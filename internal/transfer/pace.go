@@ -6,25 +6,19 @@ import (
 	"meridian/internal/grid"
 )
 
-// A copy may go this many times as fast if its source is overloaded, or if it is a whole store, for want of which
-// a group is short of a replica.
-const urgentSpeed = 2
+// BytesPerSecond is only a ceiling, which the moves that name no rate share. Below it, a copy is slowed where it
+// would harm calls: by its lanes when CPU time is scarce (world.Bulk), and by its writes when the disk is congested.
 
-// sharedRate is the bytes a second that the copies which name no rate may take together.
-func (p *Puller) sharedRate() int64 {
-	if p.pressedAt != 0 && p.World.Elapsed()-p.pressedAt < time.Second {
-		return urgentSpeed * p.BytesPerSecond
-	}
-	return p.BytesPerSecond
-}
+// catchUpSpeed is how many times as fast a whole store may be fetched, since its group is short of a replica.
+const catchUpSpeed = 2
 
 // charge puts off the next fetch of those copies by the time that these bytes take.
 func (p *Puller) charge(bytes int64) {
-	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-p.Limits.RetryInterval.Get()) + timeFor(bytes, p.sharedRate())
+	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-p.Limits.RetryInterval.Get()) + timeFor(bytes, p.BytesPerSecond)
 }
 
 // refund takes back the charge for bytes that didn't come.
-func (p *Puller) refund(bytes int64) { p.sharedPace -= timeFor(bytes, p.sharedRate()) }
+func (p *Puller) refund(bytes int64) { p.sharedPace -= timeFor(bytes, p.BytesPerSecond) }
 
 func timeFor(bytes, bytesPerSecond int64) time.Duration {
 	return time.Duration(bytes * int64(time.Second) / bytesPerSecond)

@@ -50,7 +50,6 @@ type Puller struct {
 	caughtUp   catchUpMeter
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
 	roundTrips map[grid.GroupID]time.Duration // the shortest seen
-	pressedAt  time.Duration                  // when a source last said that it is overloaded
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
@@ -162,7 +161,7 @@ func (p *Puller) fetch(l *pull) {
 	}
 	now := p.World.Elapsed()
 	// A page is charged when it is asked for, so that copies side by side can't overshoot together.
-	rate := cmp.Or(l.BytesPerSecond, p.sharedRate())
+	rate := cmp.Or(l.BytesPerSecond, p.BytesPerSecond)
 	size := p.pageSize(l.Source, rate)
 	if l.charged = int64(size); l.at.Since == 0 {
 		l.charged = min(l.charged, l.left()+1)
@@ -257,9 +256,6 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 	l, now := p.pulls[i], p.World.Elapsed()
 	if shortest, ok := p.roundTrips[l.Source]; !ok || now-l.askedAt < shortest {
 		p.roundTrips[l.Source] = now - l.askedAt
-	}
-	if got.pressed {
-		p.pressedAt = now
 	}
 	switch {
 	case got.verdict == served:

@@ -21,7 +21,6 @@ type Shelf struct {
 	Lacking    bool   // the replica now lacks a state or a copy, so its next checkpoint won't be sound
 	Sharing    bool   // it is writing a checkpoint that the other followers are writing too
 	Leading    bool
-	Pressed    bool // the group is overloaded
 }
 
 // A Server answers fetches. It reads from checkpoints, which holds up no state machine.
@@ -71,7 +70,7 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	}
 	shelf := s.stocked()
 	answer := func(p page) {
-		p.nonce, p.pressed = f.nonce, shelf.Pressed
+		p.nonce = f.nonce
 		s.World.Send(from, grid.Bulk, p.frame())
 	}
 	switch {

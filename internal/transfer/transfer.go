@@ -65,7 +65,6 @@ const (
 type page struct {
 	nonce        uint64
 	verdict      verdict
-	pressed      bool // the sender's group is overloaded
 	image        store.ImageID
 	changedBytes int64 // of the changes that are kept since the index that was asked for
 	store.Page
@@ -73,14 +72,14 @@ type page struct {
 
 func (p *page) frame() []byte {
 	b := append(make([]byte, 0, 96+len(p.Next)+len(p.Pairs)), byte(grid.FramePage))
-	b = appendImageID(wire.Bool(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.pressed), p.image)
+	b = appendImageID(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.image)
 	b = wire.Uint(wire.Bytes(wire.Bytes(wire.Uint(b, p.changedBytes), p.Pairs), p.Next), p.Index)
 	return wire.Fixed(b, xxh3.Hash(b[1:]))
 }
 
 func decodePage(content []byte) (page, error) {
 	r := wire.Read(content)
-	p := page{r.Fixed(), verdict(r.Uint()), r.Bool(), readImageID(&r), int64(r.Uint()), store.Page{Pairs: r.Bytes(), Next: r.Bytes(), Index: r.Uint()}}
+	p := page{r.Fixed(), verdict(r.Uint()), readImageID(&r), int64(r.Uint()), store.Page{Pairs: r.Bytes(), Next: r.Bytes(), Index: r.Uint()}}
 	if sum := r.Fixed(); r.Err() != nil || r.More() || sum != xxh3.Hash(content[:len(content)-8]) {
 		return page{}, wire.ErrMalformed
 	}
