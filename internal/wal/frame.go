@@ -74,18 +74,24 @@ func encodeFrame(buf []byte, secret uint64, h header, entries []Entry) {
 	le.PutUint64(buf, xxh3.HashSeed(buf[8:headerBytes], secret))
 }
 
-// decodeFrame reads the frame that starts buf, if an intact one does. The slots have their terms,
-// their sizes and their offsets from the start of the frame.
-func decodeFrame(buf []byte, secret uint64) (h header, slots []slot, ok bool) {
+// decodeHeader reads the header that starts buf, if an intact one does.
+func decodeHeader(buf []byte, secret uint64) (h header, ok bool) {
 	if len(buf) < headerBytes || le.Uint32(buf[8:]) != frameMagic ||
 		le.Uint64(buf) != xxh3.HashSeed(buf[8:headerBytes], secret) {
-		return header{}, nil, false
+		return header{}, false
 	}
 	h.Damaged = buf[12] != 0
 	for i, word := range h.words() {
 		*word = le.Uint64(buf[16+8*i:])
 	}
-	if h.BodyBytes > uint64(len(buf)-headerBytes) {
+	return h, true
+}
+
+// decodeFrame reads the frame that starts buf, if an intact one does. The slots have their terms,
+// their sizes and their offsets from the start of the frame.
+func decodeFrame(buf []byte, secret uint64) (h header, slots []slot, ok bool) {
+	h, ok = decodeHeader(buf, secret)
+	if !ok || h.BodyBytes > uint64(len(buf)-headerBytes) {
 		return header{}, nil, false
 	}
 	buf = buf[:headerBytes+h.BodyBytes]

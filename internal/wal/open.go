@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"syscall"
 
@@ -171,19 +172,57 @@ func (d *disk) scan(name string) ([]*frame, error) {
 	return frames, err
 }
 
-// recover rebuilds the view from the disk. It leaves no tail, so the next flush starts a new
-// segment and whatever a crash tore stays as it is.
-func (l *Log) recover(names []string) error {
-	var frames []*frame
+// scanLive scans the files that may hold part of the log. Most others are spares, and reading those would be most
+// of the time that a restart takes. A file is written from its start, so its first header says how old it is. The
+// files are read newest first, until the frame at which the chain starts has been found. One whose first header
+// is damaged is always read.
+func (d *disk) scanLive(names []string) (frames []*frame, err error) {
+	begins := map[string]uint64{}
 	for _, name := range names {
-		found, err := l.disk.scan(name)
+		if begins[name], err = d.firstFrameNumber(name); err != nil {
+			return nil, err
+		}
+	}
+	names = slices.Clone(names)
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(begins[b], begins[a]) })
+	var newest header
+	fileOf := map[uint64]string{}
+	for _, name := range names {
+		if start, found := fileOf[newest.Oldest]; found && begins[name] < min(begins[start], newest.Oldest) {
+			break
+		}
+		found, err := d.scan(name)
 		if err != nil {
-			return err
+			return nil, err
+		}
+		for _, f := range found {
+			if fileOf[f.Number] = name; f.Number > newest.Number {
+				newest = f.header
+			}
 		}
 		frames = append(frames, found...)
 	}
-	if len(frames) == 0 {
-		return nil
+	return frames, nil
+}
+
+// firstFrameNumber returns the highest number if the file doesn't start with an intact header.
+func (d *disk) firstFrameNumber(name string) (uint64, error) {
+	start, err := d.read(name, 0, headerBytes)
+	if h, ok := decodeHeader(start, d.secret); ok {
+		return h.Number, nil
+	}
+	if errors.Is(err, ErrDamaged) { // it is shorter than a header
+		err = nil
+	}
+	return math.MaxUint64, err
+}
+
+// recover rebuilds the view from the disk. It leaves no tail, so the next flush starts a new
+// segment and whatever a crash tore stays as it is.
+func (l *Log) recover(names []string) error {
+	frames, err := l.disk.scanLive(names)
+	if err != nil || len(frames) == 0 {
+		return err
 	}
 	slices.SortStableFunc(frames, func(a, b *frame) int { return cmp.Compare(a.Number, b.Number) })
 	newest := frames[len(frames)-1]
