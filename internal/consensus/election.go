@@ -82,7 +82,8 @@ func (n *Node) maybeCampaign() {
 		return
 	}
 	// One that would be slow to serve lets the others go first. It still tries: its log may be the newest.
-	slow := !n.trust.fit || n.Limits.CaughtUpEntries.Exceeded(n.trust.lag)
+	// After a restart of the whole group all of them are replaying their logs, and none gains by waiting.
+	slow := !n.trust.fit || n.trust.steady && n.Limits.CaughtUpEntries.Exceeded(n.trust.lag)
 	if slow && now < n.vote.ledAt+2*n.Limits.ElectionTimeout.Get()+n.Limits.ElectionSpread.Get() {
 		return
 	}
