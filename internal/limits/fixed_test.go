@@ -27,9 +27,9 @@ var fixed = map[string]string{
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.stepWork
-		registry.passingRelief replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
+		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
-	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning`,
+	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIntakeBytes`,
 	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,
 }
 

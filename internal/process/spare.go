@@ -10,8 +10,8 @@ import (
 // bulk work runs at full speed only while the CPUs that this process may use have plenty of idle time, and rests
 // more and more as that runs out. It never stops. journal/pacing-copies.md has the measurements.
 const (
-	plentyIdle = 0.45 // the share of idle time above which bulk work never rests
-	scarceIdle = 0.20 // and below which it rests most
+	plentyIdle = 0.35 // the share of idle time above which bulk work never rests
+	scarceIdle = 0.10 // and below which it rests most
 	mostRest   = 7    // times as long as it has worked
 
 	shortestRest = 500 * time.Microsecond // that is worth a sleep
