@@ -10,7 +10,7 @@ import (
 // would harm calls: by its lanes when CPU time is scarce (world.Bulk), and by its writes when the disk is congested.
 
 // catchUpSpeed is how many times as fast a whole store may be fetched, since its group is short of a replica.
-const catchUpSpeed = 2
+const catchUpSpeed = 6
 
 // charge puts off the next fetch of those copies by the time that these bytes take.
 func (p *Puller) charge(bytes int64) {
