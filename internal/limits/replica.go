@@ -7,7 +7,7 @@ type Replica struct {
 	// EntryBytes is the size at which a batch of inputs is closed.
 	EntryBytes Bytes `default:"1MiB" draw:"1B.."`
 	// MaxQueuedBytes is how much may wait for an entry. Further inputs are turned away, to be sent again. Clients
-	// get half.
+	// may always have half as much waiting, and never more.
 	MaxQueuedBytes Bytes `default:"16MiB" draw:"2B.."`
 	// MaxUncommitted is how many entries may wait for their commit.
 	MaxUncommitted Entries `default:"4" draw:"1..16"`

@@ -25,19 +25,21 @@ type leader struct {
 	scribes scribes
 	times   proposalTimes
 
-	batches     []machine.Inputs // each for one entry
-	queuedBytes int
-	wake        grid.Time // when the machine wants an entry
-	backlogged  bool      // the machine has calls waiting
-	urgent      bool      // some input is a request, or a move's message, and gets no gap
-	proposedAt  time.Duration
-	crowdedAt   time.Duration // when an input last found another ahead of it
-	commitTime  time.Duration
-	timed       uint64        // an entry whose commit is being timed
-	commitWait  time.Duration // the mean, less what the machine lane worked meanwhile: it rises on a crowded machine
-	timedBusy   time.Duration
-	timedAt     time.Duration
-	timerAt     time.Duration
+	batches         []machine.Inputs // each for one entry
+	queuedBytes     int
+	callBytes       []int     // of clients' calls, in each batch
+	queuedCallBytes int       // in all
+	wake            grid.Time // when the machine wants an entry
+	backlogged      bool      // the machine has calls waiting
+	urgent          bool      // some input is a request, or a move's message, and gets no gap
+	proposedAt      time.Duration
+	crowdedAt       time.Duration // when an input last found another ahead of it
+	commitTime      time.Duration
+	timed           uint64        // an entry whose commit is being timed
+	commitWait      time.Duration // the mean, less what the machine lane worked meanwhile: it rises on a crowded machine
+	timedBusy       time.Duration
+	timedAt         time.Duration
+	timerAt         time.Duration
 
 	budget       budget
 	replayCost   time.Duration // of the entries that we have applied, and that is not yet in the log
@@ -77,11 +79,16 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 	if l.r.limits.MaxQueuedBytes.Reached(l.queuedBytes) {
 		return false
 	}
+	l.enqueue(size, encode)
+	return true
+}
+
+func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	if l.queuedBytes > 0 || l.r.log.Last() > l.r.node.Commit() {
 		l.crowdedAt = l.r.world.Elapsed()
 	}
 	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.r.limits.EntryBytes.Exceeded(len(l.batches[n-1])+size) {
-		l.batches = append(l.batches, nil)
+		l.batches, l.callBytes = append(l.batches, nil), append(l.callBytes, 0)
 	}
 	last := &l.batches[len(l.batches)-1]
 	before := len(*last)
@@ -90,7 +97,6 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 	if before == 0 && len(*last) > 0 {
 		l.recordBatch()
 	}
-	return true
 }
 
 // caughtUp reports whether the machine has applied the entries of earlier terms. Until then it isn't known
@@ -100,13 +106,16 @@ func (l *leader) caughtUp() bool { return l.r.state.applied >= l.first }
 // hasSpareRoom reports whether the queue has enough room to be worth asking a peer for a window of slices.
 func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQueuedBytes.Get()*3/4 }
 
+// onCalls queues a frame of clients' calls. Clients may fill half of the room, so that they can't crowd out the
+// streams. They have that half whatever the streams hold: after an outage, those keep the queue full for seconds.
 func (l *leader) onCalls(gateway uint16, calls []byte) {
-	// Clients get half of the room at most, so that they can't crowd out the streams.
-	if l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedBytes) {
+	if l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedCallBytes) {
 		l.refuseCalls(gateway, calls)
-	} else {
-		l.add(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
+		return
 	}
+	l.enqueue(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
+	l.callBytes[len(l.callBytes)-1] += len(calls)
+	l.queuedCallBytes += len(calls)
 }
 
 // refuseCalls tells a gateway that calls had no room. It then sends them again as fast as others are answered,
@@ -198,12 +207,15 @@ func (l *leader) obstacle(last, commit uint64) timeline.Kind {
 
 // dequeue drops the first batch, which has been proposed. If it is the only one, its buffer is kept.
 func (l *leader) dequeue(batch machine.Inputs) {
-	l.queuedBytes -= len(batch)
+	if len(l.batches) == 0 {
+		return
+	}
+	l.queuedBytes, l.queuedCallBytes = l.queuedBytes-len(batch), l.queuedCallBytes-l.callBytes[0]
 	if len(l.batches) == 1 && cap(batch) <= l.r.limits.EntryBytes.Get() {
-		l.batches[0] = batch[:0]
-	} else if len(l.batches) > 0 {
+		l.batches[0], l.callBytes[0] = batch[:0], 0
+	} else {
 		l.batches[0] = nil
-		l.batches = l.batches[1:]
+		l.batches, l.callBytes = l.batches[1:], l.callBytes[1:]
 	}
 }
 
