@@ -65,7 +65,8 @@ Times count from the wiped replica's start.
 | calls answered, none wrongly | 180,000 of 180,000 | 225,000 of 225,000 |
 
 The first run failed, by a mistake of the test: it kept the killed sender down until the catch-up was ready, and the benchmark's last
-check took that for a crash. The test now restarts the sender as soon as another has taken over. That run's long waits came in the
+check took that for a crash. The second run restarted the sender as soon as another had taken over. The test now keeps it down until
+the state has been fetched. The first run's long waits came in the
 last seconds of the fetch and during the replay, and were spent applying and flushing on the leader. Whether the catch-up or
 the machine's other work caused them is not known. In the second run the longest wait came 15 s after the catch-up had ended.
 

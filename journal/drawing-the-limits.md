@@ -85,7 +85,7 @@ Each is one run, so the figures say only that it takes hundreds of seeds.
 | 1 to 2,380, at `e5d4012` | 1 | `Consensus.VouchTime`, `Replica.RunTime` |
 
 The second sweep reached 215 of 217 limits, simulated 27 hours, checked 2,274,906 calls, and checked progress with machines lost in
-1,632 seeds. Both failures were faults of the simulation, and each seed passes with its correction, which is yet to be reviewed.
+1,632 seeds. Both failures were faults of the simulation, and each seed passes with its correction, which a second reader [has judged](simulation.md#tests-changed-after-a-failure).
 In seed 464 calls expired before they had waited long enough for the simulation to let a full service's records expire (`e5d4012`).
 In seed 434 a deploy was given again after a registry that kept 64 responses had forgotten its key, and was rightly refused (`e313427`).
 

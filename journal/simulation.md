@@ -59,10 +59,31 @@ Each was reviewed by someone who didn't write the change.
 | `2310c98`: the store's model uses all parts, `Fetch` and `Trim`; seeds draw `WindowCalls` for `LobbyCalls` | No, but it was narrow: the model used one part. | Stricter. Its two live spaces may now be in different parts, and no check changed. The seeds' draw is the same. |
 | `86f5868`: two stories of old disks share their ending | No, and neither had failed. | Yes. The same steps, in the same order. The other changes to `sim` from `dec8b80` to `602955a` only add: two stories and a mutant. |
 
-Two more changes are yet to be reviewed. In each the story had left its premise to chance, and no check was changed.
+A second reader judged the changes since `367d431`, by reading unless a run is named. None was found to hide a wrong answer.
 
-- `f5eafe3`: the story of a move to a group with no majority shuts its trap at once. In the failing run Prepared had left before the trap shut, so the move was rightly committed.
-- `7a1444d`: the story of a leader that is still replaying starts all replicas at once. In the failing run the slow replica never led. It still fails without the fix that it is about.
+| change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| `6f8f9d3`: two stories of a late copy await `copy fetched late`, not `hollow: wrong digest` | Yes. It awaited a step that the new design doesn't have. | Yes. No check changed. The event alone doesn't show that the copy is ahead of the changes, but in a run of each story it was: at index 1,521, where the mirror started at 12. |
+| `6f8f9d3`: after a failed file operation a copy's pairs are compared, not their sum | No, but the record no longer has a sum. | Stricter. The disk must hold exactly the source's pairs before the record's key. |
+| `6f8f9d3`: one more call, with 15 s to wait, before a timer is timed after a long step of the clocks | **Not shown.** The old story passes at that commit and after it, and the added call took 4 to 6 ms. | **It was not.** It let a service stall for 15 s after a move. The call has been taken out again. |
+| `6f8f9d3`: the test that a slowed service pays nothing for rewriting one key is deleted | No. Its mechanism is gone. | **No, and the system promises less:** a mirror charges every write, also to one key. Two stories still check that a fast writer is slowed and moves. None checks that a slow writer is spared on a stream that others fill, and at `eebce2f` it is not. |
+| `6f8f9d3`: three mutants of the mirror and the rounds replace that of the journal | No. Its code is gone. | Yes in what they break. The second reader did not run them. |
+| `1a1efac`: a rhythmic writer's job makes no calls once it has been ended | Yes. Its last calls were made after the diary had been read, and so were reported as lost. With those calls kept, and a wait for them, the story passes. | Yes. The load is the same until the move has ended. |
+| `c12f508`: the stories of a retirement count outcomes by their reason | Yes. One relayed call in 16 asks to be rejected. | Stricter. Such a reject no longer stands in for a retirement's. |
+| `b9f7721`: the audit accepts `Lost` | No, the outcome is new. | **It was not.** Any reason that excuses a reject, such as a full disk, also excused a lost outcome. Now only the retirement of a dead group does. |
+| `a16973b`: time leaps on all clocks, healing puts the clocks right, and only a call's true age lets it expire | Yes. Healing set every clock to the latest that any had shown, which hid that a group never recovered from a wrong one. | Stricter at the defaults. A client gives up only on a call that is truly too old. But in a seed that draws a short `SettlingTime`, one step of any clock soon excuses every `expired`, for the rest of the run. |
+| `a1f0efa`: a deadline is carried through three moves in quarters, not thirds | Yes. The third leap reached the deadline before the last move. | Stricter. It must not have come after any of the three. |
+| `94fdc12`: a full disk may stop an outcome's handler, and a replica whose reserve was taken may stop | Yes. Such an outcome is now put off, not lost, and the old disks never refused a write. | Yes for outcomes: one that never runs still fails the run. A stop is excused only for want of space, but for the rest of the run, and also if the replica had no reserve to take. |
+| `ec3ea1b`: the test that a failed `Open` leaves nothing running is deleted | Yes. It looked for Pebble's scheduler, which `93b64d1` replaced with one that starts nothing until the store is open. | Yes. `TestEveryFileOperationFails` still fails each step of `Open`. |
+| `795c94b`: a destination fills a third of the way through the copy, and its space is compared once the filler has gone | It was weak. It asked only for the 8 MiB that the filler had left. | Stricter about a copy that is never freed. It no longer shows that space comes back while the disk is still full. |
+| `6aaaa18`: the outside check excuses a reject that names the disk, and the Go client's `bad_stamp` | No. Both belong to new faults. | Yes for the old faults, under which neither applies. Each is wider than the guarantee: one full group excuses writes to any group, and any wrong clock, even a lone or brief one, excuses `bad_stamp` and extends the 10 s for outcomes to a minute. In the scenarios of those two cases, the HTTP probe is still held to 3 s. |
+| `6be5719`: the catch-up's sender is restarted early, and the traffic lasts 75 s | Yes. The benchmark took a sender that was down on purpose for a crash. | **It was not.** The sender was back for half of the fetch. It now stays down until the state has been fetched, which has yet to be run. |
+| `f5eafe3`: the story of a move to a group with no majority shuts its trap at once | Yes. A move that is prepared before the trap shuts is rightly committed. The failure did not recur in a run at the commit before. | Yes. No check changed. |
+| `7a1444d`: the story of a leader that is still replaying starts all replicas at once | Yes. Run before that change, it fails only at its premise, the handover, after the call was answered in time. | Yes. No check changed. |
+| `a9f7abe`, `7059efc`, `e5d4012`: time leaps while a call waits and a service is at its limit of records | Yes. Such a service rightly refuses calls for minutes. | **No, in those seeds.** Any call that waits for 3 s sets off the leap, whatever it waits for, and may then expire. So a seed that reaches `MaxSessions` or `MaxSavedBytes` says little about stuck calls. No other seed is affected. |
+| `a9f7abe`, `7059efc`: `DrainBurst` and `CheckpointPatience` get higher least values | In part. Each declaration says why the system can't work below them. `7059efc` also fixed the system. | **No.** The seeds' range was narrowed after a failure, though the defaults are still inside it. That fix has no story. |
+| `e313427`, and the other excuses in `limits.go` | Yes. A key that has been forgotten can't stop a second deploy. | Yes at the defaults, which excuse nothing. A limit that was drawn and reached excuses its kind of refusal on every node and for the whole run. A rejected call must still have had no effect. |
+| `5a0e2d3`: `servesWithout` counts a recovering replica as neither steady nor restarted | By the table in the guarantees, yes. | **No.** Seed 317 showed a real limit, which was documented and not removed: if one machine is lost while its group restarts, four good machines of five can wait for an operator. No seed now makes that loss. |
 
 ### What `settleDisputes` lets through
 

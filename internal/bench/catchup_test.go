@@ -59,8 +59,8 @@ traffic = [{from = "app", to = "large", rate = 3000, payload = "128B", writes = 
 	}
 }
 
-// loseSender wipes a follower, and kills its sender after some bytes. The sender is restarted, without its image,
-// once another has taken its place. It returns all that the follower has fetched by the time that it is ready.
+// loseSender wipes a follower, and kills its sender after some bytes. The sender stays down until the
+// follower has the whole state. It returns all that the follower has fetched by the time that it is ready.
 func loseSender(t *testing.T, g *localgrid.Grid, afterBytes int64) (fetched int64, err error) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
@@ -91,8 +91,8 @@ func loseSender(t *testing.T, g *localgrid.Grid, afterBytes int64) (fetched int6
 	first := h.CatchUpSender
 	err = group[first].Kill()
 	await("has another sender", func() bool { return h != nil && h.CatchUpSender != first })
-	err = errors.Join(err, group[first].Restart())
 	await("has the state", func() bool { return h.GetApplied() > 0 })
+	err = errors.Join(err, group[first].Restart())
 	await("is ready", func() bool { return h.GetReady() })
 	return h.GetCatchUpBytes(), err
 }

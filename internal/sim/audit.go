@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"meridian/internal/grid"
@@ -58,6 +59,8 @@ type audit struct {
 	excusable func(reason string) bool
 	// repliesDropped says that a mailbox has been too full for large replies.
 	repliesDropped bool
+	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
+	deadGroupRetired bool
 
 	ran      map[*service]map[callID]witness.Mark
 	answered map[*service]map[callID]bool
@@ -191,7 +194,7 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:
-		if !a.excusable(string(o.body)) || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
+		if !a.deadGroupRetired || !strings.Contains(string(o.body), "retired") || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
 			a.broken(1, "%v was told that its outcome was lost, which isn't so", o)
 		}
 	default:

@@ -82,7 +82,6 @@ func TestALongStepOfMostClocksCostsOnlyTime(t *testing.T) {
 				s.expectServed(c, witness.Task{}, clockRecovery/2)
 				stop()
 				s.move(c, 0)
-				s.expectServed(c, witness.Task{}, clockRecovery/4) // each group finds out by itself that the clocks are right again
 				// Its handlers' time can't go back, and may be an hour ahead. Its timers must still keep pace.
 				s.expectServed(c, witness.Task{Ending: witness.AfterTimer, Timer: 2 * time.Second}, 2500*time.Millisecond)
 				s.Leap(grid.MaxReplyWait)

@@ -33,7 +33,7 @@ func (s *simulation) conclude() {
 	s.await(patience, s.laggingReplicas)
 
 	s.checkMoves()
-	a := audit{excusable: s.excusable, repliesDropped: s.ranInto("Host.MaxRepliesBytes")}
+	a := audit{excusable: s.excusable, repliesDropped: s.ranInto("Host.MaxRepliesBytes"), deadGroupRetired: s.deadGroupRetired()}
 	if err := a.check(s.services, s.clients.outcomes); err != nil {
 		s.fail("%w", err)
 	}
@@ -117,9 +117,11 @@ func (s *simulation) expireRecords() {
 
 // excusable reports whether the run has given the platform this reason to reject a call.
 func (s *simulation) excusable(reason string) bool {
-	retired := s.reached["event: dead group retired"] > 0 && strings.Contains(reason, "retired")
+	retired := s.deadGroupRetired() && strings.Contains(reason, "retired")
 	return retired || s.diskFull(reason) || s.overHostLimit(reason)
 }
+
+func (s *simulation) deadGroupRetired() bool { return s.reached["event: dead group retired"] > 0 }
 
 func (s *simulation) diskFull(reason string) bool {
 	return s.diskShort && strings.Contains(reason, "disk")
