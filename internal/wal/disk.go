@@ -62,6 +62,10 @@ type disk struct {
 
 	flushed atomic.Uint64 // the number of the last durable frame
 
+	// scanned names the files that were read at the start and have not been written since. They are read through
+	// the page cache, so that a replay finds there what the scan has just read.
+	scanned sync.Map
+
 	// The log lane's own.
 	tail    file
 	buffer  []byte

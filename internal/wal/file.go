@@ -29,7 +29,12 @@ func (f bufferedFile) writeDurably(p []byte, offset int64) error {
 func (d *disk) path(name string) string { return d.fs.PathJoin(d.dir, name) }
 
 func (d *disk) open(name string) (file, error) {
-	if d.direct {
+	d.scanned.Delete(name)
+	return d.openAs(name, d.direct)
+}
+
+func (d *disk) openAs(name string, direct bool) (file, error) {
+	if direct {
 		return openDirect(d.path(name))
 	}
 	f, err := d.fs.OpenReadWrite(d.path(name), vfs.WriteCategoryUnspecified)
@@ -44,7 +49,9 @@ func (d *disk) read(name string, from, to int64) ([]byte, error) {
 	if from == to {
 		return nil, nil
 	}
-	f, err := d.open(name)
+	_, scanned := d.scanned.Load(name)
+	direct := d.direct && !scanned
+	f, err := d.openAs(name, direct)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	} else if err != nil {
@@ -54,7 +61,7 @@ func (d *disk) read(name string, from, to int64) ([]byte, error) {
 
 	var buf []byte
 	start := from
-	if d.direct {
+	if direct {
 		start -= from % blockBytes
 		buf = alignedBytes(roundUp(to, blockBytes) - start)
 	} else {

@@ -157,6 +157,7 @@ type frame struct {
 
 // scan finds every intact frame in a file, whether or not it is part of the chain.
 func (d *disk) scan(name string) ([]*frame, error) {
+	d.scanned.Store(name, true)
 	buf, err := d.readFile(name)
 	var frames []*frame
 	for offset := int64(0); offset < int64(len(buf)); {
