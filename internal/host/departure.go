@@ -26,7 +26,7 @@ type departure struct {
 	service     *service
 	destination grid.GroupID
 	stage       departureStage
-	since       grid.Time // when it began to follow, was resumed, or froze
+	since       grid.Time // when it entered this stage, or was resumed
 	paused      bool
 	offer       Offer
 	mirror      *mirror // from the stage mirroring on
@@ -38,7 +38,13 @@ type departure struct {
 	credit    int64
 	slowed    bool // it has run out of credit at some time
 	sentBytes int64
-	reportAt  grid.Time
+	// caughtUp is set once the backlog has been empty. From then on it is the destination that reports progress.
+	caughtUp bool
+	// unacked is what the move has sent since the destination had acknowledged all that it sent, and mark is the
+	// stream's number for the last of that.
+	unacked  int64
+	mark     uint64
+	reportAt grid.Time
 }
 
 type departureStage uint8
@@ -105,7 +111,7 @@ func (h *Host) onReady(from grid.GroupID, m *control.Ready) {
 	case d.stage == mirroring && m.Stage == control.Ready_COPIED:
 		h.follow(d)
 	case d.stage == following && m.Stage == control.Ready_VERIFIED:
-		d.stage = verified
+		d.stage, d.since = verified, h.env.Now
 	}
 }
 
@@ -155,9 +161,19 @@ func (h *Host) firstCredit() int64 {
 	return int64(h.moves.CreditWindows.Use()) * int64(h.moves.WindowBytes.Get())
 }
 
-// hasRoomFor reports whether the stream toward the destination can take more changes.
+// hasRoomFor reports whether the stream toward the destination can take more changes. Other services' calls and
+// other moves may keep that stream full, so each move also has a small window of its own.
 func (h *Host) hasRoomFor(d *departure) bool {
-	return !h.moves.WindowBytes.Reached(h.env.Streams.Backlog(d.destination))
+	window := &h.moves.WindowBytes
+	return !window.Reached(h.env.Streams.Backlog(d.destination)) || d.unacked*ownWindowShare < int64(window.Get())
+}
+
+// ownWindowShare is how many times that window is smaller than the stream's.
+const ownWindowShare = 8
+
+func (h *Host) sendBatch(d *departure, batch []byte) {
+	h.env.Streams.Send(d.destination, batch)
+	d.unacked, d.mark = d.unacked+int64(len(batch)), h.env.Streams.Mark(d.destination)
 }
 
 // advanceDepartures ends an entry for each move, and returns when it wants the next entry.
@@ -174,6 +190,9 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		}
 		if d.mirror == nil || d.stage == frozen {
 			continue
+		}
+		if h.env.Streams.Acked(d.destination) >= d.mark {
+			d.unacked = 0
 		}
 		// Getting ready to freeze is itself a write, so it must not add to a backlog that can't be sent.
 		mayFreeze := d.mayFreeze(facts.GetReachable()) && d.mirror.storedBytes == 0 && h.hasRoomFor(d)
@@ -203,15 +222,15 @@ func (d *departure) mayFreeze(reachable []uint32) bool {
 // sendChanges sends about this many bytes of the backlog, as far as the stream has room, and returns how many it
 // sent. If that empties the backlog and all is ready, it freezes the service.
 func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int64) {
-	m, streams := d.mirror, &h.env.Streams
+	m := d.mirror
 	for m.hasFull() && sent < budget && h.hasRoomFor(d) {
-		sent += m.sendOldest(h.env.Store, func(batch []byte) { streams.Send(d.destination, batch) })
+		sent += m.sendOldest(h.env.Store, func(batch []byte) { h.sendBatch(d, batch) })
 	}
 	d.credit, d.sentBytes = d.credit+sent*3/4, d.sentBytes+sent
 	if m.hasFull() || !h.hasRoomFor(d) {
 		return sent
 	}
-	d.credit = h.firstCredit()
+	d.credit, d.caughtUp = h.firstCredit(), true
 	batch := d.closeBatch(h.env.Index)
 	switch {
 	case mayFreeze:
@@ -219,13 +238,13 @@ func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int
 		d.stage, d.since, batch.Seal = frozen, h.env.Now, h.describe(d.service.sum)
 		d.service.delist()
 		h.report(d)
-		streams.Hurry(d.destination)
+		h.env.Streams.Hurry(d.destination)
 	case len(batch.Pairs) == 0 && sent == 0 && h.env.Now < d.reportAt:
 		// An empty batch is sent now and then. It tells a replica whose copy is newer than the last write that it
 		// has nothing to wait for.
 		return 0
 	}
-	streams.Send(d.destination, encodeChanges(batch))
+	h.sendBatch(d, encodeChanges(batch))
 	return sent + int64(len(batch.Pairs))
 }
 
@@ -244,7 +263,7 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 	}
 	if d.reportAt <= h.env.Now {
 		// A move that reports nothing is aborted by the registry, so only real progress is reported.
-		if d.sentBytes > 0 && d.mirror.hasFull() {
+		if d.sentBytes > 0 && !d.caughtUp {
 			h.report(d)
 		}
 		d.reportAt, d.sentBytes = h.env.Now.Add(h.moves.ReportInterval.Use()), 0
@@ -265,6 +284,8 @@ func (h *Host) giveUpIfHopeless(d *departure) {
 		return
 	case backlog > d.service.size() && h.moves.MirrorBytes.Exceeded(backlog):
 		h.giveUp(d.move, fmt.Sprintf("%d MiB of the service's writes were waiting to be sent", backlog>>20))
+	case d.stage == following && d.caughtUp:
+		return // reading the copies back takes as long as they are large, and the registry sees to it that it gets on
 	case d.sending() && !d.paused && h.moves.FollowTime.Exceeded(h.env.Now.Sub(d.since)):
 		h.giveUp(d.move, fmt.Sprintf("the destination did not catch up with the service's writes within %v", h.moves.FollowTime.Get()))
 	default:

@@ -34,7 +34,8 @@ type Move struct {
 	ReportInterval Duration `default:"250ms" draw:"5ms.."`
 	// MirrorBytes is the backlog at which a move is aborted, unless its service is larger than that.
 	MirrorBytes DiskBytes `default:"512MiB" draw:"1KiB.."`
-	// FollowTime is how long a move may send changes before it must have frozen its service, or is aborted.
+	// FollowTime is how long a move may take to send its backlog, and then, once its copies are verified, to freeze
+	// its service. After that it is aborted.
 	FollowTime Duration `default:"2m" draw:"10ms.."`
 	// LingerTime is how long an old copy is kept for replicas that missed it.
 	LingerTime Duration `default:"35s" draw:"1ms.."`

@@ -248,3 +248,24 @@ func TestAMoveDoesNotAddToItsOwnBacklog(t *testing.T) {
 		s.expect(s.Now()-began < 10*time.Second, "the move took %v", s.Now()-began)
 	})
 }
+
+func TestANeighbourThatFillsTheStreamDoesNotStarveAMove(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Move.WindowBytes.Set(4 << 10)
+		l.Move.FollowTime.Set(10 * time.Second)
+	}
+	story(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 0, 1)
+		mover, neighbour, callee := services[0], services[1], services[2]
+		s.Weather.Delay = 20 * time.Millisecond
+		stopNeighbour := s.keepCalling(neighbour, 5*time.Millisecond, relay(callee, 20))
+		stop := s.keepCalling(mover, 20*time.Millisecond, witness.Task{Keys: 50, Writes: 2, ValueBytes: 200})
+		s.pass(time.Second)
+		s.move(mover, 1)
+		stop()
+		stopNeighbour()
+		s.awaitCalls()
+		s.expect(s.longestWait(mover, 0) < 500*time.Millisecond, "a call waited %v", s.longestWait(mover, 0))
+	})
+}

@@ -84,6 +84,7 @@ func (t *chunkTable) address(number, offset int) address {
 type ring struct {
 	chunkTable
 	room       *room
+	warming    bool // it belongs to an intake
 	chunkBytes int
 	bytes      int   // in the queue and the tail
 	queue      []int // full chunks, oldest first
@@ -100,7 +101,9 @@ func newRing(shared *room) ring {
 
 func (g *ring) count(bytes int) {
 	g.bytes += bytes
-	g.room.bytes.Add(int64(bytes))
+	if g.room.bytes.Add(int64(bytes)); g.warming {
+		g.room.warming.Add(int64(bytes))
+	}
 }
 
 func (g *ring) enqueue(number int) {

@@ -14,9 +14,10 @@ const (
 
 // A room is the memory that the rings of all parts share.
 type room struct {
-	budget int
-	bytes  atomic.Int64
-	serial atomic.Int64 // of the last chunk queued
+	budget  int
+	bytes   atomic.Int64
+	warming atomic.Int64 // of those, in caches that have yet to be adopted
+	serial  atomic.Int64 // of the last chunk queued
 
 	mu    sync.Mutex
 	spare [][]byte // chunks of huge pages

@@ -17,6 +17,7 @@ import (
 func (in *Intake) Warm() {
 	if in.cache == nil && !in.whole {
 		in.cache = newCache(in.room)
+		in.cache.warming = true
 	}
 }
 
@@ -28,11 +29,13 @@ func (in *Intake) cacheChange(key, value []byte, present bool) {
 	case p.record != nil && recordSize(len(key), len(value)) <= int(p.size):
 		p.valueLen, p.absent = uint32(len(value)), !present
 		copy(p.value(), value)
+	// Trim keeps a little room free, at the cost of records that are not in use. All intakes together may win up to
+	// half of the cache so.
+	case present && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2):
+		c.replace(p, in.space, key, value)
 	case p.record != nil:
-		c.replace(p, in.space, key, value)
-	// Trim keeps a little room free, at the cost of records that are not in use. Up to half of the cache may be won so.
-	case present && (room.free() > room.budget/32 || room.free() > 0 && c.bytes < room.budget/2):
-		c.replace(p, in.space, key, value)
+		p.dead = true
+		c.index.of(p.hash).remove(p.hash, p.address)
 	}
 }
 
@@ -86,7 +89,8 @@ func (s *Store) Adopt(sp SpaceID) {
 	if c == nil {
 		return
 	}
-	c.tracked = s.tracked
+	c.tracked, c.warming = s.tracked, false
+	s.room.warming.Add(-int64(c.bytes))
 	s.adopted[sp] = &part{store: s, cache: c, only: sp}
 	s.parts = append(s.parts, s.adopted[sp])
 }

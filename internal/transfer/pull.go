@@ -26,7 +26,8 @@ type pull struct {
 	catchUp // of the whole store
 
 	replica     int // of the source
-	refusals    int // since the last page
+	turns       int // to another replica, since the last page
+	refusals    int // the same, but a page takes it back only to where the leader is still asked
 	unknownTo   uint
 	forgottenBy uint
 	nonce       uint64 // of the fetch in flight, or 0

@@ -221,7 +221,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 		l.Hopeless = true
 		l.close()
 		p.report()
-	case l.forgottenBy != 0 && l.refusals >= p.Replicas: // all have been asked, the leader too
+	case l.forgottenBy != 0 && l.turns >= p.Replicas: // all have been asked, the leader too
 		l.lost, l.Near = true, true
 		p.report()
 	case v == soon && !p.Limits.CheckpointPatience.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
@@ -231,7 +231,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 	case l.image.Pin != 0:
 		p.seekImage(l)
 	default:
-		l.refusals++
+		l.refusals, l.turns = l.refusals+1, l.turns+1
 		p.turn(l)
 	}
 }
@@ -270,7 +270,7 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 
 func (p *Puller) take(l *pull, got page) {
 	now := p.World.Elapsed()
-	l.nonce, l.dueAt, l.heardAt, l.unknownTo, l.forgottenBy = 0, now, now, 0, 0
+	l.nonce, l.dueAt, l.heardAt, l.unknownTo, l.forgottenBy, l.turns = 0, now, now, 0, 0, 0
 	if l.refusals >= p.Replicas {
 		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
 	}
