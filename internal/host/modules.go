@@ -158,3 +158,13 @@ func (h *Host) lend(hash moduleHash) (sandbox.Program, error) {
 	}
 	return p, err
 }
+
+// ModulesInUse returns the modules of the services that run here, as far as there is room to keep their instances.
+func (h *Host) ModulesInUse() (hashes [][sha256.Size]byte) {
+	for s := range h.services {
+		if !s.deleted && !slices.Contains(hashes, s.module) && !h.limits.MaxPrograms.Reached(len(hashes)) {
+			hashes = append(hashes, s.module)
+		}
+	}
+	return hashes
+}

@@ -26,7 +26,7 @@ const (
 
 	// Tables share the disk with the log, whose every flush waits for whatever has been written before it.
 	// So they go slowly, but in proportion to what has lately been checkpointed: they must keep up.
-	checkpointFloor  = 48 << 20 // bytes a second
+	checkpointFloor  = 96 << 20 // bytes a second
 	checkpointFactor = 4
 	compactionFloor  = 12 << 20
 	compactionFactor = 4

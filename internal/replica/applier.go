@@ -21,6 +21,7 @@ type applier struct {
 	r          *Replica
 	lane       world.Lane
 	compiler   world.Lane
+	loaders    []world.Lane // made when they are first needed
 	prefetcher prefetcher
 
 	generation int
@@ -107,6 +108,7 @@ func (a *applier) start(generation int) {
 	a.stock()
 	a.report(chores, nil)
 	a.verifyCopies()
+	a.loadModules()
 	a.lead(a.leader)
 }
 
@@ -290,6 +292,26 @@ func (a *applier) stock() {
 		Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Lacking: a.machine == nil || a.chores.Hollow,
 		Sharing: a.imageDue || a.sharing, Leading: a.leader != nil,
 	})
+}
+
+// loadModules gets the services' modules ready side by side. A replay would otherwise stop for each in turn.
+func (a *applier) loadModules() {
+	h := a.host
+	if h == nil {
+		return
+	}
+	for i, hash := range h.ModulesInUse() {
+		if i %= a.r.limits.ModuleLoaders.Use(); i == len(a.loaders) {
+			a.loaders = append(a.loaders, a.r.world.NewLane("load", world.Background))
+		}
+		code := h.Code(hash)
+		a.loaders[i].Do(func() {
+			// Any error is met again, and dealt with, by the first call that needs the module.
+			if program, err := a.r.cfg.Load(code); err == nil && sha256.Sum256(code) == hash {
+				h.Warm(hash, program)
+			}
+		})
+	}
 }
 
 func (a *applier) compile(hash [sha256.Size]byte) {

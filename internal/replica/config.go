@@ -73,7 +73,7 @@ func DefaultTuning() Tuning {
 		BlockCacheBytes:    48 << 20,
 		SegmentBytes:       4 << 20,
 		Direct:             true,
-		CheckpointBytes:    64 << 20,
+		CheckpointBytes:    24 << 20,
 		CheckpointAge:      20 * time.Second,
 		KeepLogBytes:       256 << 20,
 		ScribeAbove:        0.01,
