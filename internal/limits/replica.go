@@ -7,8 +7,10 @@ type Replica struct {
 	// EntryBytes is the size at which a batch of inputs is closed.
 	EntryBytes Bytes `default:"1MiB" draw:"1B.."`
 	// MaxQueuedBytes is how much may wait for an entry. Further inputs are turned away, to be sent again. Clients
-	// may always have half as much waiting, and never more.
+	// may always have half as much waiting.
 	MaxQueuedBytes Bytes `default:"16MiB" draw:"2B.."`
+	// SmallCallBytes is the size up to which a client's call may use a quarter more.
+	SmallCallBytes Bytes `default:"4KiB" draw:"1B.."`
 	// MaxUncommitted is how many entries may wait for their commit.
 	MaxUncommitted Entries `default:"4" draw:"1..16"`
 	// MaxUnapplied bounds the entries between a new one and the state machine. Under overload the backlog must wait in

@@ -110,8 +110,9 @@ func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQue
 // streams. They have that half whatever the streams hold: after an outage, those keep the queue full for seconds.
 func (l *leader) onCalls(gateway uint16, calls []byte) {
 	if l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedCallBytes) {
-		l.refuseCalls(gateway, calls)
-		return
+		if calls = l.refuseCalls(gateway, calls); len(calls) == 0 {
+			return
+		}
 	}
 	l.enqueue(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
 	l.callBytes[len(l.callBytes)-1] += len(calls)
@@ -119,18 +120,25 @@ func (l *leader) onCalls(gateway uint16, calls []byte) {
 }
 
 // refuseCalls tells a gateway that calls had no room. It then sends them again as fast as others are answered,
-// where it would take seconds to notice that they had been dropped.
-func (l *leader) refuseCalls(gateway uint16, calls []byte) {
+// where it would take seconds to notice that they had been dropped. Small calls may fill another quarter of the
+// room, so that a few senders of large ones don't keep everyone out: it returns those.
+func (l *leader) refuseCalls(gateway uint16, calls []byte) (small []byte) {
 	l.r.cfg.Event("no room for clients' calls")
+	hasRoom := l.queuedCallBytes < l.r.limits.MaxQueuedBytes.Get()*3/4
 	frame := []byte{byte(grid.FrameAnswers)}
 	for r := wire.Read(calls); r.More(); {
 		var c grid.ClientCall
-		if c.Decode(r.Bytes()) == nil {
+		if call := r.Bytes(); hasRoom && !l.r.limits.SmallCallBytes.Exceeded(len(call)) {
+			small = wire.Bytes(small, call)
+		} else if c.Decode(call) == nil {
 			refusal := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: grid.Busy, Attempt: c.Attempt}
 			frame = refusal.Append(frame)
 		}
 	}
-	l.r.sendToGateway(gateway, frame)
+	if len(frame) > 1 {
+		l.r.sendToGateway(gateway, frame)
+	}
+	return small
 }
 
 func (l *leader) onSubmit(gateway uint16, content []byte) {
