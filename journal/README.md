@@ -5,7 +5,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 ## Read these first
 
-- [changes-through-the-log](changes-through-the-log.md): how a copy made while the service writes is put right, so that the freeze is short.
+- [how-state-travels](how-state-travels.md): rounds of sorted files and a late mirror, against two other designs.
 - [recovery](recovery.md): why no start is trusted, and how a replica with an old disk comes to count again.
 - [consensus-model](consensus-model.md): checking those rules in every state of a small group, and the four flaws that it showed.
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
@@ -17,6 +17,9 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 ## Moves
 
+- [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
+- [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
+- [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
 - [forward-or-return](forward-or-return.md): what an old owner does with a call that isn't for it any more.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.

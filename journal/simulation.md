@@ -66,7 +66,7 @@ A second reader judged the changes since `367d431`, by reading unless a run is n
 | `6f8f9d3`: two stories of a late copy await `copy fetched late`, not `hollow: wrong digest` | Yes. It awaited a step that the new design doesn't have. | Yes. No check changed. The event alone doesn't show that the copy is ahead of the changes, but in a run of each story it was: at index 1,521, where the mirror started at 12. |
 | `6f8f9d3`: after a failed file operation a copy's pairs are compared, not their sum | No, but the record no longer has a sum. | Stricter. The disk must hold exactly the source's pairs before the record's key. |
 | `6f8f9d3`: one more call, with 15 s to wait, before a timer is timed after a long step of the clocks | **Not shown.** The old story passes at that commit and after it, and the added call took 4 to 6 ms. | **It was not.** It let a service stall for 15 s after a move. The call has been taken out again. |
-| `6f8f9d3`: the test that a slowed service pays nothing for rewriting one key is deleted | No. Its mechanism is gone. | **No, and the system promises less:** a mirror charges every write, also to one key. Two stories still check that a fast writer is slowed and moves. None checks that a slow writer is spared on a stream that others fill, and at `eebce2f` it is not. |
+| `6f8f9d3`: the test that a slowed service pays nothing for rewriting one key is deleted | No. Its mechanism is gone. | **No, and the system promises less:** a mirror charges every write, also to one key. Two stories still check that a fast writer is slowed and moves. None checks that a slow writer is spared on a stream that others fill, and at `eebce2f` it is not. (Mended since, with `TestANeighbourThatFillsTheStreamDoesNotStarveAMove`.) |
 | `6f8f9d3`: three mutants of the mirror and the rounds replace that of the journal | No. Its code is gone. | Yes in what they break. The second reader did not run them. |
 | `1a1efac`: a rhythmic writer's job makes no calls once it has been ended | Yes. Its last calls were made after the diary had been read, and so were reported as lost. With those calls kept, and a wait for them, the story passes. | Yes. The load is the same until the move has ended. |
 | `c12f508`: the stories of a retirement count outcomes by their reason | Yes. One relayed call in 16 asks to be rejected. | Stricter. Such a reject no longer stands in for a retirement's. |
