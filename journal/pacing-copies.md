@@ -1,0 +1,70 @@
+# Sharing CPUs and disks between copies and calls
+
+**The problem.** Once a move did next to nothing on the threads that run calls, what callers still felt was the copy's use of the machine:
+seven replicas read, seven write and seven read back, all on one host in the benchmarks.
+
+Each figure is one run, of a drawn workload cut to 15 to 24 s, and is good for choosing, not for quoting. *EPYC* is a quiet 32-core machine.
+*Xeon* is another, on which other work took 3 or 4 cores throughout. Seeds 1 to 5 were used for choosing, and others for the
+[results](../docs/performance.md).
+
+## The disk
+
+The old controller compared the log's flush time with what it had been, and ran copies at 12% to 300% of 48 MiB/s. With 160 MiB/s as its base it
+sat at its floor: flushes are also slow when threads wait for CPUs. And it could not protect the log, because it slowed only copies. The EPYC
+machines' disks take about 1,000 MB/s for a while, and then about 400. A probe with 20 writers of logs showed what matters on such a disk: with seven writers that
+kept it saturated, but had only 128 KiB in flight each, a flush took 7 ms at the median and 13 at the 99th percentile.
+
+So each table's writer now keeps one buffer in flight. If that hasn't reached the disk when the next is ready, it rests for a multiple of the
+wait: none for a checkpoint, twice for a copy, 16 times for a compaction (`process/disk.go`). That needs no baseline, and the controller is gone.
+
+| EPYC | stall: controller | yielding | time to move: controller | yielding |
+|---|---|---|---|---|
+| `haul 1`, 999 MiB of 128 KiB values | 532 ms | 102 ms | 28 s | 47 s |
+| `haul 3`, 896 MiB of 2 KiB values | 510 ms | 107 ms | 36 s | 44 s |
+
+The two columns are of different hosts. On a disk that takes 400 MB/s, the source's own checkpoints use 170 of those, and seven copies of 1 GiB can't be made
+in 14 s by any design.
+
+## The CPUs
+
+`crowd 2` keeps 14 (EPYC) to 18 (Xeon) of the 32 CPUs busy with no move. A profile of the whole Xeon machine during its moves, in cores:
+
+| building tables, and filling caches | scanning at the source | clearing new pages for the caches | TLS and sockets | reading back | Pebble's block cache, in C |
+|---|---|---|---|---|---|
+| 2.5 | 2.3 | 2.0 | about 1.8 | 1.0 | about 1 |
+
+That takes the machine to 27 or 28 busy CPUs. The source's leader does hardly more work then, but it does it more slowly: its stalls are `apply`,
+`not running` and, once its hottest service can't keep up, `mailbox`. I take these CPUs to be threads that share cores, but could not check that from inside.
+
+| `crowd 2`, Xeon | stall | p99 while large copies run | time for the hottest |
+|---|---|---|---|
+| the old design (`367d431`) | 873 ms | 1,917 ms | 12.1 s |
+| no pacing but the ceiling of 160 MiB/s | 995; 283 ms | 946; 233 ms | 8.4; 5.8 s |
+| a ceiling of 16 MiB/s | 235 ms | 33 to 46 ms, but 100 while copies are read back | 11.9 s |
+| bulk threads in `SCHED_IDLE`, 8 processors for each replica | 167 ms | 131 ms | 13.2 s |
+| rest below 45% idle time, 8 processors | 431 ms | 408 ms | 18.9 s |
+| rest below 30% idle time, and checkpoints only by bytes (the other work ended during this run) | 153 ms | 99 ms | 6.4 s |
+
+- **A low ceiling** shows that the copy itself can be made unnoticeable, at twice the time. It also showed that reading back needs pacing as much.
+- **Priorities** removed `not running` from the stalls, and left `apply` as long as before. They also starve a copy on a saturated host, and a thread that is
+  starved while the collector waits for it stops the whole process. Not kept.
+- **Resting too early is worse than not resting.** The 50 small services of that order are mirrored for as long as their copies take, and mirroring
+  writes their records back after every entry. That was 30% of the leader's machine lane in a profile. So a slow copy lengthens the very thing that hurts.
+
+**The choice** is to rest in proportion to the work just done, from 35% idle time down, and at most seven times as long (`process/spare.go`). It covers serving,
+ingesting and reading back alike. It replaces the signal by which an overloaded source had its copies go six times as fast.
+
+## Wrong guesses
+
+- I blamed a slow first round on the number of tables that the source has to merge. It was the controller at its floor.
+- Pages of small services were read through the cache, to spare their sources a checkpoint. That took 37% of a follower's machine lane in `crowd 2`. All pages
+  now come from checkpoints.
+- A destination turned to another replica when its own had not yet heard of the move. So replicas piled up on whichever heard first, often the leader,
+  which then served pages for the whole copy. A leader's profile showed it.
+
+## What to try next
+
+- Start a small service's mirror only when its turn to be copied has come, so that few are mirrored at once; and mirror records once, at the freeze, where a service has few.
+- Have one replica of the source scan each range for all seven of the destination. That would save six sevenths of the scanning.
+- The source's scans still go through Pebble's block cache, which has no way to read past it. Only the later rounds don't.
+- Checkpoints that are due by the cost of a replay ([restarting](restarting.md)) come about once a second on such a source. Their share in these figures was not measured alone.
