@@ -202,8 +202,12 @@ func (r *run) task() {
 	case t.Ending == AfterCalls && !sentLast:
 		r.answer(debt)
 	}
+	// A replica that strays must store as many bytes as the others, or a limit on those would change its answers.
+	if _, saved := r.host.Get([]byte(keyHead)); !saved {
+		r.put([]byte(keyStray), wire.Fixed(nil, 0))
+	}
 	if t.Ending != Reject && r.observer.Stray() {
-		r.put([]byte(keyStray), r.head.append(nil))
+		r.put([]byte(keyStray), wire.Fixed(nil, r.head.Line))
 	}
 	r.saveHead()
 	if t.Ending == Reject {
