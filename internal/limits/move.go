@@ -6,7 +6,7 @@ type Move struct {
 	SmallBytes DiskBytes `default:"48KiB" draw:"1B.."`
 	// RoundsAboveBytes is the size above which a service is copied in rounds before its mirror starts. It is also
 	// how little must be left to copy for the rounds to end.
-	RoundsAboveBytes DiskBytes `default:"64GiB" draw:"1B.."`
+	RoundsAboveBytes DiskBytes `default:"32MiB" draw:"1B.."`
 	// KeptChangesBytes is how much of its checkpoints' changes a source keeps for such a service, unless the
 	// service is larger than that.
 	KeptChangesBytes DiskBytes `default:"512MiB" draw:"1B.."`
