@@ -224,7 +224,7 @@ func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
 	// The outcome may be that of the oldest attempt. Taking it for the latest would make all that was sent in
 	// between look overtaken, and each of those resends would do the same in its turn.
 	s.answeredAt, s.reached = r.now, max(s.reached, c.opened)
-	s.answers++
+	s.answers, s.hadRoom = s.answers+1, true
 	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()})
 }
 
@@ -239,9 +239,10 @@ func (r *Router) retryLater(c *call, why outcome.Code) {
 func (r *Router) gap(c *call, why outcome.Code) {
 	if before := c.flow.before(c); before != nil && before.state != closing {
 		r.retryLater(c, outcome.Gap)
-		return
+	} else {
+		r.refuse(c, why)
 	}
-	r.refuse(c, why)
+	c.service.hadRoom = true
 }
 
 // closingWait is how long a refused call waits for its other attempts to be turned away too.

@@ -25,7 +25,8 @@ type service struct {
 	throttled bool
 	pause     time.Duration // between portions
 	releaseAt time.Duration
-	answers   int // since the last portion
+	answers   int  // since the last portion
+	hadRoom   bool // since then, it has taken a call from its mailbox, if only to find that the call was early
 
 	lookingUp bool
 	lookedUp  time.Duration
@@ -109,14 +110,15 @@ func (r *Router) resendService(s *service) {
 
 func (r *Router) throttle(s *service) {
 	if !s.throttled {
-		s.throttled, s.pause, s.releaseAt, s.answers = true, r.limits.TickEvery.Get(), r.now, 0
+		s.throttled, s.pause, s.releaseAt, s.answers, s.hadRoom = true, r.limits.TickEvery.Get(), r.now, 0, false
 	}
 }
 
 // release sends a throttled service twice what it has answered since the last portion. So a full mailbox
-// costs its group a bounded share of wasted attempts, and one that has emptied is soon fed at full rate.
+// costs its group a bounded share of wasted attempts, and one that has emptied is soon fed at full rate. The pause
+// between portions grows only while the service takes nothing from its mailbox.
 func (r *Router) release(s *service) {
-	if s.answers == 0 {
+	if !s.hadRoom {
 		s.pause = r.limits.LongestPause.Clamp(2 * s.pause)
 	} else {
 		s.pause = r.limits.TickEvery.Get()
@@ -129,7 +131,7 @@ func (r *Router) release(s *service) {
 			sent++
 		}
 	}
-	s.answers, s.releaseAt = 0, r.now+s.pause
+	s.answers, s.hadRoom, s.releaseAt = 0, false, r.now+s.pause
 	// A service that answers, and has caught up, is let go. One that only bounces keeps its long pause.
 	s.throttled = sent == portion || s.pause > r.limits.TickEvery.Get()
 }
@@ -144,7 +146,7 @@ func (r *Router) tendServices() {
 			r.forgetIfUnknown(s)
 			return true
 		}
-		if s.throttled && s.reachable() && (s.releaseAt <= r.now || s.answers > 0) {
+		if s.throttled && s.reachable() && (s.releaseAt <= r.now || s.hadRoom) {
 			r.release(s)
 		}
 		if s.group != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
@@ -376,5 +377,22 @@ func TestTwoStatesOneEntryApartCanVouchForEachOther(t *testing.T) {
 			m.start()
 		}
 		s.await(patience, s.unreadyReplicas)
+	})
+}
+
+// The calls of each session are spread over two gateways, so most of those that find room in the mailbox are early.
+func TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService(t *testing.T) {
+	shape := calm(1, 3)
+	shape.wandering = 1
+	shape.limits = func(l *limits.Set) { l.Host.MaxMailboxBytes.Set(1) }
+	story(t, shape, func(s *simulation) {
+		crowded := s.deployOn(0)[0]
+		for range 40 {
+			from := s.newSession(crowded)
+			for range 12 {
+				s.perform(from, witness.Task{})
+			}
+		}
+		s.awaitCalls()
 	})
 }
