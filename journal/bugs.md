@@ -57,3 +57,4 @@ because what a seed does changes with the code.
 | 1 seed in 935, with drawn limits | A leader held entries back for followers that had applied them and not yet said so. With a small limit on their lag, it made a few entries for each report. | The limit counts from the next index at which they report. | `TestFollowersThatHaveNotYetReportedHoldNoEntryBack` |
 | 1 seed in 240, with drawn limits | A move that was ready to freeze wrote its service's clock in every entry, though it had a backlog. On a slow link that alone outran the link, and the slowed service ran nothing until the move was aborted. | It gets ready only when the backlog can be sent. | `TestAMoveDoesNotAddToItsOwnBacklog` |
 | 1 seed, with drawn limits | A gateway doubled its pause toward a crowded service after each portion that brought no outcome, also when the service had room and had only found the call early. With a mailbox of one call and sessions spread over two gateways, 147 of 480 calls ended in a minute. | The pause grows only while the service takes nothing from its mailbox. All 480 end in 16 s. | `TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService` |
+| 1 seed, with a machine lost | A replica with an old disk counted as caught up once it was within 256 entries of its log. One of those needed the copy of a service that had moved in, which the source had freed. A second replica had missed that copy, so when the third was lost, both waited for a state. | A replica counts only once it has applied all that was committed when it was admitted. | `TestAnOldDiskDoesNotCountWhileItLacksAServiceThatMovedIn` |

@@ -62,8 +62,9 @@ func (s standing) precedes(known standing) bool {
 type trust struct {
 	standing
 	admitted     bool
-	healing      bool // its log has been marked whole, and that is yet to be flushed
-	fit          bool // its state is usable
+	mustApply    uint64 // the commit index when it was admitted, or 0 before that
+	healing      bool   // its log has been marked whole, and that is yet to be flushed
+	fit          bool   // its state is usable
 	lag          uint64
 	vouchedUntil time.Duration // by the operator, for all disks
 
@@ -110,7 +111,7 @@ func (n *Node) Vouch() { n.trust.vouchedUntil = n.World.Elapsed() + n.Limits.Vou
 // Distrust begins a new life. It is for a replica that has lost its state.
 func (n *Node) Distrust() {
 	n.trust.life = n.World.Random() | 1
-	n.trust.recovering, n.trust.admitted, n.trust.fit = true, false, false
+	n.trust.recovering, n.trust.admitted, n.trust.fit, n.trust.mustApply = true, false, false, 0
 	n.greet()
 }
 
@@ -122,14 +123,20 @@ func (n *Node) greet() {
 
 // SetState tells the node how far its owner has applied the log, or 0 if it has no state, and whether that
 // state is fit to lead with. A state that isn't still counts: it may take a commit to make it fit again.
+//
+// A life counts only once it has applied all that was committed when it was admitted. Holding those entries is not
+// enough: one of them may need the copy of a service that an old disk lacks, and that only a peer's state still has.
 func (n *Node) SetState(applied uint64, fit bool) {
 	t := &n.trust
 	t.fit, t.lag = fit, n.commit-min(n.commit, applied)
 	if n.Leading() && t.proven >= t.fence {
 		t.admitted = true
 	}
+	if t.admitted && t.mustApply == 0 {
+		t.mustApply = n.commit
+	}
 	switch {
-	case !t.recovering || !t.admitted || applied == 0 || n.Limits.CaughtUpEntries.Exceeded(t.lag):
+	case !t.recovering || !t.admitted || applied == 0 || applied < t.mustApply || n.Limits.CaughtUpEntries.Exceeded(t.lag):
 	case n.Log.Damaged():
 		// Until the disk says so too, a crash would make it a bad disk again, after others had counted on it.
 		n.Log.Healed()

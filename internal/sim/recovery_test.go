@@ -179,3 +179,34 @@ func TestARottenBlockStopsAReplicaWhichThenHeals(t *testing.T) {
 		s.expectEvent("damaged state set aside")
 	})
 }
+
+// A log that is whole doesn't make up for a copy that an old disk lacks. Were that replica to count, the group
+// would seem able to lose the only one that has the service.
+func TestAnOldDiskDoesNotCountWhileItLacksAServiceThatMovedIn(t *testing.T) {
+	shape := calm(2, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.KeepLogBytes = 64 << 20 // so that the old disk replays the move
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		s.fill(mover, 1<<20)
+		holder, rewound := g.leader(), s.follower(g)
+		laggard := g.members[3-holder.id.Index-rewound.id.Index]
+		rewound.backup = rewound.disk.Image()
+		mendLaggard := s.cutOff(laggard)
+		s.move(mover, 1)
+		s.await(patience, func() string {
+			return unless(s.reached["event: old copy freed"] == 3, "the source still has its copy")
+		})
+
+		s.rewind(rewound)()
+		mendLaggard()
+		for began := s.Now(); !rewound.admitted; s.pass(time.Millisecond) {
+			s.expect(s.Now()-began < patience, "the replica with the old disk is not admitted")
+		}
+		holder.regain = s.pause(holder)
+		s.outcomeOf(s.ask(mover, witness.Task{}))
+	})
+}
