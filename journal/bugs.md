@@ -58,3 +58,7 @@ because what a seed does changes with the code.
 | 1 seed in 240, with drawn limits | A move that was ready to freeze wrote its service's clock in every entry, though it had a backlog. On a slow link that alone outran the link, and the slowed service ran nothing until the move was aborted. | It gets ready only when the backlog can be sent. | `TestAMoveDoesNotAddToItsOwnBacklog` |
 | 1 seed, with drawn limits | A gateway doubled its pause toward a crowded service after each portion that brought no outcome, also when the service had room and had only found the call early. With a mailbox of one call and sessions spread over two gateways, 147 of 480 calls ended in a minute. | The pause grows only while the service takes nothing from its mailbox. All 480 end in 16 s. | `TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService` |
 | 1 seed, with a machine lost | A replica with an old disk counted as caught up once it was within 256 entries of its log. One of those needed the copy of a service that had moved in, which the source had freed. A second replica had missed that copy, so when the third was lost, both waited for a state. | A replica counts only once it has applied all that was committed when it was admitted. | `TestAnOldDiskDoesNotCountWhileItLacksAServiceThatMovedIn` |
+| a test of the store, with pages from three replicas | A key that was made and deleted between two checkpoints of one replica left no deletion there, though a copy could have it from another replica's checkpoint. So could a record that the host holds back. The copy then failed its verification. | Deletions in a tracked space are always written. | `internal/store`: `TestRoundsFromSeveralReplicasAddUpToTheSource` |
+| 6 seeds in 300 | The same, for a key that the cache already held as absent. Such a move only aborts, so seeds now also fail on any wrong digest that no divergence explains. | The same. | `TestSeeds` |
+| a second reader | Neighbours' calls could keep the stream to a destination full, so that a mirror sent nothing, and its service was stopped until the move was aborted. | Each move has a small window of its own. | `TestANeighbourThatFillsTheStreamDoesNotStarveAMove` |
+| the outside check | While streams filled a restarted leader's queue, all clients were refused. | Their share is counted apart, and small calls may pass large ones. | the outside check's `restart-two` |

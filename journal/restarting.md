@@ -17,7 +17,7 @@ A build that logged each step of a start, and its stack if it was slow, showed t
 | opening the store | 11.5 s | under 0.2 s | 1 and 2 |
 | loading the state | 0.03 s | the same | nothing |
 | election and admission | 0.1 s, or 1 s if every replica is over 256 entries behind | the same | nothing: the replay runs meanwhile |
-| loading the module from its cache | 0.2 s of CPU | the same | nothing |
+| loading the module from its cache | 0.2 s of CPU | the same | nothing, at first |
 | replaying | as long as the calls since the last checkpoint take with an empty cache | about 1 s of such work | 3 and 4 |
 | the first seconds of calls | a read of the disk for each key | one read of the service, in order | 5 |
 
@@ -62,13 +62,29 @@ took a third of that lane while callers were waiting, so now it begins afterward
 | [`two-down`](../workloads/two-down.toml), on 16 cores | 74 | 1.9 s and about 2.5 s | 31.8 |
 | `two-down`, on 32 cores | 75 | about 2 s | 25.5 |
 
-The aim for `healed_s` is 10, and is **missed**. In the last run all but the large service's calls were answered within 4 s. Then the cache, which that service
-nearly fills, ran out of room, and its leader answered about 6,500 calls a second, at 150 µs each against 25 µs when all is cached. That is no more than were arriving. Reads of the
-disk rose throughout. Probably the ring evicts live records before it reaches dead ones, and each miss passes the 10 to 30 sublevels of L0, to which more frequent checkpoints add. Neither has been tested.
+On that loaded machine the aim for `healed_s`, which is 10, was missed. In the last run all but the large service's calls were answered within 4 s. Then its leader
+answered about 6,500 calls a second, at 150 µs each against 25 µs when all is cached. On quiet machines the aim is [met](../docs/performance.md#after-an-outage).
+
+## On a quiet machine, and under heavy traffic
+
+The [outside check](../docs/promises.md) restarts one group, or two at once, while 7 MiB a second flow each way. Its groups still took over 3 s, and the first guess,
+that this was the loaded machine, was wrong. Each row is one run of two rounds of `restart-loaded` and `restart-two`, so six restarts of a group, on a quiet Xeon,
+with the rows above it in place.
+
+| change | slowest | over 3 s | what showed it |
+|---|---|---|---|
+| (with 2 s of replay allowed, and not 1) | 3.45 s | 3 | |
+| Only the live files of the log are scanned. Replicas that have all just started don't put off their election | 3.98 s | 3 | Opening 14 logs at once took 1.5 s, and then 0.14: most of their files were spares. It gained nothing overall, since the replay had run meanwhile |
+| Clients' share of the leader's queue is counted apart from the streams | 3.71 s | 3 | By reading: while the streams' backlog drained, every client was refused |
+| The replay reads the log from the page cache, where the scan has left it | 4.16 s | 5 | 1.8 GB were read in 2.5 s. No gain was seen, so the reads were not the cause |
+| Modules are loaded side by side; a checkpoint is due after 24 MiB of log, not 64; checkpoints are written twice as fast | 3.39 s | 2 | The leader's timeline: three modules of 0.2 s each, one after another, and then 0.7 s of large entries |
+| Small calls may pass when large ones have filled the clients' share | 3.00 s | 0 | By reading: a refused call waited out the router's pause of up to 0.8 s |
+
+Runs differ by about as much as most of these rows do, so only the sum is sure. **There is little slack** when two loaded groups restart on one machine and one disk.
 
 ## What is left
 
 - A service that is larger than the cache still drains its backlog at the speed of random reads.
 - The 20 µs assumes that the files are in the page cache. After a real power cut they aren't, and a replay takes longer.
-- Modules are loaded one after another, as the replay meets them. A group with many different modules takes 0.2 s for each.
+- Modules are loaded three at a time. A group with many different modules takes 0.2 s for each three.
 - A log that is kept long for a lagging replica, up to 256 MiB, is scanned whole at a start. That has not been timed.

@@ -104,6 +104,11 @@ tested: where the leader is the one that diverged, it keeps the wrong state.
 
 What was done to the stories before they were first committed, in `035bd7c`, left no trace to review.
 
+`f491901` makes a replica that the simulation corrupts store as many bytes as its peers. Seeds 103206 and 107251 had drawn a limit of a few KB on stored bytes,
+and the fault's extra key took the leader alone over it, so that it answered differently until it was found out, half a second to a second later. With that key left out
+of the count and nothing else changed, both passed. A second reader found the test wrong and the new one as strict, and noted that the fault still writes 8 bytes more toward
+one handler's limit, which could cause a false failure but can't hide a real one.
+
 ## Runs
 
 | commit | seeds | failed | simulated | calls checked | moves done, aborted |
