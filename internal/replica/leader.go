@@ -114,8 +114,16 @@ func (l *leader) onCalls(gateway uint16, calls []byte) {
 			return
 		}
 	}
-	l.enqueue(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
-	l.callBytes[len(l.callBytes)-1] += len(calls)
+	if len(l.batches) > 1 && !l.r.limits.SmallCallBytes.Exceeded(len(calls)) && l.callBytes[0] < l.r.limits.EntryBytes.Get() {
+		// A few small calls ride in the next entry. Their services put them in order with any that they pass.
+		before := len(l.batches[0])
+		l.batches[0] = l.batches[0].Calls(calls)
+		l.queuedBytes += len(l.batches[0]) - before
+		l.callBytes[0] += len(calls)
+	} else {
+		l.enqueue(len(calls), func(in machine.Inputs) machine.Inputs { return in.Calls(calls) })
+		l.callBytes[len(l.callBytes)-1] += len(calls)
+	}
 	l.queuedCallBytes += len(calls)
 }
 
