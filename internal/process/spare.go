@@ -1,6 +1,7 @@
 package process
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -25,11 +26,14 @@ func restAfter(worked time.Duration, idle float64) time.Duration {
 	return min(time.Duration(float64(worked)*mostRest*scarcity*scarcity), longestRest)
 }
 
+// callAndRest counts only CPU time as work. The end of a small copy is mostly a wait for the disk.
 func (l *lane) callAndRest(f func()) {
-	began := l.world.Elapsed()
+	runtime.LockOSThread()
+	before := threadTime()
 	l.call(f)
-	now := l.world.Elapsed()
-	if rest := restAfter(now-began, l.world.idle.idleShare(now)); rest >= shortestRest {
+	worked := threadTime() - before
+	runtime.UnlockOSThread()
+	if rest := restAfter(worked, l.world.idle.idleShare(l.world.Elapsed())); rest >= shortestRest {
 		time.Sleep(rest)
 	}
 }

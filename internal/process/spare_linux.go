@@ -1,6 +1,8 @@
 package process
 
 import (
+	"time"
+
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -20,4 +22,11 @@ func cpuTimes() (idle, total float64) {
 		}
 	}
 	return idle, total
+}
+
+// threadTime returns the CPU time that the calling thread has used, or zero.
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+	return time.Duration(t.Nano())
 }
