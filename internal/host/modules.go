@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -159,12 +160,28 @@ func (h *Host) lend(hash moduleHash) (sandbox.Program, error) {
 	return p, err
 }
 
-// ModulesInUse returns the modules of the services that run here, as far as there is room to keep their instances.
-func (h *Host) ModulesInUse() (hashes [][sha256.Size]byte) {
-	for s := range h.services {
-		if !s.deleted && !slices.Contains(hashes, s.module) && !h.limits.MaxPrograms.Reached(len(hashes)) {
-			hashes = append(hashes, s.module)
+// LikelyModules returns a few modules that the next entries may need: those of the services that run here, and then
+// others that the group has been given, for services that arrive or are upgraded.
+func (h *Host) LikelyModules(limit *limits.Count) (hashes [][sha256.Size]byte) {
+	add := func(hash moduleHash) {
+		if !slices.Contains(hashes, hash) && !limit.Reached(len(hashes)) {
+			hashes = append(hashes, hash)
 		}
+	}
+	for s := range h.services {
+		if !s.deleted {
+			add(s.module)
+		}
+	}
+	for from := []byte{}; from != nil && len(hashes) < limit.Get(); {
+		start := from
+		from = nil
+		h.env.Store.Scan(moduleSpace, start, nil, func(key, _ []byte) bool {
+			hash := moduleHash(key)
+			add(hash)
+			from = append(hash[:], 0xff, 0) // past its last part
+			return false
+		})
 	}
 	return hashes
 }

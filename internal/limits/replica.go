@@ -70,7 +70,9 @@ type Replica struct {
 	// ReplayTime is how long the entries since the last checkpoint may take to apply after a restart, before the next
 	// is due. A checkpoint for every entry would only make a run slow.
 	ReplayTime Duration `default:"1s" draw:"1ms.."`
-	// ModuleLoaders is how many modules are loaded at a time after a start.
+	// PreloadedModules is how many modules are loaded after a start, before any call needs them.
+	PreloadedModules Count `default:"8" draw:"1.."`
+	// ModuleLoaders is how many of those are loaded at a time.
 	ModuleLoaders Count `default:"3" draw:"1.."`
 	// ColdRead is what a replay is taken to spend on a key that is not in the cache.
 	ColdRead Duration `default:"20us" draw:"1us..100us"`

@@ -300,7 +300,7 @@ func (a *applier) loadModules() {
 	if h == nil {
 		return
 	}
-	for i, hash := range h.ModulesInUse() {
+	for i, hash := range h.LikelyModules(&a.r.limits.PreloadedModules) {
 		if i %= a.r.limits.ModuleLoaders.Use(); i == len(a.loaders) {
 			a.loaders = append(a.loaders, a.r.world.NewLane("load", world.Background))
 		}
