@@ -54,6 +54,9 @@ That takes the machine to 27 or 28 busy CPUs. The source's leader does hardly mo
 **The choice** is to rest in proportion to the work just done, from 35% idle time down, and at most seven times as long (`process/spare.go`). It covers serving,
 ingesting and reading back alike. It replaces the signal by which an overloaded source had its copies go six times as fast.
 
+At first "the work just done" was the time that had passed, which on a full machine is mostly waiting for a CPU. `storm` then took 23.2 s. With the thread's CPU time it takes 14.8,
+which is still slower than the 8.5 s of the old design.
+
 ## Wrong guesses
 
 - I blamed a slow first round on the number of tables that the source has to merge. It was the controller at its floor.

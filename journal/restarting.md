@@ -79,8 +79,12 @@ with the rows above it in place.
 | The replay reads the log from the page cache, where the scan has left it | 4.16 s | 5 | 1.8 GB were read in 2.5 s. No gain was seen, so the reads were not the cause |
 | Modules are loaded side by side; a checkpoint is due after 24 MiB of log, not 64; checkpoints are written twice as fast | 3.39 s | 2 | The leader's timeline: three modules of 0.2 s each, one after another, and then 0.7 s of large entries |
 | Small calls may pass when large ones have filled the clients' share | 3.00 s | 0 | By reading: a refused call waited out the router's pause of up to 0.8 s |
+| (the same, at `67719dc`) | 3.06 s | 1 | |
+| No checkpoint is begun during a replay, and small calls ride with the next entry | 3.08 s | 2 | The leader's timeline |
+| The modules of services that the replay may bring are loaded at the start too (`0576c0d`) | 3.76 s | 2 | The same: 0.2 s for each, in the middle of the replay |
 
-Runs differ by about as much as most of these rows do, so only the sum is sure. **There is little slack** when two loaded groups restart on one machine and one disk.
+Runs differ by about as much as most of these rows do, so only the sum is sure. One loaded group serves after 1.5 to 2.4 s. **The 3 s are still missed** when two restart on one machine and one disk.
+There a leader spends about 0.64 s on opening, while 14 logs of 49 MiB are read, 0.2 s on each module, 1 s on the replay, and 0.3 to 0.4 s on the queue that has built up.
 
 ## What is left
 

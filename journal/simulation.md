@@ -182,6 +182,17 @@ released   622 (24; 13)   548 (24; 11)        527 (24; 14)
 aborted    348 (24; 10)   407 (24; 10)        377 (24; 9)
 ```
 
+## Seeds that still fail
+
+At `182ca7e`, 4 of 6,000 seeds failed: two by a fault of the test (`f491901`), and two by bugs (`51bc44a`, `67719dc`). At `0576c0d`, 3 of 5,250 others did. None had a wrong
+answer, each missed the 60 s that are allowed for progress, and none is mended. A seed replays only at its own commit.
+
+| seed | what happens | cause |
+|---|---|---|
+| 203010 | with a minority lost, a new call has no outcome 60 s after the clocks were put right | not found |
+| 205268 | a copy ends after 60.7 s | not found |
+| 205341 | two moves in turn hold up their destination for 30 s each | Most copies fail their digests. For the second move, a diverged leader had announced its own digest, so right copies were refused. Such a move should abort at once, and waits for the registry's 30 s |
+
 ## It can fail
 
 `go run ./internal/sim/mutants` breaks one rule at a time, and runs seeds from 1 until one fails. The unbroken
