@@ -179,15 +179,21 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 	})
 }
 
-// share gives the server an image of the checkpoint that has just been written. The writer pins it, so no later
-// checkpoint can come first.
-func (a *applier) share(trace uint64, identical []store.SpaceID) {
+// pin passes a snapshot of the disk to use, on the writer's lane. So no checkpoint that is cut later can be in it.
+func (a *applier) pin(use func(*store.Snapshot)) {
 	a.writer.Do(func() {
 		snapshot, err := a.r.store.Pin()
 		if err != nil {
 			a.r.fail(err)
 			return
 		}
+		use(snapshot)
+	})
+}
+
+// share gives the server an image of the checkpoint that has just been written.
+func (a *applier) share(trace uint64, identical []store.SpaceID) {
+	a.pin(func(snapshot *store.Snapshot) {
 		a.r.cfg.Event("shared image pinned")
 		a.r.server.Lane.Do(func() { a.r.server.Share(snapshot, trace, identical) })
 	})

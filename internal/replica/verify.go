@@ -1,9 +1,12 @@
 package replica
 
-import "meridian/internal/grid"
+import (
+	"meridian/internal/grid"
+	"meridian/internal/store"
+)
 
-// verifyCopies has the copies read back that have caught up with their changes. The disk is pinned by the lane
-// that writes checkpoints, so no checkpoint that is later than the claims can come first.
+// verifyCopies has the copies read back that have caught up with their changes. The snapshot must have no
+// checkpoint that is later than the claims.
 func (a *applier) verifyCopies() {
 	h := a.host
 	if h == nil {
@@ -23,12 +26,5 @@ func (a *applier) verifyCopies() {
 			}
 		})
 	}
-	a.writer.Do(func() {
-		snapshot, err := a.r.store.Pin()
-		if err != nil {
-			a.r.fail(err)
-			return
-		}
-		a.r.verifier.Verify(snapshot, claims, verified)
-	})
+	a.pin(func(snapshot *store.Snapshot) { a.r.verifier.Verify(snapshot, claims, verified) })
 }
