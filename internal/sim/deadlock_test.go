@@ -17,7 +17,7 @@ func TestACommitThatOnlyReplicasWithoutAStateKnowIsShared(t *testing.T) {
 	story(t, shape, func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		leader := g.leader()
-		followers := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == leader })
+		followers := except(g.members, leader)
 		laggards, current := followers[:3], followers[3:]
 		among := func(members []*member, id grid.NodeID) bool {
 			return slices.ContainsFunc(members, func(m *member) bool { return m.id == id })

@@ -413,7 +413,7 @@ func (s *simulation) diverge(m *member) func() {
 // find: of the majority that has committed something, all but one forget it, and that one is out of touch.
 // It keeps its own times.
 func (s *simulation) strandLastHolder(holder *member) func() {
-	others := slices.DeleteFunc(slices.Clone(holder.group.members), func(m *member) bool { return m == holder })
+	others := except(holder.group.members, holder)
 	s.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	laggards, forgetful := others[:len(others)/2], others[len(others)/2:]
 	writing := s.Between(100*time.Millisecond, time.Second)

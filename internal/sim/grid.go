@@ -158,3 +158,8 @@ func (s *simulation) describe() string {
 	}
 	return strings.Join(lines[:min(len(lines), 50)], "\n")
 }
+
+// except returns the members other than some, in a new slice.
+func except(members []*member, left ...*member) []*member {
+	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return slices.Contains(left, m) })
+}

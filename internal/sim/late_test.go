@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -48,10 +47,6 @@ func (s *simulation) strandLeader(g *group) *staleLeader {
 }
 
 func (l *staleLeader) peers() []*member { return except(l.group.members, l.member) }
-
-func except(members []*member, left ...*member) []*member {
-	return slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return slices.Contains(left, m) })
-}
 
 // side puts a replica in touch with the stale leader alone, or with all that are on the other side.
 func (l *staleLeader) side(m *member, stale bool) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -112,7 +111,7 @@ func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
 	story(t, calm(1, 7), func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		holder := g.leader()
-		others := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == holder })
+		others := except(g.members, holder)
 		laggards, forgetful := others[:3], others[3:]
 		s.expectWaitForHolder(keeper, holder, laggards, forgetful)
 	})
@@ -144,7 +143,7 @@ func TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut(t *testing.T) {
 	story(t, shape, func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		holder := g.leader()
-		others := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == holder })
+		others := except(g.members, holder)
 		laggards, forgetful := others[:3], others[3:]
 
 		mend := s.cutOff(laggards[0])
@@ -295,7 +294,7 @@ func TestACopyThatIsFetchedLateNeedsNoRebuild(t *testing.T) {
 func TestAMoveGoesOnThoughItsMajorityNeedsACopyThatWasFetchedLate(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		mover, g := s.deployOn(0)[0], s.groups[1]
-		followers := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == g.leader() })
+		followers := except(g.members, g.leader())
 		late, lost := followers[0], followers[1]
 		s.fill(mover, 200<<10)
 		s.awaitCalls()
