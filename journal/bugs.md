@@ -62,3 +62,4 @@ because what a seed does changes with the code.
 | 6 seeds in 300 | The same, for a key that the cache already held as absent. Such a move only aborts, so seeds now also fail on any wrong digest that no divergence explains. | The same. | `TestSeeds` |
 | a second reader | Neighbours' calls could keep the stream to a destination full, so that a mirror sent nothing, and its service was stopped until the move was aborted. | Each move has a small window of its own. | `TestANeighbourThatFillsTheStreamDoesNotStarveAMove` |
 | the outside check | While streams filled a restarted leader's queue, all clients were refused. | Their share is counted apart, and small calls may pass large ones. | the outside check's `restart-two` |
+| 1 seed in 5,250 | A diverged leader of the source announced its own digest, so most copies failed verification. The move waited 30 s for the registry's timeout, and until then those replicas counted for no other move and gave no peer their state. | The destination asks for the abort as soon as no majority can verify. | `TestAMoveWhoseCopiesFailVerificationAbortsAtOnce` |

@@ -58,6 +58,7 @@ const (
 	verifying                          // the source's writes are being applied, and the replicas verify their copies
 	awaitingSeal                       // enough of them have
 	sealed                             // the registry has been told that the move is prepared
+	refused                            // too few copies are valid, and the registry has been asked to abort
 )
 
 type copyState uint8
@@ -142,6 +143,11 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 	for a := range h.arrivalsAt(verifying, facts.Verified) {
 		h.reach(a, awaitingSeal, control.Ready_VERIFIED)
 	}
+	for a := range h.arrivalsAt(verifying, facts.Invalid) {
+		h.env.Note("destination gave up")
+		a.stage, h.choresChanged = refused, true
+		h.giveUp(a.move, "too few of its replicas have a copy that matches the source's digest")
+	}
 	if facts.Applied == 0 {
 		return
 	}
@@ -196,7 +202,7 @@ func (a *arrival) resume(progress store.Progress) {
 
 func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	a := h.arrivals[grid.MoveID(m.Move)]
-	if a == nil || a.source != from || a.stage < verifying || a.stage == sealed {
+	if a == nil || a.source != from || a.stage < verifying || a.stage >= sealed {
 		return
 	}
 	s := a.service

@@ -53,10 +53,11 @@ type Offer struct {
 	Mirrored uint64 // the index at which its mirror started, or 0
 }
 
-// A Check says whether this replica has verified a move's copy.
+// A Check says whether this replica has verified a move's copy, or has found that it never will.
 type Check struct {
 	Move     grid.MoveID
 	Verified bool
+	Invalid  bool
 }
 
 // offers returns the spaces that destinations may read.
@@ -101,7 +102,7 @@ func (h *Host) Chores() *Chores {
 			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.mirrored})
 		}
 		if a.stage == verifying {
-			c.Checks = append(c.Checks, Check{move, a.copy == copyVerified})
+			c.Checks = append(c.Checks, Check{move, a.copy == copyVerified, a.hollow()})
 		}
 		c.Hollow = c.Hollow || a.hollow()
 		c.Unprepared = c.Unprepared || a.stage == sealed && a.copy != copyVerified

@@ -55,6 +55,8 @@ func (r *Replica) stand() {
 	for _, c := range r.state.chores.Checks {
 		if c.Verified {
 			s.Verified = append(s.Verified, uint64(c.Move))
+		} else if c.Invalid {
+			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
 	s.VerifiedBytes = r.verifier.BytesRead()
@@ -208,6 +210,9 @@ func (f *facts) review() {
 		}
 	}
 	for _, c := range chores.Checks {
+		if f.unverifiable(c.Move) && !slices.Contains(f.news.GetInvalid(), uint64(c.Move)) {
+			f.note().Invalid = append(f.note().Invalid, uint64(c.Move))
+		}
 		if !c.Verified {
 			continue // a leader that has yet to verify its own copy would keep the frozen service waiting for that
 		}
@@ -230,6 +235,18 @@ func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing
 	return func(s *control.Standing) bool {
 		return slices.Contains([...][]uint64{s.Near, s.Copied, s.Verified}[stage], uint64(move))
 	}
+}
+
+// unverifiable reports whether the replicas whose copy is invalid leave no majority that could verify one. They
+// count for no other move, and give no peer their state, until this move has ended. So it must not be left to time out.
+func (f *facts) unverifiable(move grid.MoveID) bool {
+	possible := 0
+	for _, s := range f.standings {
+		if !slices.Contains(s.GetInvalid(), uint64(move)) {
+			possible++
+		}
+	}
+	return possible < grid.Majority(len(f.standings))
 }
 
 // slow reports whether a replica's disk is far slower than a majority's, or far fuller. Such a one isn't waited

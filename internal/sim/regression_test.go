@@ -40,6 +40,28 @@ func TestASealThatMatchesNoCopyAbortsTheMove(t *testing.T) {
 	})
 }
 
+// The source's leader diverges while too few followers are up to outvote it, and announces a digest that is its alone.
+func TestAMoveWhoseCopiesFailVerificationAbortsAtOnce(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0)
+		for _, c := range services {
+			s.fill(c, 100<<10)
+		}
+		s.awaitCalls()
+		s.diverge(s.groups[0].leader())
+		resume := s.pause(s.follower(s.groups[0]))
+		s.outcomeOf(s.ask(services[0], witness.Task{}))
+		id := s.startMove(services[0], 1)
+		s.expectEvent("hollow: wrong digest")
+		resume()
+
+		began := s.Now()
+		s.expectAborted(id)
+		s.move(services[1], 1)
+		s.expect(s.Now()-began < 5*time.Second, "the destination took no other move for %v", s.Now()-began)
+	})
+}
+
 func TestAGroupWhoseCopiesAreAllBadSurvivesAPowerCut(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		id := s.spoilSeal(s.deployOn(0)[0])

@@ -1808,6 +1808,8 @@ type Facts struct {
 	// Moves whose copy they have nearly fetched, and those whose copy they have verified.
 	Near     []uint64 `protobuf:"varint,10,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
+	// Moves of which so many replicas have an invalid copy that no majority can verify one.
+	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
 	// The index that all live replicas, and a majority, have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
@@ -1895,6 +1897,13 @@ func (x *Facts) GetNear() []uint64 {
 func (x *Facts) GetVerified() []uint64 {
 	if x != nil {
 		return x.Verified
+	}
+	return nil
+}
+
+func (x *Facts) GetInvalid() []uint64 {
+	if x != nil {
+		return x.Invalid
 	}
 	return nil
 }
@@ -2035,6 +2044,7 @@ type Standing struct {
 	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
+	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy is missing, or doesn't match the source's digest
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
@@ -2135,6 +2145,13 @@ func (x *Standing) GetNear() []uint64 {
 func (x *Standing) GetVerified() []uint64 {
 	if x != nil {
 		return x.Verified
+	}
+	return nil
+}
+
+func (x *Standing) GetInvalid() []uint64 {
+	if x != nil {
+		return x.Invalid
 	}
 	return nil
 }
@@ -3632,7 +3649,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xda\x03\n" +
+	"\tVERIFYING\x10\x03\"\xf4\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -3641,6 +3658,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04near\x18\n" +
 	" \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\v \x03(\x04R\bverified\x12\x18\n" +
+	"\ainvalid\x18\f \x03(\x04R\ainvalid\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
@@ -3659,7 +3677,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xbd\x04\n" +
+	"compaction\"\xd7\x04\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -3668,7 +3686,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06copied\x18\x05 \x03(\x04R\x06copied\x124\n" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
-	"\bverified\x18\x0f \x03(\x04R\bverified\x12%\n" +
+	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x18\n" +
+	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12%\n" +
 	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
