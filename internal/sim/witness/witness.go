@@ -71,7 +71,8 @@ const (
 	prefixData = 'd' // and a shelf and a key: a value
 	prefixSum  = 's' // and a shelf: the sum of its pairs
 	prefixRoom = 'r' // and a handler's kind and number: room that is set aside for it
-	keyStray   = "x"
+	keyStray   = "x" // changed only by a replica that is made to diverge
+	keySteady  = "y" // rewritten unchanged by the others
 )
 
 // head is the service's summary of itself.
@@ -202,16 +203,25 @@ func (r *run) task() {
 	case t.Ending == AfterCalls && !sentLast:
 		r.answer(debt)
 	}
-	// A replica that strays must store as many bytes as the others, or a limit on those would change its answers.
-	if _, saved := r.host.Get([]byte(keyHead)); !saved {
-		r.put([]byte(keyStray), wire.Fixed(nil, 0))
-	}
-	if t.Ending != Reject && r.observer.Stray() {
-		r.put([]byte(keyStray), wire.Fixed(nil, r.head.Line))
-	}
+	r.maybeStray(&t)
 	r.saveHead()
 	if t.Ending == Reject {
 		r.check(sandbox.Reject(AsAsked))
+	}
+}
+
+// maybeStray lets a replica diverge. All replicas write and store as many bytes whether they do or not, since
+// otherwise a limit on those could change the answers of one of them.
+func (r *run) maybeStray(t *Task) {
+	zero := wire.Fixed(nil, 0)
+	if _, saved := r.host.Get([]byte(keyHead)); !saved {
+		r.put([]byte(keyStray), zero)
+		r.put([]byte(keySteady), zero)
+	}
+	if t.Ending != Reject && r.observer.Stray() {
+		r.put([]byte(keyStray), wire.Fixed(nil, r.head.Line))
+	} else {
+		r.put([]byte(keySteady), zero)
 	}
 }
 
