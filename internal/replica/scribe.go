@@ -104,6 +104,7 @@ type transcripts struct {
 	// As any other follower:
 	received     shelf
 	heardAt      time.Duration // from a scribe
+	heardThrough uint64        // the last entry of which one has sent a transcript, whether or not there was room for it
 	waitingSince time.Duration
 	impatientAt  time.Duration // when the timer for that is due
 	deserted     bool          // the last wait was in vain, so it doesn't wait until it hears again
@@ -116,7 +117,8 @@ func scribeOf(entry machine.Opened) (index uint16, ok bool) {
 // waitsForTranscript holds an entry back for a moment, if that is likely to save running it.
 func (a *applier) waitsForTranscript(entry machine.Opened) bool {
 	scribe, ok := scribeOf(entry)
-	if _, heard := a.received.from(a.machine.Index() + 1); heard || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index {
+	next := a.machine.Index() + 1
+	if a.received.from(next); next <= a.heardThrough || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index {
 		a.waitingSince = 0
 		return false
 	}
@@ -256,6 +258,7 @@ func (a *applier) onTranscripts(from uint16, agreed bool, transcripts []transcri
 		}
 	}
 	a.heardAt, a.deserted = a.r.world.Elapsed(), false
+	a.heardThrough = max(a.heardThrough, transcripts[len(transcripts)-1].index)
 	a.run()
 }
 
