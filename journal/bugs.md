@@ -64,3 +64,4 @@ because what a seed does changes with the code.
 | the outside check | While streams filled a restarted leader's queue, all clients were refused. | Their share is counted apart, and small calls may pass large ones. | the outside check's `restart-two` |
 | 1 seed in 5,250 | A diverged leader of the source announced its own digest, so most copies failed verification. The move waited 30 s for the registry's timeout, and until then those replicas counted for no other move and gave no peer their state. | The destination asks for the abort as soon as no majority can verify. | `TestAMoveWhoseCopiesFailVerificationAbortsAtOnce` |
 | 1 seed in 5,250, with drawn limits | A follower that had no room for a transcript dropped it, and went on waiting for it for as long as the scribe sent later ones. One that was catching up applied nothing while the load lasted. | It waits for no entry that the scribe has got past. | `TestAFollowerDoesNotWaitForATranscriptThatItHadNoRoomFor` |
+| 1 seed in 5,250, with small pages | Pages were sized by the shortest round trip ever seen, though most took ten times as long. A move that named 64 KiB a second was copied at 10, and took a minute. | A move that names a rate sizes each page by the last round trip. | `TestAMoveReachesTheRateThatItNames` |

@@ -269,3 +269,26 @@ func TestANeighbourThatFillsTheStreamDoesNotStarveAMove(t *testing.T) {
 		s.expect(s.longestWait(mover, 0) < 500*time.Millisecond, "a call waited %v", s.longestWait(mover, 0))
 	})
 }
+
+// The pages are so small that each takes longer to read and write than the rate allows for it.
+func TestAMoveReachesTheRateThatItNames(t *testing.T) {
+	const bytes, bytesPerSecond = 512 << 10, 64 << 10
+	shape := calm(2, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.PageBytes = 128
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		for range 8 {
+			s.ask(mover, witness.Task{Keys: 1 << 30, Writes: bytes / 8 / 64, ValueBytes: 50})
+		}
+		s.awaitCalls()
+		began := s.Now()
+		id := s.give(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, 1)}, BytesPerSecond: bytesPerSecond}).Moves[0].Id
+		s.awaitPhase(id, phaseCopied)
+		rate := float64(s.listMoves(&apiv1.ListMovesRequest{Ids: []uint64{id}})[0].Bytes) / (s.Now() - began).Seconds()
+		s.expect(bytesPerSecond/2 < rate && rate < bytesPerSecond*5/4, "the copy went at %.0f bytes a second", rate)
+	})
+}

@@ -1,10 +1,6 @@
 package transfer
 
-import (
-	"time"
-
-	"meridian/internal/grid"
-)
+import "time"
 
 // BytesPerSecond is only a ceiling, which the moves that name no rate share. Below it, a copy is slowed where it
 // would harm calls: by its lanes when CPU time is scarce (world.Bulk), and by its writes when the disk is congested.
@@ -24,10 +20,16 @@ func timeFor(bytes, bytesPerSecond int64) time.Duration {
 	return time.Duration(bytes * int64(time.Second) / bytesPerSecond)
 }
 
-// pageSize is how much to ask of a source. With one page in flight, only larger pages fill a long link.
-func (p *Puller) pageSize(source grid.GroupID, rate int64) int {
-	usual := int64(p.PageBytes)
-	twoRoundTrips := rate * p.roundTrips[source].Microseconds() / 5e5
+// pageSize is how much to ask for. With one page in flight, only larger pages fill a long link.
+//
+// Under the shared ceiling it goes by the shortest round trip, so that a copy which is being slowed doesn't make up for
+// that with larger pages. A rate that a move names is meant to be reached, so there it goes by the last round trip.
+func (p *Puller) pageSize(l *pull) int {
+	usual, rate, roundTrip := int64(p.PageBytes), p.BytesPerSecond, p.roundTrips[l.Source]
+	if l.BytesPerSecond != 0 {
+		rate, roundTrip = l.BytesPerSecond, l.roundTrip
+	}
+	twoRoundTrips := rate * roundTrip.Microseconds() / 5e5
 	quarterSecond := rate/4 + 1
 	return int(min(max(twoRoundTrips, usual), 16*usual, quarterSecond))
 }

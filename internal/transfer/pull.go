@@ -33,6 +33,7 @@ type pull struct {
 	nonce       uint64 // of the fetch in flight, or 0
 	charged     int64  // bytes, for that fetch
 	askedAt     time.Duration
+	roundTrip   time.Duration // of the last fetch that was answered
 	dueAt       time.Duration // of the next fetch, or of the timeout
 	heardAt     time.Duration // of the last page
 	turnedAt    time.Duration // to this replica

@@ -161,8 +161,7 @@ func (p *Puller) fetch(l *pull) {
 	}
 	now := p.World.Elapsed()
 	// A page is charged when it is asked for, so that copies side by side can't overshoot together.
-	rate := cmp.Or(l.BytesPerSecond, p.BytesPerSecond)
-	size := p.pageSize(l.Source, rate)
+	size := p.pageSize(l)
 	if l.charged = int64(size); l.at.Since == 0 {
 		l.charged = min(l.charged, l.left()+1)
 	}
@@ -254,8 +253,9 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 		return
 	}
 	l, now := p.pulls[i], p.World.Elapsed()
-	if shortest, ok := p.roundTrips[l.Source]; !ok || now-l.askedAt < shortest {
-		p.roundTrips[l.Source] = now - l.askedAt
+	l.roundTrip = now - l.askedAt
+	if shortest, ok := p.roundTrips[l.Source]; !ok || l.roundTrip < shortest {
+		p.roundTrips[l.Source] = l.roundTrip
 	}
 	switch {
 	case got.verdict == served:
