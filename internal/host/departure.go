@@ -227,7 +227,8 @@ func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int
 		sent += m.sendOldest(h.env.Store, func(batch []byte) { h.sendBatch(d, batch) })
 	}
 	d.credit, d.sentBytes = d.credit+sent*3/4, d.sentBytes+sent
-	if m.hasFull() || !h.hasRoomFor(d) {
+	// The seal needs no room. The writes that got the service ready may have taken the last, and would do so each time.
+	if m.hasFull() || !mayFreeze && !h.hasRoomFor(d) {
 		return sent
 	}
 	d.credit, d.caughtUp = h.firstCredit(), true

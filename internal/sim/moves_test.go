@@ -249,6 +249,28 @@ func TestAMoveDoesNotAddToItsOwnBacklog(t *testing.T) {
 	})
 }
 
+// The stream is full and frees room for one batch at a time, and getting ready to freeze fills a batch.
+func TestAMoveFreezesThoughItsLastBatchFillsTheWindow(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Move.WindowBytes.Set(1 << 10)
+		l.Move.BatchBytes.Set(1)
+		l.Machine.SliceBytes.Set(1)
+		l.Replica.FrameBytes.Set(1)
+		l.Replica.FlightBytes.Set(1)
+	}
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		stop := s.keepCalling(mover, 5*time.Millisecond, witness.Task{})
+		s.when(phaseChecked, func(*sighting) { stop() })
+		began := s.Now()
+		s.move(mover, 1)
+		s.expect(s.Now()-began < 10*time.Second, "the move took %v", s.Now()-began)
+	})
+}
+
 func TestANeighbourThatFillsTheStreamDoesNotStarveAMove(t *testing.T) {
 	shape := calm(2, 3)
 	shape.limits = func(l *limits.Set) {
