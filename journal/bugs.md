@@ -66,3 +66,4 @@ because what a seed does changes with the code.
 | 1 seed in 5,250, with drawn limits | A follower that had no room for a transcript dropped it, and went on waiting for it for as long as the scribe sent later ones. One that was catching up applied nothing while the load lasted. | It waits for no entry that the scribe has got past. | `TestAFollowerDoesNotWaitForATranscriptThatItHadNoRoomFor` |
 | 1 seed in 5,250, with small pages | Pages were sized by the shortest round trip ever seen, though most took ten times as long. A move that named 64 KiB a second was copied at 10, and took a minute. | A move that names a rate sizes each page by the last round trip. | `TestAMoveReachesTheRateThatItNames` |
 | 1 seed in 10,240, with drawn limits | Getting ready to freeze wrote one small batch, which took the last room in the window, so the seal had to wait. When room came the same happened again, until the move was aborted. | The seal needs no room of its own. | `TestAMoveFreezesThoughItsLastBatchFillsTheWindow` |
+| 2 seeds in 37,546 | A replica that had stayed up while its group was down brought a steady time that was ahead by the outage. The leader took it, so outcomes expired that were under a second old, and a resend was told `expired`. | A leader goes on only from the time of the last term that stamped an entry, and never sets its clock afterwards. | `TestAReplicaThatOutlastedAnOutageDoesNotExpireNewOutcomes` |

@@ -26,6 +26,13 @@ A service keeps the newest stamp of any session that it has forgotten, and runs 
 for "never twice" ([`host/clients.go`](../internal/host/clients.go)). The wall time is a fact in the entry, logged only when it
 has moved a millisecond against steady time, so most entries are no larger.
 
+Steady time stands still while a group is down. At first a leader took the highest steady time of any replica, so that a restart
+would lose none. But a replica that had stayed up through an outage then put the time forward by the whole outage, after the group had
+run new calls, and their outcomes expired at once (2 seeds in 37,546). A leader now sets its clock only before its first stamp, and
+only from replicas that follow the term of the last stamp in its log ([`replica/clock.go`](../internal/replica/clock.go)). Counting only
+from that last stamp was tried first. It lost a pause that fell between an entry's stamp and its application, and
+`TestADeadlineKeepsItsLengthAcrossAMove` failed.
+
 ## Options that were reasoned through, and not built
 
 - **Limit how fast the one time may advance.** A forward step can't be told from a group having been down, so after an hour's

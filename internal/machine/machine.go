@@ -208,7 +208,7 @@ func (m *Machine) Answer(q *control.Question) *control.Report {
 // An Opened entry is one whose header has been read.
 type Opened struct {
 	Facts  *control.Facts // nil if there are none
-	now    grid.Time
+	Stamp  grid.Time      // its steady time, or 0 if it is empty
 	inputs wire.Reader
 }
 
@@ -221,7 +221,7 @@ func OpenEntry(data []byte) (Opened, error) {
 		return Opened{}, ErrFormat
 	}
 	r := wire.Read(data[1:])
-	entry := Opened{now: grid.Time(r.Uint())}
+	entry := Opened{Stamp: grid.Time(r.Uint())}
 	if facts := r.Bytes(); len(facts) > 0 {
 		entry.Facts = new(control.Facts)
 		if err := proto.Unmarshal(facts, entry.Facts); err != nil {
@@ -236,7 +236,7 @@ func OpenEntry(data []byte) (Opened, error) {
 func (m *Machine) Apply(entry Opened) (Output, error) {
 	e := &m.env
 	e.Index++
-	e.Now = max(e.Now, entry.now)
+	e.Now = max(e.Now, entry.Stamp)
 	e.wall.advance(e.Now, entry.Facts, &e.Limits.Machine.SettlingTime)
 	e.Streams.Begin(e.Now)
 	for entry.inputs.More() {

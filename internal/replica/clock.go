@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/machine"
 	"meridian/internal/world"
 )
 
@@ -15,14 +16,13 @@ import (
 const firstSteadyTime = grid.Time(24 * time.Hour)
 
 // A steadyClock carries the group's steady time forward by this replica's monotonic clock. Every time that it is
-// given was read in the past, so it can lag the group's, but can't run ahead of real time.
+// given was read in the past, so it can lag the clock that it follows, but can't run ahead of that.
 type steadyClock struct {
 	world  world.World
 	offset time.Duration // from Elapsed
 	known  bool
 }
 
-// observe takes the time of an applied entry, or of a peer's steadyClock.
 func (c *steadyClock) observe(t grid.Time) {
 	if offset := time.Duration(max(t, firstSteadyTime)) - c.world.Elapsed(); !c.known || offset > c.offset {
 		c.offset, c.known = offset, true
@@ -37,6 +37,66 @@ func (c *steadyClock) now() grid.Time {
 	return grid.Time(c.world.Elapsed() + c.offset)
 }
 
+// No two entries may be further apart in steady time than in real time, or outcomes would expire early. Within a term
+// that holds, because the leader doesn't set its clock once it has stamped an entry. Between terms the time may have
+// stood still, so a clock that follows an earlier leader's may be far ahead. A new leader therefore goes on only from
+// the clocks that follow the term of the last stamp in its log.
+
+// A followerClock follows the clock of the leader whose stamps the replica has last applied.
+type followerClock struct {
+	steadyClock
+	term  uint64
+	stamp grid.Time // the last
+}
+
+// follow takes the state machine's time, and the term of its last entry. An empty entry changes nothing.
+func (c *followerClock) follow(stamp grid.Time, term uint64) {
+	if c.known && stamp == c.stamp {
+		return
+	}
+	c.known = c.known && term == c.term
+	c.term, c.stamp = term, stamp
+	c.observe(stamp)
+}
+
+// A leaderClock gives the stamps of one term.
+type leaderClock struct {
+	steadyClock
+	continues uint64 // the term of the last stamp in the log; 0 if that is unknown, or once this term has made one
+}
+
+func newLeaderClock(r *Replica) leaderClock {
+	c := leaderClock{steadyClock: steadyClock{world: r.world}}
+	base, _ := r.log.Base()
+	for index := r.log.Last(); index > max(base, r.state.applied); index-- {
+		entries, err := r.log.Entries(index, index+1, 0)
+		if err != nil {
+			r.fail(err)
+			return c
+		}
+		if entry, err := machine.OpenEntry(entries[0].Data); err == nil && entry.Stamp != 0 {
+			c.continues = entries[0].Term
+			c.observe(entry.Stamp)
+			return c
+		}
+	}
+	if r.state.applied >= base {
+		c.continues = r.steady.term
+	}
+	return c
+}
+
+// take is given each standing, the leader's own too.
+func (c *leaderClock) take(s *control.Standing) {
+	switch {
+	case s.SteadyTime == 0:
+	case c.continues != 0 && s.SteadyTerm == c.continues:
+		c.observe(grid.Time(s.SteadyTime))
+	default:
+		c.observe(grid.Time(s.LastStamp))
+	}
+}
+
 // A wallMedian is a leader's estimate of the wall time: the median of the clocks of the replicas that it hears
 // from, so that a minority of wrong ones has no effect.
 type wallMedian struct {
@@ -48,9 +108,7 @@ type wallMedian struct {
 
 // takeClocks takes the times in a replica's standing, which has just come.
 func (f *facts) takeClocks(from int, s *control.Standing) {
-	if s.SteadyTime != 0 {
-		f.r.steady.observe(grid.Time(s.SteadyTime))
-	}
+	f.steady.take(s)
 	m, now := &f.wall, f.heardAt[from]
 	m.offsets[from] = time.Duration(s.Clock) - now
 	recent := make([]time.Duration, 0, grid.MaxReplicas)
@@ -66,17 +124,18 @@ func (f *facts) takeClocks(from int, s *control.Standing) {
 }
 
 // knowsTime reports whether the leader can stamp an entry.
-func (l *leader) knowsTime() bool { return l.r.steady.known && l.facts.wall.known }
+func (l *leader) knowsTime() bool { return l.facts.steady.known && l.facts.wall.known }
 
 // wallOffset returns the wall time less steady time.
-func (l *leader) wallOffset() time.Duration { return l.facts.wall.offset - l.r.steady.offset }
+func (l *leader) wallOffset() time.Duration { return l.facts.wall.offset - l.facts.steady.offset }
 
 // wallChange returns how far the wall time in the log is from the leader's.
 func (l *leader) wallChange() time.Duration { return (l.wallOffset() - l.facts.wall.logged).Abs() }
 
 // stamp returns the steady time for an entry, and its facts with the wall time added if that has changed.
 func (l *leader) stamp(facts *control.Facts) (grid.Time, *control.Facts) {
-	now := l.r.steady.now()
+	now := l.facts.steady.now()
+	l.facts.steady.continues = 0
 	if l.r.cfg.Limits.Clock.WallPrecision.Exceeded(l.wallChange()) {
 		if facts == nil {
 			facts = new(control.Facts)

@@ -39,7 +39,8 @@ func (r *Replica) stand() {
 	r.disk.reported = r.disk.credit
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
-		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), SteadyTime: int64(r.steady.now()), Chasing: r.chasing,
+		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
+		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest,
 	}
 	for _, c := range r.state.copies {
@@ -96,6 +97,7 @@ func (r *Replica) onDiverged(index uint64) {
 type facts struct {
 	r         *Replica
 	standings []*control.Standing
+	steady    leaderClock
 	wall      wallMedian
 	traces    map[uint64][]uint64
 
@@ -128,7 +130,7 @@ type agreement struct {
 func newFacts(r *Replica) facts {
 	n := r.cfg.Replicas
 	return facts{
-		r: r, standings: make([]*control.Standing, n), traces: map[uint64][]uint64{},
+		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{},
 		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(),
 	}
 }

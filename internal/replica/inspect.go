@@ -125,7 +125,7 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 		if len(k.slices) == 0 {
 			continue
 		}
-		b := &control.Backlog{Group: uint32(k.group), AgeNanos: int64(max(0, c.r.steady.now().Sub(k.slices[0].At)))}
+		b := &control.Backlog{Group: uint32(k.group), AgeNanos: int64(max(0, c.l.facts.steady.now().Sub(k.slices[0].At)))}
 		// The age alone would call a stream stalled that is only far behind. A new leader that has seen no
 		// acknowledgement yet has nothing but the age.
 		if b.StalledNanos = b.AgeNanos; k.ackedAt != 0 {

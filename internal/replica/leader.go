@@ -270,7 +270,7 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	}
 	// The wish for an entry is stale while one is on its way, unless the machine has a backlog: then the
 	// next entry should be ready by the time it has finished this one.
-	wait := l.wake.Sub(l.r.steady.now())
+	wait := l.wake.Sub(l.facts.steady.now())
 	if last > l.r.state.applied && (wait > 0 || last > l.r.node.Commit()) {
 		return at, due
 	}

@@ -55,7 +55,7 @@ type Replica struct {
 	gateways   map[uint16]gateway // by index
 	state      state
 	known      grid.Leadership
-	steady     steadyClock
+	steady     followerClock
 	wall       *world.WallClock
 	stoodAt    time.Duration // when it last told the leader its standing
 	preparing  bool
@@ -106,7 +106,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
 	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
 	r.gateways = map[uint16]gateway{}
-	r.steady, r.wall = steadyClock{world: w}, world.NewWallClock(w, &cfg.Limits.Clock)
+	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openDisk(); err != nil {
 		return nil, err
 	}
@@ -363,7 +363,8 @@ func (r *Replica) onProgress(p progress) {
 		r.space.Hold(false)
 		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
-	r.steady.observe(p.now)
+	term, _ := r.log.Term(p.applied)
+	r.steady.follow(p.now, term)
 	news := p.chores != nil || r.audited(p.applied) || s.blocked != p.blocked || r.entersTerm(p.applied)
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied

@@ -166,3 +166,27 @@ func TestADeadlineKeepsItsLengthAcrossAMove(t *testing.T) {
 		s.await(10*time.Second, s.clients.pending)
 	})
 }
+
+// The group's steady time stands still while most of its replicas are down, but the clock of the one that stays up runs on.
+func TestAReplicaThatOutlastedAnOutageDoesNotExpireNewOutcomes(t *testing.T) {
+	story(t, calm(1, 5), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		s.expectServed(c, witness.Task{}, time.Second)
+		survivor := s.follower(g)
+		mend := s.cutOff(survivor)
+		restart := s.cutPower(except(g.members, survivor))
+		s.Leap(time.Hour)
+		restart()
+		fresh := s.ask(c, witness.Task{})
+		s.outcomeOf(fresh)
+		mend()
+		s.pass(2 * time.Second)
+		s.expect(s.resend(fresh) == code.Replied, "the outcome was dropped when the survivor came back")
+
+		for g.leader() != survivor {
+			s.killOne(g.leader())()
+			s.await(patience, s.unreadyReplicas)
+		}
+		s.expect(s.resend(fresh) == code.Replied, "the outcome was dropped when the survivor took the lead")
+	})
+}

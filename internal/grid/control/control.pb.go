@@ -2049,6 +2049,8 @@ type Standing struct {
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
 	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"`          // the group's, as far as it knows; 0 if it doesn't
+	SteadyTerm    uint64                 `protobuf:"varint,31,opt,name=steady_term,json=steadyTerm,proto3" json:"steady_term,omitempty"`          // of the leader from whose stamps it has that time
+	LastStamp     int64                  `protobuf:"varint,32,opt,name=last_stamp,json=lastStamp,proto3" json:"last_stamp,omitempty"`             // of those that it has applied
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
@@ -2180,6 +2182,20 @@ func (x *Standing) GetClock() int64 {
 func (x *Standing) GetSteadyTime() int64 {
 	if x != nil {
 		return x.SteadyTime
+	}
+	return 0
+}
+
+func (x *Standing) GetSteadyTerm() uint64 {
+	if x != nil {
+		return x.SteadyTerm
+	}
+	return 0
+}
+
+func (x *Standing) GetLastStamp() int64 {
+	if x != nil {
+		return x.LastStamp
 	}
 	return 0
 }
@@ -3677,7 +3693,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xd7\x04\n" +
+	"compaction\"\x97\x05\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
@@ -3692,7 +3708,11 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
 	"\vsteady_time\x18\x1e \x01(\x03R\n" +
-	"steadyTime\x12\x1a\n" +
+	"steadyTime\x12\x1f\n" +
+	"\vsteady_term\x18\x1f \x01(\x04R\n" +
+	"steadyTerm\x12\x1d\n" +
+	"\n" +
+	"last_stamp\x18  \x01(\x03R\tlastStamp\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\bR\bdiverged\x12\x18\n" +
 	"\achasing\x18\n" +
 	" \x01(\bR\achasing\x12\x1f\n" +
