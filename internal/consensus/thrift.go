@@ -65,7 +65,7 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 		} else {
 			held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
 			p.heldBytes += entryBytes(m)
-			if !n.mayBatch(p) {
+			if !n.mayBatch(p, m) {
 				n.release(to)
 			}
 			return true
@@ -77,15 +77,18 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 		if p.flowing && !n.eager {
 			p.held = m
 		}
-	case n.mayBatch(p):
+	case n.mayBatch(p, m):
 		m.Entries, p.held = slices.Clip(m.Entries), m
 		n.releaseLater()
 	}
 	return p.held != nil
 }
 
-func (n *Node) mayBatch(p *peer) bool {
-	return p.batched && p.flowing && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
+// mayBatch is false for a follower that is still being sent committed entries. It is behind, and Raft may send it
+// nothing more until it has answered.
+func (n *Node) mayBatch(p *peer, m *pb.Message) bool {
+	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
+	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
 		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.Limits.HedgeEntries.Reached(n.Log.Last()-n.commit)
 }
 

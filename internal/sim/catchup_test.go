@@ -158,3 +158,19 @@ func TestCatchUpNeedsNoSharedImage(t *testing.T) {
 		mend()
 	})
 }
+
+// A follower that is catching up is never among the prompt ones, and its window has room for one entry.
+func TestAFollowerThatIsBehindIsNotSentItsEntriesInBatches(t *testing.T) {
+	shape := calm(1, 5)
+	shape.tuning = shortLog
+	shape.limits = func(l *limits.Set) {
+		l.Consensus.MaxInflight.Set(1)
+		l.Consensus.MaxMessageBytes.Set(1)
+	}
+	story(t, shape, func(s *simulation) {
+		stop := s.keepCalling(s.deployOn(0)[0], 2*time.Millisecond, witness.Task{})
+		s.wipeFollower(s.groups[0])
+		s.await(5*time.Second, s.unreadyReplicas)
+		stop()
+	})
+}
