@@ -80,6 +80,7 @@ type peer struct {
 	bornAt  time.Duration // when we first heard of this life, if it was recovering
 
 	candidate uint64 // the life that last asked for our vote, in a term that was not yet over
+	deaf      bool   // it has campaigned since it last answered us, so it may not hear us
 
 	// While we lead:
 	id        uint64 // under which raft tracks it
@@ -160,13 +161,13 @@ func (n *Node) Leadership() grid.Leadership {
 // Floor returns an index that every replica's log is known to reach.
 func (n *Node) Floor() uint64 { return n.floor }
 
-// Live reports whether a peer counts, and has been heard from lately. Only a leader hears from all.
+// Live reports whether a peer counts, hears us, and has been heard from lately. Only a leader hears from all.
 func (n *Node) Live(index int) bool {
 	if index == int(n.Self.Index) {
 		return n.Trusted()
 	}
 	p := &n.peers[index]
-	return p.life != 0 && !p.recovering && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
+	return p.life != 0 && !p.recovering && !p.deaf && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
 // SetEager says whether followers should hear of each commit, and apply it, at once. Otherwise they hear

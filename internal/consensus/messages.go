@@ -62,10 +62,13 @@ func (n *Node) Receive(from int, content []byte) {
 	m.From, m.To = new(voterID(from)), new(n.id())
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
+		p.deaf = true
 		n.onVoteRequest(from, m)
 	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+		p.deaf = false
 		n.onVote(from, m)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		p.deaf = false
 		if n.Leading() {
 			m.From = new(p.id)
 			if m.GetType() == pb.MsgAppResp {

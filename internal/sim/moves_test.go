@@ -314,3 +314,21 @@ func TestAMoveReachesTheRateThatItNames(t *testing.T) {
 		s.expect(bytesPerSecond/2 < rate && rate < bytesPerSecond*5/4, "the copy went at %.0f bytes a second", rate)
 	})
 }
+
+// A deaf replica keeps asking for votes, so its leader hears from it.
+func TestAMoveDoesNotWaitForADeafReplica(t *testing.T) {
+	shape := calm(2, 5)
+	shape.limits = func(l *limits.Set) { l.Consensus.ElectionSpread.Set(l.Consensus.TickInterval.Get()) }
+	story(t, shape, func(s *simulation) {
+		mover, g := s.deployOn(0)[0], s.groups[1]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		for _, deaf := range except(g.members, g.leader())[:2] {
+			s.sever(func(_, to grid.NodeID) bool { return to == deaf.id })
+		}
+		s.pass(3 * time.Second)
+		began := s.Now()
+		s.move(mover, 1)
+		s.expect(s.Now()-began < 500*time.Millisecond, "the move took %v", s.Now()-began)
+	})
+}
