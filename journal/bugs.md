@@ -69,3 +69,4 @@ because what a seed does changes with the code.
 | 2 seeds in 37,546 | A replica that had stayed up while its group was down brought a steady time that was ahead by the outage. The leader took it, so outcomes expired that were under a second old, and a resend was told `expired`. | A leader goes on only from the time of the last term that stamped an entry, and never sets its clock afterwards. | `TestAReplicaThatOutlastedAnOutageDoesNotExpireNewOutcomes` |
 | 2 seeds in 37,546, with drawn limits | A follower that was catching up was sent its entries in batches. With room for one append in flight it got one entry every 20 ms, fell behind the leader's log, and began again for as long as the load lasted. | Committed entries are never held back. | `TestAFollowerThatIsBehindIsNotSentItsEntriesInBatches` |
 | 1 seed in 37,546, with machines lost | A replica that could send but not hear kept asking for votes, so its leader took it to be live. Each move to its group waited twice for it, 10 s each time. | A replica that has campaigned is not live until it answers. | `TestAMoveDoesNotWaitForADeafReplica` |
+| 1 seed in 37,546 | A pause of the whole grid counted toward the 2 minutes that a source gives a move, which was then aborted. | As at the registry, only time in which the group runs is counted. | `TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove` |

@@ -263,6 +263,8 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 		h.report(d)
 	}
 	if d.reportAt <= h.env.Now {
+		// This entry was due then. The time since, in which this group did not run, doesn't count toward FollowTime.
+		d.since = min(d.since.Add(h.env.Now.Sub(d.reportAt)), h.env.Now)
 		// A move that reports nothing is aborted by the registry, so only real progress is reported.
 		if d.sentBytes > 0 && !d.caughtUp {
 			h.report(d)

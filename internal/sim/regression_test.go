@@ -417,3 +417,21 @@ func TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService(t *testing.T) {
 		s.awaitCalls()
 	})
 }
+
+func TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		var mend func()
+		s.when(phaseExpect, func(*sighting) { mend = s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
+		s.when(phaseCopying, func(*sighting) { s.After(time.Second, s.cutLinks(1, 0)) })
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		id := s.startMove(mover, 1)
+		s.awaitPhase(id, phaseChecked)
+		s.pass(100 * time.Millisecond)
+		s.Leap(time.Hour)
+		s.pass(time.Second)
+		mend()
+		s.expectDone(id)
+	})
+}
