@@ -35,7 +35,7 @@ var mutants = []mutant{
 	{"thaw-on-a-timeout", []edit{{
 		"internal/host/departure.go",
 		"func (s *service) frozen() bool { return s.leaving != nil && s.leaving.stage == frozen }",
-		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.stage == frozen && (s.crew.env.Now.Sub(s.leaving.frozenAt) < time.Second || s.crew.host.rows[s.id].Owner != s.crew.env.Group)\n}",
+		"func (s *service) frozen() bool {\n	return s.leaving != nil && s.leaving.stage == frozen && (s.crew.env.Now.Sub(s.leaving.since).Seconds() < 1 || s.crew.host.rows[s.id].Owner != s.crew.env.Group)\n}",
 	}}},
 	{"leave-client-records-behind", []edit{{
 		"internal/host/arrival.go",
