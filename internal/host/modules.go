@@ -55,13 +55,14 @@ func (h *Host) compilingInOrder() []moduleHash {
 }
 
 // Code returns a module that the group has been given.
-func (h *Host) Code(hash [sha256.Size]byte) (code []byte) {
+func (h *Host) Code(hash [sha256.Size]byte) []byte {
+	var code bytes.Buffer // it doubles, where append would copy all of it again for each part
 	for i := 0; ; i++ {
 		part, ok := h.env.Store.Get(moduleSpace, append(hash[:], byte(i)))
 		if !ok {
-			return code
+			return code.Bytes()
 		}
-		code = append(code, part...)
+		code.Write(part)
 	}
 }
 

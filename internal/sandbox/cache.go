@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"crypto/sha256"
+	"embed"
 	"errors"
 	"fmt"
 	"io"
@@ -10,14 +11,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tetratelabs/wazero"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
-// A cache keeps machine code on disk: one folder for each rewritten module, named
-// by its hash. The engine writes the code, but checksums only part of it, so each
+// A cache keeps a folder on disk for each module, with its rewritten form and its
+// machine code. The engine needs both, and rewriting takes longer than all the rest
+// of a load. The engine writes the code, but checksums only part of it, so each
 // folder also has a seal: the hash of everything else in it.
 //
 // The cache can only save time. A folder that doesn't match its seal is made
@@ -32,15 +36,26 @@ const (
 	cachePoll     = 20 * time.Millisecond
 	maxCached     = 128 // modules
 	sealName      = "seal"
+	rewrittenName = "rewritten.wasm"
 	entrySuffix   = ".v1"
 )
 
-// compile returns code compiled by way of the cache, or nil.
-func (c cache) compile(code []byte) *compiled {
+//go:embed *.go rewrite/*.go wasm/*.go
+var source embed.FS
+
+// rewriterVersion is part of each folder's name. A module that another version has rewritten may use other amounts
+// of fuel, and its replica would then diverge. The version is the hash of the source, so nobody can forget to raise it.
+var rewriterVersion = sync.OnceValue(func() []byte {
+	sum, _ := digest(source) // embedded files can always be read
+	return sum
+})
+
+// compile returns a module with this hash, rewritten and compiled by way of the cache, or nil.
+func (c cache) compile(hash [sha256.Size]byte, code []byte) *compiled {
 	if c.dir == "" {
 		return nil
 	}
-	dir := filepath.Join(c.dir, fmt.Sprintf("%x%s", sha256.Sum256(code), entrySuffix))
+	dir := filepath.Join(c.dir, fmt.Sprintf("%x-%x%s", hash, rewriterVersion(), entrySuffix))
 	if os.MkdirAll(dir, 0o700) != nil {
 		return nil
 	}
@@ -51,7 +66,7 @@ func (c cache) compile(code []byte) *compiled {
 	defer folder.Close() // and so unlock it
 	for deadline := time.Now().Add(c.patience); time.Now().Before(deadline); time.Sleep(cachePoll) {
 		if tryLock(folder, unix.LOCK_SH) && isSealed(dir) {
-			return compileIn(dir, code)
+			return loadFrom(dir)
 		}
 		// Letting go first keeps two processes that both want to write from blocking each other.
 		if tryLock(folder, unix.LOCK_UN) && tryLock(folder, unix.LOCK_EX) {
@@ -66,26 +81,40 @@ func tryLock(f *os.File, how int) bool { return unix.Flock(int(f.Fd()), how|unix
 // fill compiles code into dir, which the caller has locked for itself.
 func (c cache) fill(dir string, code []byte) *compiled {
 	if isSealed(dir) { // by another process, between the two locks
-		return compileIn(dir, code)
+		return loadFrom(dir)
 	}
-	if empty(dir) != nil {
+	rewritten, err := prepare(code)
+	if err != nil {
+		_ = os.Remove(dir) // or invalid modules would take the places of valid ones
 		return nil
 	}
 	c.prune()
-	result := compileIn(dir, code)
-	if sum, err := digest(dir); result != nil && err == nil {
+	if empty(dir) != nil || os.WriteFile(filepath.Join(dir, rewrittenName), rewritten, 0o600) != nil {
+		return nil
+	}
+	result := compileIn(dir, rewritten)
+	if sum, err := digest(os.DirFS(dir)); result != nil && err == nil {
 		_ = os.WriteFile(filepath.Join(dir, sealName), sum, 0o600) // without it, the next process compiles again
 	}
 	return result
 }
 
-func compileIn(dir string, code []byte) *compiled {
+// loadFrom returns the module in a sealed folder, or nil.
+func loadFrom(dir string) *compiled {
+	rewritten, err := os.ReadFile(filepath.Join(dir, rewrittenName))
+	if err != nil {
+		return nil
+	}
+	return compileIn(dir, rewritten)
+}
+
+func compileIn(dir string, rewritten []byte) *compiled {
 	files, err := wazero.NewCompilationCacheWithDir(dir)
 	if err != nil {
 		return nil
 	}
 	// An error may be the disk's. If it is the module's, it will come again without the cache.
-	c, _ := compile(code, wazero.NewRuntimeConfig().WithCompilationCache(files))
+	c, _ := compile(rewritten, wazero.NewRuntimeConfig().WithCompilationCache(files))
 	return c
 }
 
@@ -94,13 +123,13 @@ func isSealed(dir string) bool {
 	if err != nil {
 		return false
 	}
-	sum, err := digest(dir)
+	sum, err := digest(os.DirFS(dir))
 	return err == nil && bytes.Equal(sum, seal)
 }
 
-// digest hashes the names and contents of the files under dir, other than the seal.
-func digest(dir string) ([]byte, error) {
-	h, files := sha256.New(), os.DirFS(dir)
+// digest hashes the names and contents of the files, other than a seal. It guards against accidents only.
+func digest(files fs.FS) ([]byte, error) {
+	h := xxh3.New()
 	err := fs.WalkDir(files, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || name == sealName {
 			return err
@@ -114,7 +143,8 @@ func digest(dir string) ([]byte, error) {
 		fmt.Fprintf(h, "%q %d", name, n)
 		return err
 	})
-	return h.Sum(nil), err
+	sum := h.Sum128().Bytes()
+	return sum[:], err
 }
 
 func empty(dir string) error {

@@ -1,9 +1,15 @@
 package sandbox
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"go/build"
+	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -94,5 +100,45 @@ func TestTheCacheIsBounded(t *testing.T) {
 	only(t, dir, "*/"+sealName)
 	if entries, _ := os.ReadDir(dir); len(entries) != maxCached {
 		t.Errorf("there are %d folders", len(entries))
+	}
+}
+
+func TestACachedModuleIsNotRewrittenAgain(t *testing.T) {
+	dir := t.TempDir()
+	greetThrough(t, dir, cachePatience)
+	c := cache{dir: dir, patience: cachePatience}
+	if c.compile(sha256.Sum256(greeterCode(t)), nil) == nil {
+		t.Error("the module's code was needed")
+	}
+}
+
+func TestAnInvalidModuleLeavesNothingInTheCache(t *testing.T) {
+	dir := t.TempDir()
+	e, _ := NewEngine(dir)
+	err := e.Check([]byte("no module"))
+	if entries, _ := os.ReadDir(dir); !errors.Is(err, ErrInvalidModule) || len(entries) > 0 {
+		t.Errorf("Check gave %v, and there are %d folders", err, len(entries))
+	}
+}
+
+// Code of ours that the version doesn't cover could change what the rewriter does, and old folders would still be used.
+func TestTheRewritersVersionCoversAllThatItImports(t *testing.T) {
+	for folders := []string{"."}; len(folders) > 0; folders = folders[1:] {
+		pkg, err := build.ImportDir(folders[0], 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range pkg.GoFiles {
+			if _, err := fs.Stat(source, path.Join(folders[0], name)); err != nil {
+				t.Error(err)
+			}
+		}
+		for _, imported := range pkg.Imports {
+			if folder, inside := strings.CutPrefix(imported, "meridian/internal/sandbox/"); inside {
+				folders = append(folders, folder)
+			} else if strings.HasPrefix(imported, "meridian/") {
+				t.Errorf("%s imports %s", pkg.Name, imported)
+			}
+		}
 	}
 }

@@ -95,7 +95,7 @@ func (e *Engine) compiledFor(code []byte) (*compiled, error) {
 		if c, err := e.find(hash); c != nil || err != nil {
 			return c, err
 		}
-		c, err := e.build(code)
+		c, err := e.build(hash, code)
 		if len(code) >= largeModule {
 			debug.FreeOSMemory()
 		}
@@ -125,13 +125,13 @@ func (e *Engine) remember(hash [sha256.Size]byte, c *compiled) {
 	}
 }
 
-func (e *Engine) build(code []byte) (*compiled, error) {
+func (e *Engine) build(hash [sha256.Size]byte, code []byte) (*compiled, error) {
+	if c := e.cache.compile(hash, code); c != nil {
+		return c, nil
+	}
 	code, err := prepare(code)
 	if err != nil {
 		return nil, invalid(err)
-	}
-	if c := e.cache.compile(code); c != nil {
-		return c, nil
 	}
 	return compile(code, wazero.NewRuntimeConfig())
 }
