@@ -2,6 +2,8 @@ package router
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -104,12 +106,22 @@ func (r *Router) suspect(g *group) {
 	}
 }
 
-// resendGroup sends all of a group's unanswered work, any of which may have been lost.
+// resendGroup sends all of a group's unanswered work, any of which may have been lost. The services with the fewest
+// bytes go first: after an outage a few may have megabytes, which the group takes a large part of a second to log.
 func (r *Router) resendGroup(g *group) {
+	type backlog struct {
+		service *service
+		bytes   int
+	}
+	var backlogs []backlog
 	for _, s := range r.active {
 		if s.group == g {
-			r.resendService(s)
+			backlogs = append(backlogs, backlog{s, s.waitingBytes()})
 		}
+	}
+	slices.SortStableFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.bytes, b.bytes) })
+	for _, b := range backlogs {
+		r.resendService(b.service)
 	}
 	for _, e := range r.waiting {
 		if e.done != nil && e.leaderOf == g {

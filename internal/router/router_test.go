@@ -324,3 +324,13 @@ func TestACallThatIsSentAgainGoesBeforeHigherNumbers(t *testing.T) {
 	s.lead(node(0, 1), 1, 2)
 	s.wantAttempts("0/1@1[2 3 4 5 6]")
 }
+
+func TestANewLeaderGetsTheSmallestBacklogFirst(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2, 3, 4)
+	s.call("b", 9)
+	s.resolved(row("b", 0, 1))
+	s.attempts()
+	s.lead(node(0, 2), 2, 2)
+	s.wantAttempts("0/2@1[9 2 3 4]")
+}

@@ -46,6 +46,14 @@ func (r *Router) service(address []byte) *service {
 
 func (s *service) reachable() bool { return s.group != nil && s.group.usable() }
 
+// waitingBytes returns the size of the methods and bodies of the calls in its queue.
+func (s *service) waitingBytes() (bytes int) {
+	for c := s.first; c != nil; c = c.next {
+		bytes += len(c.payload)
+	}
+	return bytes
+}
+
 // enqueue puts a call in its service's queue, before another or, if that is nil, at the end.
 func (r *Router) enqueue(s *service, c, next *call) {
 	if s.first == nil {
