@@ -70,6 +70,9 @@ type Replica struct {
 	// ReplayTime is how long the entries since the last checkpoint may take to apply after a restart, before the next
 	// is due. A checkpoint for every entry would only make a run slow.
 	ReplayTime Duration `default:"1s" draw:"1ms.."`
+	// EarlyReplayBytes is how much of the log may be handed to the machine lane while the rest is still being read. It
+	// stays in memory until it has been applied.
+	EarlyReplayBytes Bytes `default:"128MiB" draw:"1B.."`
 	// PreloadedModules is how many modules are loaded after a start, before any call needs them.
 	PreloadedModules Count `default:"8" draw:"1.."`
 	// ModuleLoaders is how many of those are loaded at a time.

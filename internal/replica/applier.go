@@ -28,7 +28,7 @@ type applier struct {
 	machine    *machine.Machine // nil while the state is being restored
 	host       *host.Host       // nil in the registry
 	queue      []wal.Entry
-	replayTo   uint64  // the commit index that the log held at the start
+	replayTo   uint64  // the commit index that the log held at the start; the highest number until that is known
 	leader     *leader // to whom output goes; only compared and handed back here
 	blocked    bool
 	clearAt    grid.Time // when an entry last left no call waiting
@@ -92,6 +92,7 @@ func (a *applier) open() (index uint64, err error) {
 		return 0, err
 	}
 	a.r.traces.begin(a.machine)
+	a.loadModules()
 	return a.machine.Index(), nil
 }
 
@@ -108,7 +109,6 @@ func (a *applier) start(generation int) {
 	a.stock()
 	a.report(chores, nil)
 	a.verifyCopies()
-	a.loadModules()
 	a.lead(a.leader)
 }
 
@@ -198,10 +198,13 @@ func (a *applier) apply(entry machine.Opened) (reported bool) {
 	return reported
 }
 
+// replaying reports whether the next entry was committed before this replica started.
+func (a *applier) replaying() bool { return a.machine.Index() < a.replayTo }
+
 // chooseHands lets an entry have several cores if calls are waiting for it, or if this replica is behind.
 func (a *applier) chooseHands() {
 	var hands host.Hands
-	behind := a.machine.Index() < a.replayTo || a.r.limits.FeedEntries.Exceeded(uint64(len(a.queue)))
+	behind := a.replaying() || a.r.limits.FeedEntries.Exceeded(uint64(len(a.queue)))
 	if above := a.r.cfg.SpreadAbove; above > 0 && (a.leader != nil || behind) {
 		hands = host.Hands{Spread: a.r.world.Spread, Above: above}
 	}
@@ -268,7 +271,8 @@ func (a *applier) takeChores() *host.Chores {
 		a.r.puller.Lane.Do(func() { a.r.puller.Want(chores.Copies) })
 	}
 	for move, offer := range chores.Offers {
-		if (offer.InRounds || offer.Mirrored != 0) && offer != a.chores.Offers[move] && a.leader == nil {
+		// Most moves in a replay are long over. The destination of one that isn't asks for its checkpoint itself.
+		if (offer.InRounds || offer.Mirrored != 0) && offer != a.chores.Offers[move] && a.leader == nil && !a.replaying() {
 			a.needed = max(a.needed, offer.Since, offer.Mirrored) // the destination is about to ask for it
 		}
 	}
@@ -323,13 +327,14 @@ func (a *applier) compile(hash [sha256.Size]byte) {
 			a.r.fail(err)
 			return
 		}
+		if err == nil {
+			h.Warm(hash, program) // even if the group no longer waits for it, as in a replay: its services will
+		}
 		a.lane.Do(func() {
 			if _, wanted := a.compiling[hash]; !wanted || a.host != h {
 				return
 			}
-			if a.compiling[hash] = true; err == nil {
-				h.Warm(hash, program)
-			}
+			a.compiling[hash] = true
 			var compiled [][]byte
 			for _, hash := range a.chores.Compile {
 				if a.compiling[hash] {

@@ -101,7 +101,7 @@ func (a *applier) maybeCheckpoint() {
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case a.imageDue || dirty > a.dirtyLimit()*3/2:
 		a.cut()
-	case index < a.replayTo && !wanted:
+	case a.replaying() && !wanted:
 		// Calls are waiting for the replay, and every replica of the group is replaying at once.
 	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.bytesLeft <= 0 || a.replayLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
 		a.tidying = true

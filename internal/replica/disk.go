@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -36,15 +37,17 @@ func formatError(err error) error {
 
 func (c *Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
 
-func (c *Config) openLog(space *diskspace.Space) (*wal.Log, error) {
+func (c *Config) openLog(space *diskspace.Space, early wal.EarlyReader) (*wal.Log, error) {
 	tailBytes := c.Limits.OrDefault().Replica.TailBytes.Clamp(c.SegmentBytes)
-	return wal.Open(c.FS, c.path(logDir), wal.Options{SegmentBytes: c.SegmentBytes, TailBytes: tailBytes, Direct: c.Direct, Space: space})
+	return wal.Open(c.FS, c.path(logDir), wal.Options{
+		SegmentBytes: c.SegmentBytes, TailBytes: tailBytes, Direct: c.Direct, Space: space, Early: early,
+	})
 }
 
 // Format makes the disk of a founding member of a new group. Nothing else does: a replica that finds its
 // disk empty has lost it, and must learn from its peers what it held.
 func Format(cfg Config) error {
-	log, err := cfg.openLog(nil)
+	log, err := cfg.openLog(nil, wal.EarlyReader{})
 	if err != nil {
 		return err
 	}
@@ -54,17 +57,12 @@ func Format(cfg Config) error {
 	return errors.Join(consensus.Found(log, machine.FirstIndex), log.Close())
 }
 
-func (r *Replica) openDisk() (err error) {
+// openState opens the store, or an empty one in place of one that is damaged.
+func (r *Replica) openState() (err error) {
 	if err := r.cfg.FS.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
 	}
 	r.space = diskspace.New(r.cfg.FS, r.cfg.Dir, r.limits.ReserveBytes.Use(), r.cfg.Ballast)
-	if r.log, err = r.cfg.openLog(r.space); err != nil {
-		return formatError(err)
-	}
-	if r.log.Damaged() {
-		r.lastRepair = "its log was damaged"
-	}
 	if _, err = r.cfg.FS.Stat(r.cfg.path(damageMark)); err == nil {
 		err = store.ErrDamaged
 	} else {
@@ -78,10 +76,14 @@ func (r *Replica) openDisk() (err error) {
 			err = r.openStore()
 		}
 	}
-	if err != nil {
-		return errors.Join(formatError(err), r.log.Close())
+	return formatError(err)
+}
+
+func (r *Replica) openLog(early wal.EarlyReader) (err error) {
+	if r.log, err = r.cfg.openLog(r.space, early); err == nil && r.log.Damaged() {
+		r.lastRepair = cmp.Or(r.lastRepair, "its log was damaged")
 	}
-	return nil
+	return err
 }
 
 func (r *Replica) openStore() (err error) {

@@ -16,7 +16,7 @@ type prefetcher struct {
 // consider is called after each entry. A replay is short, and calls are waiting for it, so it goes first.
 func (p *prefetcher) consider() {
 	a := p.a
-	if p.active != nil || a.host == nil || a.machine.Index() < a.replayTo {
+	if p.active != nil || a.host == nil || a.replaying() {
 		return
 	}
 	space, misses := a.r.store.MostMissed()

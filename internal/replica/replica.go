@@ -23,7 +23,6 @@ import (
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
 	"meridian/internal/limits"
-	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/transfer"
 	"meridian/internal/wal"
@@ -38,7 +37,7 @@ type Replica struct {
 	log      *wal.Log
 	store    *store.Store
 	space    *diskspace.Space
-	control  world.Lane
+	control  *heldLane
 	chore    world.Lane // for the log's spare files, and other small jobs on the disk
 	applier  *applier
 	server   *transfer.Server
@@ -94,7 +93,8 @@ type state struct {
 	imageRequest uint64 // see control.Standing
 }
 
-// Open starts a replica from whatever its disk holds, which may be nothing.
+// Open starts a replica from whatever its disk holds, which may be nothing. A log that can't be opened is reported
+// to Config.Stopped, like any later failure.
 func Open(cfg Config, w world.World) (*Replica, error) {
 	if cfg.Replicas < 1 || cfg.Replicas > grid.MaxReplicas || int(cfg.Self.Index) >= cfg.Replicas {
 		return nil, fmt.Errorf("there is no replica %v in groups of %d", cfg.Self, cfg.Replicas)
@@ -103,11 +103,12 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		cfg.Event = func(string) {}
 	}
 	cfg.Limits = cfg.Limits.OrDefault()
-	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: w.NewLane("control", world.Brief), chore: w.NewLane("chore", world.Background)}
+	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
+	r.chore = w.NewLane("chore", world.Background)
 	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
 	r.gateways = map[uint16]gateway{}
 	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
-	if err := r.openDisk(); err != nil {
+	if err := r.openState(); err != nil {
 		return nil, err
 	}
 	r.applier = newApplier(r)
@@ -126,28 +127,14 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Store: r.store, Lane: w.NewLane("verify", world.Bulk), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
 	}
 	index, err := r.applier.open()
-	if err == nil {
-		r.node, err = consensus.New(consensus.Config{
-			Self: cfg.Self, Replicas: cfg.Replicas, OldDisks: cfg.OldDisks, Limits: &cfg.Limits.Consensus, Log: r.log, World: w,
-			Lane: r.control, Disk: w.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: cfg.Event,
-			Timeline: cfg.Timeline, LogFull: r.logFull,
-		})
-	}
 	if err != nil {
 		r.markDamage(err)
 		return nil, errors.Join(formatError(err), r.Close())
 	}
-	r.applier.replayTo = r.node.Commit()
-	r.state = state{fed: index, applied: index, checkpoint: index}
-	r.publishHealth()
-	r.control.Do(func() {
-		if index == 0 {
-			r.restore(machine.FirstIndex, "a catch-up was interrupted")
-		} else {
-			r.applier.lane.Do(func() { r.applier.start(0) })
-		}
-		r.tick()
-	})
+	r.health.Store(&control.Health{Role: "recovering", WaitingFor: "its log to open"})
+	if err := r.start(index); err != nil {
+		r.fail(err) // other lanes are using the store by now, so only the owner can close it
+	}
 	return r, nil
 }
 
@@ -155,6 +142,9 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 func (r *Replica) Close() error {
 	r.puller.Close()
 	r.server.Close()
+	if r.log == nil { // it could not be opened
+		return r.store.Close()
+	}
 	return errors.Join(r.store.Close(), r.log.Close())
 }
 

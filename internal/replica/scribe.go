@@ -117,6 +117,7 @@ func scribeOf(entry machine.Opened) (index uint16, ok bool) {
 // waitsForTranscript holds an entry back for a moment, if that is likely to save running it.
 func (a *applier) waitsForTranscript(entry machine.Opened) bool {
 	scribe, ok := scribeOf(entry)
+	ok = ok && !a.replaying() // the transcripts of a replay were sent before this replica started
 	next := a.machine.Index() + 1
 	if a.received.from(next); next <= a.heardThrough || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index {
 		a.waitingSince = 0

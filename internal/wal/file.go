@@ -46,11 +46,14 @@ func (d *disk) openAs(name string, direct bool) (file, error) {
 
 // read returns the bytes of a file from one offset up to another.
 func (d *disk) read(name string, from, to int64) ([]byte, error) {
+	_, scanned := d.scanned.Load(name)
+	return d.readAs(name, from, to, d.direct && !scanned)
+}
+
+func (d *disk) readAs(name string, from, to int64, direct bool) ([]byte, error) {
 	if from == to {
 		return nil, nil
 	}
-	_, scanned := d.scanned.Load(name)
-	direct := d.direct && !scanned
 	f, err := d.openAs(name, direct)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -74,6 +77,13 @@ func (d *disk) read(name string, from, to int64) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %s is cut short", ErrDamaged, d.path(name))
 	default:
 		return nil, err
+	}
+}
+
+// prefetchHeader has the system begin to read a file's first block into the page cache.
+func (d *disk) prefetchHeader(name string) {
+	if f, err := d.fs.Open(d.path(name)); err == nil { // an error is met again by the read that follows
+		_, _ = f.Prefetch(0, headerBytes), f.Close()
 	}
 }
 

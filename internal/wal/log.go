@@ -55,6 +55,8 @@ type Options struct {
 	Direct bool
 	// Space, if set, gives the log the disk's reserve when a write would fail without it.
 	Space *diskspace.Space
+	// Early, if it has a Take, is given committed entries during Open.
+	Early EarlyReader
 }
 
 // A Log is the consensus lane's view of the log, which is ahead of the disk by the unflushed batches.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sort"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,7 +42,7 @@ func Open(fsys vfs.FS, dir string, o Options) (*Log, error) {
 		d.lock, err = fsys.Lock(d.path("lock"))
 	}
 	if err == nil {
-		if err = l.load(o.Direct); err != nil {
+		if err = l.load(o); err != nil {
 			d.close()
 		}
 	}
@@ -51,7 +52,7 @@ func Open(fsys vfs.FS, dir string, o Options) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) load(direct bool) error {
+func (l *Log) load(o Options) error {
 	d := l.disk
 	names, err := d.listSegments()
 	if err != nil {
@@ -66,14 +67,14 @@ func (l *Log) load(direct bool) error {
 			return err
 		}
 	}
-	if direct && vfs.Root(d.fs) == vfs.Default {
+	if o.Direct && vfs.Root(d.fs) == vfs.Default {
 		d.direct = true
 		if _, err := d.readFile(labelName); unsupported(err) {
 			d.direct = false
 		}
 	}
 	if labelled {
-		if err := l.recover(names); err != nil {
+		if err := l.recover(names, o.Early); err != nil {
 			return err
 		}
 	}
@@ -156,7 +157,7 @@ type frame struct {
 }
 
 // scan finds every intact frame in a file, whether or not it is part of the chain.
-func (d *disk) scan(name string) ([]*frame, error) {
+func (d *disk) scan(name string, early *earlyFeed) ([]*frame, error) {
 	d.scanned.Store(name, true)
 	buf, err := d.readFile(name)
 	var frames []*frame
@@ -170,14 +171,19 @@ func (d *disk) scan(name string) ([]*frame, error) {
 		frames = append(frames, &frame{h, slots, name, offset, roundUp(size, d.alignment)})
 		offset += roundUp(size, frameAlignment)
 	}
+	early.add(frames, buf)
 	return frames, err
 }
 
 // scanLive scans the files that may hold part of the log. Most others are spares, and reading those would be most
-// of the time that a restart takes. A file is written from its start, so its first header says how old it is. The
-// files are read newest first, until the frame at which the chain starts has been found. One whose first header
-// is damaged is always read.
-func (d *disk) scanLive(names []string) (frames []*frame, err error) {
+// of the time that a restart takes. A file is written from its start, so its first header says how old it is. One whose
+// first header is damaged is always read. Then comes the newest, which says at which frame the chain starts, and then
+// the files from that frame on, oldest first for the sake of the early feed. If that frame is in none of them,
+// older files are read until it has been found.
+func (d *disk) scanLive(names []string, early *earlyFeed) (frames []*frame, err error) {
+	for _, name := range names {
+		d.prefetchHeader(name) // one after another, each would wait behind other processes' scans
+	}
 	begins := map[string]uint64{}
 	for _, name := range names {
 		if begins[name], err = d.firstFrameNumber(name); err != nil {
@@ -188,11 +194,11 @@ func (d *disk) scanLive(names []string) (frames []*frame, err error) {
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(begins[b], begins[a]) })
 	var newest header
 	fileOf := map[uint64]string{}
-	for _, name := range names {
+	for i, name := range names {
 		if start, found := fileOf[newest.Oldest]; found && begins[name] < min(begins[start], newest.Oldest) {
-			break
+			continue
 		}
-		found, err := d.scan(name)
+		found, err := d.scan(name, early)
 		if err != nil {
 			return nil, err
 		}
@@ -202,13 +208,18 @@ func (d *disk) scanLive(names []string) (frames []*frame, err error) {
 			}
 		}
 		frames = append(frames, found...)
+		if early.oldest == 0 && begins[name] != math.MaxUint64 {
+			early.oldest, early.next = newest.Oldest, newest.Oldest
+			older := names[i+1:]
+			slices.Reverse(older[:sort.Search(len(older), func(i int) bool { return begins[older[i]] < newest.Oldest })])
+		}
 	}
 	return frames, nil
 }
 
 // firstFrameNumber returns the highest number if the file doesn't start with an intact header.
 func (d *disk) firstFrameNumber(name string) (uint64, error) {
-	start, err := d.read(name, 0, headerBytes)
+	start, err := d.readAs(name, 0, headerBytes, false)
 	if h, ok := decodeHeader(start, d.secret); ok {
 		return h.Number, nil
 	}
@@ -220,8 +231,8 @@ func (d *disk) firstFrameNumber(name string) (uint64, error) {
 
 // recover rebuilds the view from the disk. It leaves no tail, so the next flush starts a new
 // segment and whatever a crash tore stays as it is.
-func (l *Log) recover(names []string) error {
-	frames, err := l.disk.scanLive(names)
+func (l *Log) recover(names []string, early EarlyReader) error {
+	frames, err := l.disk.scanLive(names, &earlyFeed{EarlyReader: early})
 	if err != nil || len(frames) == 0 {
 		return err
 	}
