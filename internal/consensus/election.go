@@ -15,6 +15,7 @@ import (
 type election struct {
 	at           time.Duration // when to campaign next
 	gaveWay      bool          // that has been put off for another candidate
+	early        bool          // campaignIfAllMet is about to bring it forward
 	ledAt        time.Duration // when a leader was last heard
 	leased       bool
 	tookOfficeAt time.Duration
@@ -45,13 +46,14 @@ func (n *Node) heardLeader() {
 // giveWay puts off our campaign, so as not to split a vote that we are about to give. It does so only once for each
 // campaign: a candidate that can't hear its votes never stops asking, and would keep all others from standing.
 func (n *Node) giveWay() {
+	n.vote.early = false
 	if at := n.World.Elapsed() + n.Limits.ElectionSpread.Get(); at > n.vote.at && !n.vote.gaveWay {
 		n.vote.at, n.vote.gaveWay = at, true
 	}
 }
 
 func (n *Node) postpone() {
-	n.vote.gaveWay = false
+	n.vote.gaveWay, n.vote.early = false, false
 	n.vote.at = n.World.Elapsed() + n.Limits.ElectionTimeout.Get() + time.Duration(n.World.Random()%uint64(n.Limits.ElectionSpread.Use()))
 }
 
@@ -67,6 +69,30 @@ func (n *Node) Lost(index int) {
 	wait := time.Duration((int(n.Self.Index)-index+n.Replicas)%n.Replicas) * n.Limits.RankGap.Use()
 	n.vote.leased, n.vote.at = false, n.World.Elapsed()+wait
 	n.campaignAfter(wait)
+}
+
+// campaignIfAllMet is called when we first hear from a peer. After a whole group has restarted, an election needs every
+// replica, so all campaigns fail until the last one is up. When it is, we campaign in order of rank, unless someone
+// else asks first. In that case we wait a whole timeout: the votes may take long to flush on a disk that is busy with
+// the restart, and a second candidate would undo them.
+func (n *Node) campaignIfAllMet() {
+	for _, p := range n.others {
+		if p.life == 0 || !p.recovering {
+			return
+		}
+	}
+	if n.role == raft.StateCandidate || n.lead != raft.None {
+		return
+	}
+	n.postpone()
+	n.vote.early = true
+	n.Lane.After(time.Duration(n.Self.Index)*n.Limits.RankGap.Use(), func() {
+		if n.vote.early {
+			n.vote.at = n.World.Elapsed()
+			n.maybeCampaign()
+			n.Changed()
+		}
+	})
 }
 
 func (n *Node) campaignAfter(wait time.Duration) {

@@ -156,7 +156,11 @@ func (n *Node) meet(index int, s standing) {
 	if !reborn && (s.recovering || !p.recovering) {
 		return
 	}
+	first := p.life == 0
 	p.standing = s
+	if first {
+		n.campaignIfAllMet()
+	}
 	if reborn && s.recovering {
 		p.bornAt = p.heardAt
 	}

@@ -68,3 +68,42 @@ func TestALeaderThatIsStillReplayingGivesWayToAFollowerThatHasFinished(t *testin
 		slow.hardware.Drag[world.Compute] = 0
 	})
 }
+
+func TestAReplayBeginsWhileTheLogIsBeingRead(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.CheckpointAge, t.SegmentBytes = time.Hour, 4<<10
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		keeper := s.deployOn(0)[0]
+		for range 100 {
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		}
+		s.cutPower(s.groups[0].members)()
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		s.expectEvent("replayed while reading the log")
+	})
+}
+
+// The last replica has the oldest log, so its own campaign fails.
+func TestARestartedGroupElectsALeaderAsSoonAsItsLastReplicaIsUp(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		for round := range 6 {
+			late := g.members[2]
+			late.kill()
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+			for _, m := range g.members[:2] {
+				m.kill()
+				m.start()
+			}
+			s.pass(time.Second + time.Duration(round)*70*time.Millisecond)
+			late.start()
+			s.pass(100 * time.Millisecond)
+			s.expect(g.members[0].replica.Health().WaitingFor != "an election", "round %d: nobody leads yet", round)
+			s.await(patience, s.unreadyReplicas)
+		}
+	})
+}
