@@ -83,12 +83,68 @@ with the rows above it in place.
 | No checkpoint is begun during a replay, and small calls ride with the next entry | 3.08 s | 2 | The leader's timeline |
 | The modules of services that the replay may bring are loaded at the start too (`0576c0d`) | 3.76 s | 2 | The same: 0.2 s for each, in the middle of the replay |
 
-Runs differ by about as much as most of these rows do, so only the sum is sure. One loaded group serves after 1.5 to 2.4 s. **The 3 s are still missed** when two restart on one machine and one disk.
-There a leader spends about 0.64 s on opening, while 14 logs of 49 MiB are read, 0.2 s on each module, 1 s on the replay, and 0.3 to 0.4 s on the queue that has built up.
+Runs differ by about as much as most of these rows do, so only the sum is sure. One loaded group serves after 1.5 to 2.4 s. The 3 s were still missed when two restarted on one machine and one disk.
+There a leader spent about 0.64 s on opening, while 14 logs of 49 MiB are read, 0.2 s on each module, 1 s on the replay, and 0.3 to 0.4 s on the queue that has built up.
+
+## Overlapping the steps of a start
+
+Every cure above made one step shorter. A build that logged each step in all 14 processes, with a CPU profile of each, showed what they had missed: **the steps need different resources, and ran one after another.**
+These runs had the machine's disk and most of its cores to themselves; light work went on on three cores.
+
+| step | when | limited by |
+|---|---|---|
+| reading 14 logs of 38 to 54 MiB | until 0.9 s | the disk, at about 0.9 GB a second. The cores were idle |
+| loading four modules | until 1.3 to 1.7 s | cores: 43% of the CPU time of the first 1.75 s. Over half of that was rewriting |
+| replaying | until 1.8 to 2.7 s | one core, since one service had most of the calls |
+| waiting for the fourth replica, without which nothing commits | up to 0.4 s more | |
+| the probe's call, behind 16 MiB in the leader's queue | about 0.5 s more, in two later traces | the disk |
+
+Each row below is one run of `restart-two`, with the rows above it in place. The rounds differ in how much there is to replay, from 34 to 85 MiB.
+
+| change | restarts | slowest | median |
+|---|---|---|---|
+| before (`59004d5`), two runs | 8 | 3.57 s | 2.8 s |
+| 1, and modules are loaded while the log is read, in pieces of 256 KiB | 6 | 2.91 s | 2.8 s |
+| 2, with whole files read again; a first form of 3 | 6 | 2.37 s | 1.9 s |
+| 3, 4 and 5 | 8 | 2.02 s | 1.3 s |
+
+The first two rows had the CPU profiler on. With everything, and no checkpoints for old moves (see 2), the check that had failed was run twice, as `--rounds 2 --faults restart-loaded,restart-two`.
+Its twelve restarted groups served after **0.54 to 1.38 s**.
+
+**1. A module was rewritten at every load.** The folder of its machine code was named by the hash of the rewritten module, so finding the folder took the whole rewrite. Now the folder is named by the
+original's hash and holds the rewritten form too. `BenchmarkLoad/from_disk` went from 283 to 129 ms, on shared cores. About 45 ms of the rest is wazero's validation, which can't be turned off.
+A new instance takes under 20 ms, so a saved image of its memory would have gained little.
+
+A stale rewritten module would use other amounts of fuel, and its replica would diverge. So the name must change with the rewriter:
+
+- *A version number.* Someone would forget to raise it.
+- *The executable's build ID or hash.* The first can be empty, and the second needs the whole file read. Either would have every upgrade compile every module again.
+- **The hash of the sandbox's source**, which is embedded. Chosen. An upgrade compiles again only if it has changed that package.
+
+**2. The replay runs while the log is read** (`replica/start.go`, `wal/early.go`). The files are read oldest first, and an entry goes to the machine lane once a frame that follows it in an unbroken chain says that it is
+committed. That is safe, because a crash could have left just that prefix, and it would have been replayed. When the log is open, only the last 1 to 6 MiB have yet to be handed over. Options:
+
+- *Reading only the log after the checkpoint.* That was the first guess, but under this load nearly all of the log is after the checkpoint: 50 of 54 MiB is typical.
+- *Reading only headers, and checking entries when they are used.* A replica would vote before it knew that its log was damaged. Recovery relies on its knowing.
+- *Reading faster.* 14 threads read 728 MiB in 0.75 to 0.92 s, whether through the page cache or past it, and in pieces of 128 KiB or of 4 MiB.
+- *Small reads without read-ahead*, so that other processes' requests don't queue behind them. Alone that was as fast. In the grid the logs were open after 1.1 to 1.6 s, and not 0.9, though some were also larger.
+  The likely cause is that each read waits for a processor while modules are loaded. It was taken out again.
+
+A replay also stopped for things that can't matter to it. It waited 80 ms for a transcript, and dropped modules that it had loaded for a deployment and loaded them again. It cut checkpoints for moves that were long over,
+and waited for one on the busy disk for 0.44 s.
+
+**3. The election is held when the last replica is up.** It needs all seven, so earlier campaigns fail, and the next was up to 450 ms away. The first form only moved each replica's timer forward. Then the votes took over 150 ms, probably in
+flushes to the busy disk, all the others stopped giving way at one moment, and the votes were split: that election took 0.55 s. Now the early campaign is a single attempt, and whoever is asked first waits a whole timeout.
+
+**4. The files' first headers are requested together.** Read one after another, each waited behind the other processes' scans, and a process that had started 20 ms late began its replay up to 0.7 s late.
+
+**5. A gateway resends the smallest backlogs first.** The leader lets small calls pass, but only in frames of their own. In a resend they shared frames with large calls, in the order in which their services had become active.
 
 ## What is left
 
 - A service that is larger than the cache still drains its backlog at the speed of random reads.
 - The 20 µs assumes that the files are in the page cache. After a real power cut they aren't, and a replay takes longer.
-- Modules are loaded three at a time. A group with many different modules takes 0.2 s for each three.
-- A log that is kept long for a lagging replica, up to 256 MiB, is scanned whole at a start. That has not been timed.
+- Modules are loaded three at a time, and eight at most before a call needs them. A group with many different modules takes about 0.1 s for each of the others.
+- A log that is kept long for a lagging replica, up to 256 MiB, is read whole at a start, and its old part first. That has not been timed. By the rate above, seven of them on one disk take 2 s. Dropping
+  the old part unread would be safe, but then any restart would cost the lagging replica a copy of the whole state.
+- After an upgrade that changes the sandbox, the first start on each machine compiles each module again, at about 2 s each.
