@@ -112,7 +112,7 @@ func (s *simulation) expireRecords() {
 	if s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
-	s.After(3*time.Second, s.expireRecords)
+	s.After(wait, s.expireRecords)
 }
 
 // excusable reports whether the run has given the platform this reason to reject a call.
