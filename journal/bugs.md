@@ -70,3 +70,4 @@ because what a seed does changes with the code.
 | 2 seeds in 37,546, with drawn limits | A follower that was catching up was sent its entries in batches. With room for one append in flight it got one entry every 20 ms, fell behind the leader's log, and began again for as long as the load lasted. | Committed entries are never held back. | `TestAFollowerThatIsBehindIsNotSentItsEntriesInBatches` |
 | 1 seed in 37,546, with machines lost | A replica that could send but not hear kept asking for votes, so its leader took it to be live. Each move to its group waited twice for it, 10 s each time. | A replica that has campaigned is not live until it answers. | `TestAMoveDoesNotWaitForADeafReplica` |
 | 1 seed in 37,546 | A pause of the whole grid counted toward the 2 minutes that a source gives a move, which was then aborted. | As at the registry, only time in which the group runs is counted. | `TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove` |
+| 1 seed in 38,010, with drawn limits | A source sent empty batches faster than its stream carried them, so the seal waited 20 s behind them, and each move was aborted. | It sends none while it has anything unacknowledged. | `TestEmptyBatchesDoNotPileUpAheadOfTheSeal` |

@@ -240,9 +240,9 @@ func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int
 		d.service.delist()
 		h.report(d)
 		h.env.Streams.Hurry(d.destination)
-	case len(batch.Pairs) == 0 && sent == 0 && h.env.Now < d.reportAt:
-		// An empty batch is sent now and then. It tells a replica whose copy is newer than the last write that it
-		// has nothing to wait for.
+	case len(batch.Pairs) == 0 && sent == 0 && (h.env.Now < d.reportAt || d.unacked > 0):
+		// An empty batch is sent now and then, but never faster than the stream carries them. It tells a replica
+		// whose copy is newer than the last write that it has nothing to wait for.
 		return 0
 	}
 	h.sendBatch(d, encodeChanges(batch))
