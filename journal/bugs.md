@@ -71,3 +71,4 @@ because what a seed does changes with the code.
 | 1 seed in 37,546, with machines lost | A replica that could send but not hear kept asking for votes, so its leader took it to be live. Each move to its group waited twice for it, 10 s each time. | A replica that has campaigned is not live until it answers. | `TestAMoveDoesNotWaitForADeafReplica` |
 | 1 seed in 37,546 | A pause of the whole grid counted toward the 2 minutes that a source gives a move, which was then aborted. | As at the registry, only time in which the group runs is counted. | `TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove` |
 | 1 seed in 38,010, with drawn limits | A source sent empty batches faster than its stream carried them, so the seal waited 20 s behind them, and each move was aborted. | It sends none while it has anything unacknowledged. | `TestEmptyBatchesDoNotPileUpAheadOfTheSeal` |
+| 2 seeds in 38,010 | In a group of three, the only replica with a state lacked a move's copy. It gave its state to nobody until the move had ended, which took a commit, which took a second state. The group waited for ever. | If too few have a state to commit, it gives its own, unless the move has been sealed. | `TestTheOnlyStateIsCopiedThoughItLacksACopy` |

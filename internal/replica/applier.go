@@ -294,7 +294,7 @@ func (a *applier) takeChores() *host.Chores {
 func (a *applier) stock() {
 	a.r.server.Stock(transfer.Shelf{
 		Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Lacking: a.machine == nil || a.chores.Hollow,
-		Sharing: a.imageDue || a.sharing, Leading: a.leader != nil,
+		Abortable: a.machine != nil && !a.chores.Unprepared, Sharing: a.imageDue || a.sharing, Leading: a.leader != nil,
 	})
 }
 

@@ -326,7 +326,7 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	fresh := max(atLeast, r.node.Commit())
 	r.state = state{generation: r.state.generation + 1, restoring: true}
 	r.space.Hold(r.space.Usage().Low())
-	r.server.Confirm(0)
+	r.server.Confirm(0, false)
 	r.node.Distrust()
 	generation := r.state.generation
 	r.applier.lane.Do(func() { r.applier.restore(generation, atLeast, fresh) })

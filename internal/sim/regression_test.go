@@ -435,3 +435,56 @@ func TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove(t *testing.T) {
 		s.expectDone(id)
 	})
 }
+
+// Nothing can be committed until a second replica has a state, and it takes a commit to end the move.
+func TestTheOnlyStateIsCopiedThoughItLacksACopy(t *testing.T) {
+	shape := calm(2, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		mover, resident := services[0], services[1]
+		s.fill(mover, 100<<10)
+		s.awaitCalls()
+		hollow := s.follower(g)
+		laggard, wiped := except(g.members, hollow, g.leader())[0], g.leader()
+		mendCopy := s.sever(func(from, to grid.NodeID) bool { return from == hollow.id && to.Group == 0 })
+		s.when(phaseExpect, func(*sighting) { s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
+		id := s.startMove(mover, 1)
+		s.expectEvent("hollow: no copy")
+		mendCopy()
+
+		s.cutOff(laggard)
+		for range 100 {
+			s.outcomeOf(s.ask(resident, witness.Task{Keys: 100, Writes: 5, ValueBytes: 100}))
+		}
+		s.pass(time.Second)
+		s.wipe(wiped)()
+		s.MendAll()
+		s.expectServed(resident, witness.Task{}, 15*time.Second)
+		s.expect(s.reached["event: catch-up begun"] > 1, "the laggard kept its state")
+		s.endOf(id)
+	})
+}
+
+// The stream carries a slice every 30 ms, and the source would send one every 5.
+func TestEmptyBatchesDoNotPileUpAheadOfTheSeal(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Move.ReportInterval.Set(5 * time.Millisecond)
+		l.Replica.AckDelay.Set(30 * time.Millisecond)
+		l.Replica.FrameBytes.Set(1)
+		l.Replica.FlightBytes.Set(1)
+	}
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.PageBytes = 128 // so that the verification takes seconds
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.ask(mover, witness.Task{Keys: 1 << 30, Writes: 2000, ValueBytes: 50})
+		s.awaitCalls()
+		freeze := s.move(mover, 1).Receipt.Freeze.AsDuration()
+		s.expect(freeze < 500*time.Millisecond, "the freeze lasted %v", freeze)
+	})
+}

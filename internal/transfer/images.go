@@ -109,6 +109,10 @@ func (s *Server) Pin(atLeast uint64) (pin uint64, ok bool) {
 
 func (s *Server) pin(atLeast uint64) (*image, verdict) {
 	shelf := s.stocked()
+	// A replica that lacks a copy is sound again when that move is aborted. But the abort has to be committed.
+	if shelf.Abortable && s.needed.Load() {
+		shelf.Sound, shelf.Lacking = true, false
+	}
 	if shelf.Checkpoint < atLeast || !shelf.Sound {
 		if shelf.Lacking {
 			return nil, busy
