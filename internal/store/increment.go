@@ -1,10 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"container/heap"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
 // ErrForgotten reports that the store no longer has, or never had, the changes that were asked for.
@@ -226,124 +222,18 @@ func (s *Store) ReadChanges(sp SpaceID, since uint64, from []byte, maxBytes int)
 	if !complete {
 		return Page{}, ErrForgotten
 	}
+	var runs []run
+	for _, i := range slices.Backward(found) {
+		if i.bytes > 0 {
+			runs = append(runs, run{s.pathOf(i), spaceRange(sp)})
+		}
+	}
 	page := Page{Index: last}
-	// An increment can be had from any other replica, so one that can't be read is no reason to fail the store.
-	if err := s.mergeIncrements(found, appendDataKey(nil, sp, from), &page, maxBytes); err != nil {
+	err := s.merge(s.fs, runs, dataRange(sp, from), func(key, value []byte, present bool) bool {
+		return page.add(key[dataPrefixBytes:], value, present, maxBytes)
+	})
+	if err != nil { // an increment can be had from any other replica, so this is no reason to fail the store
 		return Page{}, fmt.Errorf("%w: %w", ErrForgotten, err)
 	}
 	return page, nil
-}
-
-// mergeIncrements fills a page with the newest change of each key, from a key on.
-func (s *Store) mergeIncrements(list []increment, from []byte, page *Page, maxBytes int) error {
-	var open cursors
-	for _, i := range list {
-		if i.bytes == 0 {
-			continue
-		}
-		c, err := s.openIncrement(i)
-		if err != nil {
-			return err
-		}
-		defer c.close()
-		if err := c.seek(from); err != nil {
-			return err
-		}
-		if c.key != nil {
-			open = append(open, c)
-		}
-	}
-	heap.Init(&open)
-	for taken := []byte(nil); len(open) > 0; {
-		c := open[0]
-		if !bytes.Equal(c.key, taken) {
-			if !page.add(c.key[dataPrefixBytes:], c.value, c.present, maxBytes) {
-				break
-			}
-			taken = append(taken[:0], c.key...)
-		}
-		if err := c.next(); err != nil {
-			return err
-		}
-		if c.key == nil {
-			heap.Pop(&open)
-		} else {
-			heap.Fix(&open, 0)
-		}
-	}
-	return nil
-}
-
-// A cursor is a position in an increment. Its key is nil at the end.
-type cursor struct {
-	to         uint64
-	reader     *sstable.Reader
-	iter       sstable.Iterator
-	key, value []byte
-	present    bool
-}
-
-// openIncrement reads past Pebble's block cache.
-func (s *Store) openIncrement(i increment) (*cursor, error) {
-	f, err := s.fs.Open(s.pathOf(i))
-	if err != nil {
-		return nil, err
-	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	c := &cursor{to: i.to}
-	if c.reader, err = sstable.NewReader(context.Background(), readable, s.readOptions); err != nil {
-		return nil, errors.Join(err, readable.Close())
-	}
-	if c.iter, err = c.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles); err != nil {
-		return nil, errors.Join(err, c.reader.Close())
-	}
-	return c, nil
-}
-
-func (c *cursor) seek(key []byte) error {
-	if kv := c.iter.SeekGE(key, 0); kv != nil {
-		return c.take(kv.K, kv.Value)
-	}
-	return c.end()
-}
-
-func (c *cursor) next() error {
-	if kv := c.iter.Next(); kv != nil {
-		return c.take(kv.K, kv.Value)
-	}
-	return c.end()
-}
-
-func (c *cursor) take(key sstable.InternalKey, value func([]byte) ([]byte, bool, error)) (err error) {
-	c.key, c.present = key.UserKey, key.Kind() != pebble.InternalKeyKindDelete
-	c.value, _, err = value(nil)
-	return err
-}
-
-func (c *cursor) end() error {
-	c.key = nil
-	return c.iter.Error()
-}
-
-// close has no errors to report: the file was only read.
-func (c *cursor) close() { _, _ = c.iter.Close(), c.reader.Close() }
-
-// cursors is a heap whose top has the lowest key, and of those the newest change.
-type cursors []*cursor
-
-func (h cursors) Len() int      { return len(h) }
-func (h cursors) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *cursors) Push(c any)   { *h = append(*h, c.(*cursor)) }
-
-func (h cursors) Less(i, j int) bool {
-	return cmp.Or(bytes.Compare(h[i].key, h[j].key), cmp.Compare(h[j].to, h[i].to)) < 0
-}
-
-func (h *cursors) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

@@ -2,7 +2,10 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,7 +14,7 @@ import (
 // ReadPage returns a space's pairs from a key on, as of the last checkpoint or intake: about
 // maxBytes of them, and at least one.
 func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
-	snapshot, err := s.Pin()
+	snapshot, err := s.pin(dataRange(sp, from))
 	if err != nil {
 		return Page{}, err
 	}
@@ -25,13 +28,17 @@ type Snapshot struct {
 	store      *Store
 	index      uint64
 	stateBytes uint64
+	runs       []run // the tables that iter pins, newest first
 
 	mu   sync.Mutex
 	iter *pebble.Iterator // nil once closed
 }
 
 // Pin takes a snapshot. Closing or restoring the store closes it.
-func (s *Store) Pin() (*Snapshot, error) {
+func (s *Store) Pin() (*Snapshot, error) { return s.pin(wholeRange) }
+
+// pin takes a snapshot whose spaces will be read only within a range.
+func (s *Store) pin(keys pebble.KeyRange) (*Snapshot, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -39,11 +46,11 @@ func (s *Store) Pin() (*Snapshot, error) {
 	if _, restoring := s.Restoring(); restoring {
 		return nil, ErrRestoring
 	}
-	it, err := s.view()
+	it, runs, err := s.viewWithRuns(keys)
 	if err != nil {
 		return nil, err
 	}
-	p := &Snapshot{store: s, iter: it}
+	p := &Snapshot{store: s, iter: it, runs: runs}
 	if it.SeekPrefixGE(savedKey) {
 		p.index, p.stateBytes, err = decodeSaved(it.Value())
 	} else {
@@ -57,6 +64,43 @@ func (s *Store) Pin() (*Snapshot, error) {
 	defer s.mu.Unlock()
 	s.snapshots[p] = struct{}{}
 	return p, nil
+}
+
+// viewWithRuns returns a view, and those of its tables that overlap a range. Pebble can't give both in one step. But
+// a table never comes back, so if the same are listed before and after the view is taken, they are the view's.
+func (s *Store) viewWithRuns(keys pebble.KeyRange) (*pebble.Iterator, []run, error) {
+	for {
+		before, err := s.listRuns(keys)
+		if err != nil {
+			return nil, nil, err
+		}
+		it, err := s.view()
+		if err != nil {
+			return nil, nil, err
+		}
+		after, err := s.listRuns(keys)
+		if err == nil && slices.EqualFunc(before, after, run.equal) {
+			return it, after, nil
+		}
+		if err := s.fail(errors.Join(err, it.Close())); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// listRuns returns the tables that overlap a range, newest first.
+func (s *Store) listRuns(keys pebble.KeyRange) (runs []run, err error) {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
+	for _, level := range levels {
+		for _, t := range slices.Backward(level) { // only level 0 has tables that overlap, and it lists the oldest first
+			end := t.Largest.UserKey
+			if !t.Largest.IsExclusiveSentinel() {
+				end = append(slices.Clip(end), 0)
+			}
+			runs = append(runs, run{s.fs.PathJoin(s.dir, t.BackingSSTNum.String()+".sst"), pebble.KeyRange{Start: t.Smallest.UserKey, End: end}})
+		}
+	}
+	return runs, s.fail(err)
 }
 
 func decodeSaved(head []byte) (index, stateBytes uint64, err error) {
@@ -95,7 +139,14 @@ func (p *Snapshot) ReadPage(from []byte, maxBytes int) (Page, error) {
 		}
 		r.Start = from
 	}
-	return p.readPage(r, 0, maxBytes)
+	page := Page{Index: p.index}
+	err := p.read(func(it *pebble.Iterator) {
+		it.SetBounds(r.Start, r.End)
+		for ok := it.First(); ok && page.add(it.Key(), it.Value(), true, maxBytes); {
+			ok = it.Next()
+		}
+	})
+	return page, err
 }
 
 // ResumeKey returns the key from which a restore that has reached a cursor can go on with another replica's
@@ -113,37 +164,40 @@ func ResumeKey(cursor []byte, identical func(SpaceID) bool) []byte {
 
 // ReadSpace is [Store.ReadPage] as of the snapshot.
 func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (Page, error) {
-	return p.readPage(dataRange(sp, from), dataPrefixBytes, maxBytes)
+	page := Page{Index: p.index}
+	err := p.scan(sp, from, func(key, value []byte) bool { return page.add(key, value, true, maxBytes) })
+	return page, err
 }
 
-// readPage strips the first skip bytes from each key.
-func (p *Snapshot) readPage(r pebble.KeyRange, skip, maxBytes int) (Page, error) {
-	page := Page{Index: p.index}
-	err := p.read(func(it *pebble.Iterator) {
-		it.SetBounds(r.Start, r.End)
-		for ok := it.First(); ok && page.add(it.Key()[skip:], it.Value(), true, maxBytes); {
-			ok = it.Next()
+// scan visits a space's pairs from a key on, past the block cache, until visit returns false.
+func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) bool) error {
+	s, keys := p.store, dataRange(sp, from)
+	return p.read(func(it *pebble.Iterator) {
+		// The only ranges that are ever deleted are whole spaces. So if Pebble finds one pair, none covers this space.
+		if it.SetBounds(keys.Start, keys.End); !it.First() {
+			return
+		}
+		err := s.merge(fuse{s.pebbleFS, s}, p.runs, keys, func(key, value []byte, present bool) bool {
+			return !present || visit(key[dataPrefixBytes:], value)
+		})
+		if err != nil { // the fuse has seen any I/O error first
+			s.fail(fmt.Errorf("%w: %w", ErrDamaged, err))
 		}
 	})
-	return page, err
 }
 
 // Sum adds up about maxBytes of a space's pairs, from a key on, except those whose keys are in a set. Next is
 // where to go on, or nil at the end.
 func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]Sum) (sum Sum, next []byte, err error) {
-	err = p.read(func(it *pebble.Iterator) {
-		r := dataRange(sp, from)
-		it.SetBounds(r.Start, r.End)
-		for ok := it.First(); ok; ok = it.Next() {
-			key := it.Key()[dataPrefixBytes:]
-			if sum.Keys > 0 && sum.Bytes >= int64(maxBytes) {
-				next = bytes.Clone(key)
-				return
-			}
-			if _, left := except[string(key)]; !left {
-				sum = sum.Plus(SumOf(key, it.Value()))
-			}
+	err = p.scan(sp, from, func(key, value []byte) bool {
+		if sum.Keys > 0 && sum.Bytes >= int64(maxBytes) {
+			next = bytes.Clone(key)
+			return false
 		}
+		if _, left := except[string(key)]; !left {
+			sum = sum.Plus(SumOf(key, value))
+		}
+		return true
 	})
 	return sum, next, err
 }
@@ -166,7 +220,7 @@ func (p *Snapshot) read(use func(*pebble.Iterator)) error {
 		return ErrClosed
 	}
 	use(p.iter)
-	return p.store.fail(p.iter.Error())
+	return cmp.Or(p.store.fail(p.iter.Error()), p.store.Err())
 }
 
 // Close releases the snapshot's files. It may be called more than once.

@@ -1,0 +1,211 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A long scan through one of Pebble's iterators puts every block in the block cache, and so evicts the filters and
+// indices that a call needs when it misses the write-back cache. Each such miss then reads them again, for every
+// level. Pebble has no way to turn that off, so bulk reads open the tables themselves, and merge them here.
+
+// A run is the part of a table's file that counts. Pebble may have cut the rest off.
+type run struct {
+	path string
+	keys pebble.KeyRange
+}
+
+func (r run) equal(o run) bool {
+	return r.path == o.path && bytes.Equal(r.keys.Start, o.keys.Start) && bytes.Equal(r.keys.End, o.keys.End)
+}
+
+// merge visits the newest change of each key in a range, in order, until visit returns false. The runs are given
+// newest first, and must have no deletion of a range that covers any of those keys.
+func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(key, value []byte, present bool) bool) error {
+	var cursors cursorHeap
+	for age, r := range runs {
+		start, end := maxKey(r.keys.Start, keys.Start), minKey(r.keys.End, keys.End)
+		if bytes.Compare(start, end) < 0 {
+			cursors = append(cursors, &cursor{path: r.path, age: age, key: start, end: end})
+		}
+	}
+	defer func() {
+		for _, c := range cursors {
+			c.close()
+		}
+	}()
+	heap.Init(&cursors)
+	for visited := []byte(nil); len(cursors) > 0; {
+		var err error
+		switch c := cursors[0]; {
+		case c.iter == nil:
+			err = c.open(fsys, s.readOptions)
+		case bytes.Equal(c.key, visited):
+			err = c.next()
+		case visit(c.key, c.value, c.present):
+			visited = append(visited[:0], c.key...)
+			err = c.next()
+		default:
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if cursors[0].key == nil {
+			heap.Pop(&cursors).(*cursor).close()
+		} else {
+			heap.Fix(&cursors, 0)
+		}
+	}
+	return nil
+}
+
+func maxKey(a, b []byte) []byte {
+	if bytes.Compare(a, b) > 0 {
+		return a
+	}
+	return b
+}
+
+func minKey(a, b []byte) []byte {
+	if bytes.Compare(a, b) < 0 {
+		return a
+	}
+	return b
+}
+
+// A cursor is a position in a run. Its file is opened only when the merge reaches it: until then its key is the
+// lowest that it may have. At the end its key is nil.
+type cursor struct {
+	path       string
+	age        int
+	end        []byte
+	key, value []byte
+	present    bool
+
+	reader  *sstable.Reader
+	iter    sstable.Iterator
+	buffers block.BufferPool
+}
+
+func (c *cursor) open(fsys vfs.FS, o sstable.ReaderOptions) error {
+	f, err := fsys.Open(c.path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(&readAhead{File: f})
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	if c.reader, err = sstable.NewReader(context.Background(), readable, o); err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	c.buffers.Init(4) // two levels of index, a block of data, and the next
+	c.iter, err = c.reader.NewPointIter(context.Background(), sstable.IterOptions{
+		Upper:                c.end,
+		FilterBlockSizeLimit: sstable.NeverUseFilterBlock,
+		Env:                  sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &c.buffers}},
+		ReaderProvider:       sstable.MakeTrivialReaderProvider(c.reader),
+		BlobContext:          sstable.AssertNoBlobHandles,
+	})
+	if err != nil {
+		return err
+	}
+	if kv := c.iter.SeekGE(c.key, 0); kv != nil {
+		return c.take(kv.K, kv.Value)
+	}
+	return c.finish()
+}
+
+func (c *cursor) next() error {
+	if kv := c.iter.Next(); kv != nil {
+		return c.take(kv.K, kv.Value)
+	}
+	return c.finish()
+}
+
+func (c *cursor) take(key sstable.InternalKey, value func([]byte) ([]byte, bool, error)) (err error) {
+	c.key, c.present = key.UserKey, key.Kind() == pebble.InternalKeyKindSet || key.Kind() == pebble.InternalKeyKindSetWithDelete
+	c.value, _, err = value(nil)
+	return err
+}
+
+func (c *cursor) finish() error {
+	c.key = nil
+	return c.iter.Error()
+}
+
+// close has no errors to report: the file was only read.
+func (c *cursor) close() {
+	if c.iter != nil {
+		_ = c.iter.Close()
+	}
+	if c.reader != nil {
+		_ = c.reader.Close()
+		c.buffers.Release()
+	}
+}
+
+// A cursorHeap has the lowest key at its top, and of those the newest change.
+type cursorHeap []*cursor
+
+func (h cursorHeap) Len() int      { return len(h) }
+func (h cursorHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *cursorHeap) Push(c any)   { *h = append(*h, c.(*cursor)) }
+
+func (h cursorHeap) Less(i, j int) bool {
+	return cmp.Or(bytes.Compare(h[i].key, h[j].key), h[i].age-h[j].age) < 0
+}
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+const readAheadBytes = 64 << 10
+
+var readAheadBuffers = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
+
+// A readAhead file makes one system call for many blocks, once they are read in order.
+type readAhead struct {
+	vfs.File
+	buffer     *[readAheadBytes]byte
+	start, end int64 // of what the buffer holds
+	next       int64 // the end of the last read
+}
+
+func (f *readAhead) ReadAt(p []byte, offset int64) (int, error) {
+	inOrder, end := offset == f.next, offset+int64(len(p))
+	if f.next = end; offset < f.start || end > f.end {
+		if !inOrder || len(p) > readAheadBytes/4 {
+			return f.File.ReadAt(p, offset)
+		}
+		if f.buffer == nil {
+			f.buffer = readAheadBuffers.Get().(*[readAheadBytes]byte)
+		}
+		n, err := f.File.ReadAt(f.buffer[:], offset)
+		if f.start, f.end = offset, offset+int64(n); n < len(p) {
+			return 0, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return copy(p, f.buffer[offset-f.start:]), nil
+}
+
+func (f *readAhead) Close() error {
+	if f.buffer != nil {
+		readAheadBuffers.Put(f.buffer)
+		f.buffer, f.start, f.end = nil, 0, 0
+	}
+	return f.File.Close()
+}
