@@ -59,8 +59,9 @@ type Registry struct {
 	SmallMoveBytes DiskBytes `default:"16MiB" draw:"1B.."`
 	// SmallMoves is how many small moves run at once.
 	SmallMoves Count `default:"64" draw:"1.."`
-	// SmallMovesBytes is their size together.
-	SmallMovesBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// SmallMovesBytes is their size together. A small service's writes are mirrored for as long as it is copied, so
+	// more would only make each wait for the others at its source's cost.
+	SmallMovesBytes DiskBytes `default:"24MiB" draw:"1B.."`
 	// MediumMoveBytes is the size up to which any other move is of medium size.
 	MediumMoveBytes DiskBytes `default:"256MiB" draw:"1B.."`
 	// MediumMoves is how many of those run at once.

@@ -23,7 +23,7 @@ func (h *harness) runWaves(o *request.Order) (waves int) {
 		var begins []told
 		for _, m := range h.told {
 			if b := m.GetBegin(); b != nil {
-				begins, begin = append(begins, m), h.slice(begin, m.to, begun(b.Move, 2<<20))
+				begins, begin = append(begins, m), h.slice(begin, m.to, begun(b.Move, 256<<10))
 			}
 		}
 		if h.told = nil; begins == nil {
@@ -39,13 +39,13 @@ func (h *harness) runWaves(o *request.Order) (waves int) {
 	}
 }
 
-// shape returns an order of n moves of 2 MiB, in a grid that found has filled.
+// shape returns an order of n moves of 256 KiB, in a grid that found has filled.
 func shape(n uint32, move func(i uint32) (service, to uint32)) *request.Order {
 	o := &request.Order{Request: new(apiv1.OrderRequest)}
 	for i := range n {
 		service, to := move(i)
 		o.Request.Moves = append(o.Request.Moves, &apiv1.Placement{Address: address(service), Group: to})
-		o.Sizes = append(o.Sizes, &request.Size{Service: service, Bytes: 2 << 20})
+		o.Sizes = append(o.Sizes, &request.Size{Service: service, Bytes: 256 << 10})
 	}
 	return o
 }
