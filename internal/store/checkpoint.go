@@ -82,6 +82,7 @@ func (c *Checkpoint) Write() error {
 	} else if err != nil {
 		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
 	}
+	s.compactions.postpone(s.mayPostponeCompactions(c.tracked))
 	s.compactions.retry(len(c.drops) > 0)
 	c.written = true
 	return nil

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -44,4 +47,25 @@ func TestOpenDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 	<-after.stalled // the compaction begins without being prompted
 	close(after.proceed)
 	must(t, s.Close())
+}
+
+func TestCompactionsArePostponedForALeavingServiceButNotForEver(t *testing.T) {
+	s := openSmall(t, vfs.NewMem())
+	s.Track([]Tracked{{1, math.MaxInt64}})
+	checkpoints := uint64(0)
+	for postponed := true; postponed; postponed = s.compactions.postponed {
+		for n := range 500 {
+			s.Set(1, fmt.Append(nil, n), make([]byte, 400))
+		}
+		checkpoints++
+		if checkpoint(t, s, checkpoints); checkpoints > 3*maxPostponedSublevels {
+			t.Fatal("they are still postponed")
+		}
+	}
+	if checkpoints < maxPostponedSublevels {
+		t.Errorf("they were postponed for only %d checkpoints", checkpoints-1)
+	}
+	for s.db.Metrics().Levels[0].Sublevels >= maxPostponedSublevels {
+		time.Sleep(time.Millisecond)
+	}
 }

@@ -93,34 +93,62 @@ func (s *Store) CompactionSpace() (next, borrowed int64) {
 	return m.Levels[0].TablesSize + base, max(borrowed, int64(replaced))
 }
 
+// maxPostponedSublevels bounds how many more tables a read may have to look at because compactions are postponed.
+const maxPostponedSublevels = 24
+
+// mayPostponeCompactions reports whether nearly all of the store belongs to services that are leaving. Compacting
+// those would take a third of the disk's bandwidth from their copies, to tidy what is about to be dropped.
+func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
+	if space := s.compactions.space; len(leaving) == 0 || space != nil && space.Usage().Low() {
+		return false
+	}
+	var bytes uint64
+	for _, t := range leaving {
+		r := spaceRange(t.Space)
+		size, _ := s.db.EstimateDiskUsage(r.Start, r.End) // an error counts as nothing
+		bytes += size
+	}
+	m := s.db.Metrics()
+	return m.Levels[0].Sublevels < maxPostponedSublevels && int64(bytes) > m.Total().TablesSize/8*7
+}
+
 // A compactionGate keeps a full disk from failing the store through a compaction.
 //
 // A compaction that is refused space is cancelled, which deletes its output. The gate then keeps the scheduler's one
 // slot, until there is clearly more space than was too little, or until some of the store has been dropped.
+// It also keeps the slot while compactions are postponed.
 type compactionGate struct {
 	space *diskspace.Space // nil if compactions have no rank
 
-	mu       sync.Mutex
-	borrowed int64  // written by the running compaction
-	needed   int64  // spare space that the next one waits for, or 0
-	release  func() // gives up the slot, while the gate keeps it
+	mu        sync.Mutex
+	borrowed  int64  // written by the running compaction
+	needed    int64  // spare space that the next one waits for, or 0
+	postponed bool   // see Store.mayPostponeCompactions
+	release   func() // gives up the slot, while the gate keeps it
 }
 
 // keep reports whether the next compaction must wait. If so, release is called when it no longer must.
 func (g *compactionGate) keep(release func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.borrowed = 0; g.needed > 0 {
-		g.release = release
+	if g.borrowed = 0; g.needed == 0 && !g.postponed {
+		return false
 	}
-	return g.needed > 0
+	g.release = release
+	return true
+}
+
+func (g *compactionGate) postpone(postponed bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.postponed = postponed
 }
 
 // retry lets compactions go on if there is space for them, or with anew in any case.
 func (g *compactionGate) retry(anew bool) {
 	g.mu.Lock()
 	release := g.release
-	if release == nil || !anew && g.space.Usage().Spare(diskspace.Compaction) < g.needed {
+	if release == nil || g.postponed || !anew && g.needed > 0 && g.space.Usage().Spare(diskspace.Compaction) < g.needed {
 		g.mu.Unlock()
 		return
 	}
