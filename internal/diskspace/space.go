@@ -30,8 +30,13 @@ type Ballast interface {
 	Adopt(path string) bool
 }
 
-// A Hurrier is a file system that deletes and compacts slowly, for the sake of latency, unless space is low.
-type Hurrier interface{ Hurry() }
+// A Hurrier is a file system that deletes and compacts slowly, for the sake of latency, unless it is told otherwise.
+type Hurrier interface {
+	// Hurry says that space is low.
+	Hurry()
+	// Idle says that nobody is waiting for the log just now.
+	Idle()
+}
 
 // A Space is the disk of one replica. Its methods may be called from any goroutine.
 type Space struct {
@@ -94,6 +99,13 @@ func (s *Space) Measure() Usage {
 	for s.refill() {
 	}
 	return s.Usage()
+}
+
+// Idle lets compactions catch up for a moment, since the replica has nothing else to write.
+func (s *Space) Idle() {
+	if fs, ok := s.fs.(Hurrier); ok {
+		fs.Idle()
+	}
 }
 
 // refill takes the ballast one step toward the reserve's size, and reports whether it did.

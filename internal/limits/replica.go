@@ -81,6 +81,8 @@ type Replica struct {
 	ColdRead Duration `default:"20us" draw:"1us..100us"`
 	// TidyInterval is the time between the steps in which records are written back before a checkpoint.
 	TidyInterval Duration `default:"500us" draw:"1us..10ms"`
+	// IdleBytes is how little the log must grow in a tick for compactions not to be paced for its sake.
+	IdleBytes DiskBytes `default:"8KiB" draw:"1B.."`
 	// TailBytes is how much of the log stays in memory, for the entries that are on their way to followers.
 	TailBytes Bytes `default:"2MiB" draw:"1B.."`
 

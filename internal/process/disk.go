@@ -31,7 +31,8 @@ const (
 	compactionFloor  = 12 << 20
 	compactionFactor = 4
 	inflowMemory     = 10 * time.Second
-	hurryMemory      = time.Second // a disk that is low on space says so more often than this
+	hurryMemory      = time.Second            // a disk that is low on space says so more often than this
+	idleMemory       = 100 * time.Millisecond // and so does an idle replica
 
 	uncongestedWait = time.Millisecond      // for a buffer to reach the disk
 	longestWait     = 20 * time.Millisecond // that a writer yields for
@@ -39,11 +40,13 @@ const (
 
 // yield returns how many times as long as a writer has had to wait for the disk it then leaves the disk alone.
 // Calls wait for checkpoints once the cache is full, an operator waits for a copy, and a compaction can be put off.
-func yield(category vfs.DiskWriteCategory) time.Duration {
-	switch category {
-	case store.CategoryCheckpoint:
+func (d *disk) yield(category vfs.DiskWriteCategory) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case category == store.CategoryCheckpoint:
 		return 0
-	case store.CategoryIntake:
+	case category == store.CategoryIntake || time.Now().Before(d.unpacedTo):
 		return 2
 	}
 	return 16
@@ -59,15 +62,24 @@ type disk struct {
 	mu        sync.Mutex
 	inflow    float64 // bytes a second that checkpoints have written
 	inflowAt  time.Time
-	hurriedAt time.Time
+	unpacedTo time.Time
 }
 
 // Hurry implements diskspace.Hurrier: it frees what has been removed, and lifts the tables' pace for a moment.
 func (d *disk) Hurry() {
 	d.reaper.finish()
+	d.liftPace(hurryMemory)
+}
+
+// Idle implements diskspace.Hurrier. Tables still yield to other processes on a congested disk.
+func (d *disk) Idle() { d.liftPace(idleMemory) }
+
+func (d *disk) liftPace(span time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.hurriedAt = time.Now()
+	if until := time.Now().Add(span); until.After(d.unpacedTo) {
+		d.unpacedTo = until
+	}
 }
 
 // pace counts bytes that were written, and returns how long that should have taken.
@@ -80,7 +92,7 @@ func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) ti
 		d.inflow += float64(bytes) / inflowMemory.Seconds()
 		rate = checkpointFloor + checkpointFactor*d.inflow
 	}
-	if now.Sub(d.hurriedAt) < hurryMemory {
+	if now.Before(d.unpacedTo) {
 		return 0
 	}
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
@@ -105,7 +117,7 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if err != nil || !isTable(name) {
 		return f, err
 	}
-	out := &trickle{file: f, yield: yield(category)}
+	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }}
 	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), restedAt: time.Now()}, nil
 }
 
@@ -156,7 +168,7 @@ func (t *table) SyncTo(int64) (fullSync bool, err error) { return false, nil }
 // the writer yields to the others.
 type trickle struct {
 	file    vfs.File
-	yield   time.Duration
+	yield   func() time.Duration
 	written int64
 }
 
@@ -169,7 +181,7 @@ func (t *trickle) Write(p []byte) (n int, err error) {
 			}
 		}
 		if waited := time.Since(began); waited > uncongestedWait {
-			time.Sleep(t.yield * min(waited-uncongestedWait, longestWait))
+			time.Sleep(t.yield() * min(waited-uncongestedWait, longestWait))
 		}
 		written, err := t.file.Write(chunk)
 		if n, t.written = n+written, t.written+int64(written); err != nil {

@@ -63,6 +63,7 @@ type Replica struct {
 	restoredAt time.Duration
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
 	leaving    bool
+	lastAtTick uint64 // the log's last index
 	ticks      int
 
 	timelineLane world.Lane // made for the first question about the timeline
@@ -438,6 +439,10 @@ func (r *Replica) tick() {
 		r.stand()
 	}
 	r.askWitnesses()
+	if !r.limits.IdleBytes.Exceeded(r.log.Bytes(r.lastAtTick)) {
+		r.space.Idle()
+	}
+	r.lastAtTick = r.log.Last()
 	if r.ticks%r.ticksPerSecond() == 0 {
 		r.measureDisk()
 		r.applier.lane.Do(r.applier.everySecond)
