@@ -45,6 +45,8 @@ type Move struct {
 type Transfer struct {
 	// MaxPulls is how many copies a replica fetches at a time.
 	MaxPulls Count `default:"4" draw:"1.."`
+	// GiveWayTime is the pause between the pages of a copy whose source is also serving one that brings more relief.
+	GiveWayTime Duration `default:"200ms" draw:"1ms.."`
 	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail.
 	FetchTimeout Duration `default:"500ms" draw:"100ms.."`
 	// RetryInterval is the time before a fetch that was refused is tried again.

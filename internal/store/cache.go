@@ -127,6 +127,25 @@ func (c *cache) fetch(keys []Key) {
 	c.fetched = sum
 }
 
+// findEach looks up the keys of a page, several at a time. The value of a deletion is nil.
+func (c *cache) findEach(sp SpaceID, page []byte, visit func(p place, key, value []byte)) {
+	var keys [FetchKeys]Key
+	var values [FetchKeys][]byte
+	for ok := true; ok; {
+		n := 0
+		for ; n < FetchKeys; n++ {
+			if keys[n].Name, values[n], page, ok = cutPair(page); !ok {
+				break
+			}
+			keys[n].Space = sp
+		}
+		c.fetch(keys[:n])
+		for i, key := range keys[:n] {
+			visit(c.find(sp, key.Name), key.Name, values[i])
+		}
+	}
+}
+
 // fill caches what the disk holds for a key that wasn't found.
 func (c *cache) fill(p place, sp SpaceID, key, value []byte, absent bool) {
 	p = c.replace(p, sp, key, value)

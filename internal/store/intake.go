@@ -234,10 +234,10 @@ func (in *Intake) add(page Page, p Progress) error {
 	if err := in.allowed(); err != nil {
 		return err
 	}
+	if in.cache != nil {
+		in.cachePage(page.Pairs)
+	}
 	err := EachChange(page.Pairs, func(key, value []byte, present bool) error {
-		if in.cache != nil {
-			in.cacheChange(key, value, present)
-		}
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key

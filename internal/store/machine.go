@@ -122,23 +122,11 @@ func (s *Store) Unset(sp SpaceID, key []byte) {
 // room that is free.
 func (s *Store) Warm(sp SpaceID, page []byte) {
 	c := s.partOf(sp).cache
-	var keys [FetchKeys]Key
-	var values [FetchKeys][]byte
-	for ok := true; ok && s.hasSpareRoom(); {
-		n := 0
-		for ; n < FetchKeys; n++ {
-			if keys[n].Name, values[n], page, ok = cutPair(page); !ok {
-				break
-			}
-			keys[n].Space = sp
+	c.findEach(sp, page, func(p place, key, value []byte) {
+		if p.record == nil && s.hasSpareRoom() {
+			c.fill(p, sp, key, value, false)
 		}
-		c.fetch(keys[:n])
-		for i, key := range keys[:n] {
-			if p := c.find(sp, key.Name); p.record == nil {
-				c.fill(p, sp, key.Name, values[i], false)
-			}
-		}
-	}
+	})
 }
 
 // Drop deletes a space, which must never be used again, and stops any intake into it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 )
 
 // ErrBadPage reports a page that is malformed or out of order.
@@ -18,16 +19,31 @@ type Page struct {
 	Index uint64 // of the log entry after which the pairs had these values
 }
 
+const smallPageBytes, largePageBytes = 16 << 10, 16 << 20
+
+var pageBuffers sync.Pool
+
+// Release lets a later page have the memory of this one's pairs. Calling it is optional.
+func (p *Page) Release() {
+	if cap(p.Pairs) > 2*smallPageBytes {
+		pageBuffers.Put(new(p.Pairs))
+	}
+	p.Pairs = nil
+}
+
 // add appends a change and reports true, or else ends the page before it.
 func (p *Page) add(key, value []byte, present bool, maxBytes int) bool {
-	const small, large = 16 << 10, 16 << 20
 	if len(p.Pairs) > 0 && len(p.Pairs)+len(key)+len(value) > maxBytes {
 		p.Next = bytes.Clone(key)
 		return false
 	}
 	// Most spaces are tiny. One that isn't will probably fill the page, so grow it only once.
-	if full := min(maxBytes, large) + 16; len(p.Pairs) > small && cap(p.Pairs) < full {
-		p.Pairs = append(make([]byte, 0, full), p.Pairs...)
+	if full := min(maxBytes, largePageBytes) + 16; len(p.Pairs) > smallPageBytes && cap(p.Pairs) < full {
+		if buffer, _ := pageBuffers.Get().(*[]byte); buffer != nil && cap(*buffer) >= full {
+			p.Pairs = append((*buffer)[:0], p.Pairs...)
+		} else {
+			p.Pairs = append(make([]byte, 0, full), p.Pairs...)
+		}
 	}
 	p.Pairs = AppendChange(p.Pairs, key, value, present)
 	return true

@@ -21,17 +21,28 @@ func (in *Intake) Warm() {
 	}
 }
 
-// cacheChange keeps the intake's cache in step with a change that it is writing to the disk.
-func (in *Intake) cacheChange(key, value []byte, present bool) {
-	c, room := in.cache, in.room
-	p := c.find(in.space, key)
+// cachePage keeps the intake's cache in step with a page that it is writing to the disk.
+func (in *Intake) cachePage(pairs []byte) {
+	if in.progress.Since == 0 && !in.mayGrowCache() {
+		return // in the first round no key comes twice, so there is nothing to correct either
+	}
+	in.cache.findEach(in.space, pairs, func(p place, key, value []byte) { in.cacheChange(p, key, value, value != nil) })
+}
+
+// mayGrowCache goes beyond the little room that Trim keeps free, at the cost of records that are not in use. All
+// intakes together may win up to half of the cache so.
+func (in *Intake) mayGrowCache() bool {
+	room := in.room
+	return room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2
+}
+
+func (in *Intake) cacheChange(p place, key, value []byte, present bool) {
+	c := in.cache
 	switch {
 	case p.record != nil && recordSize(len(key), len(value)) <= int(p.size):
 		p.valueLen, p.absent = uint32(len(value)), !present
 		copy(p.value(), value)
-	// Trim keeps a little room free, at the cost of records that are not in use. All intakes together may win up to
-	// half of the cache so.
-	case present && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2):
+	case present && in.mayGrowCache():
 		c.replace(p, in.space, key, value)
 	case p.record != nil:
 		p.dead = true

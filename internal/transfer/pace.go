@@ -33,3 +33,24 @@ func (p *Puller) pageSize(l *pull) int {
 	quarterSecond := rate/4 + 1
 	return int(min(max(twoRoundTrips, usual), 16*usual, quarterSecond))
 }
+
+// A bestCopy is the copy with the most relief for each byte that a sender has lately served. A source may be copied
+// to several groups at once, whose replicas know nothing of each other. If those copies shared its time equally, the
+// one that would cool it most would end last of all. So the others take only one page for each GiveWayTime, which
+// is enough to show that they aren't stuck.
+type bestCopy struct {
+	relief   float64
+	servedAt time.Duration
+}
+
+// outranks notes that a page of a copy is being served, and reports whether that copy should give way.
+func (b *bestCopy) outranks(relief float64, now, memory time.Duration) bool {
+	if relief == 0 {
+		return false
+	}
+	if relief < b.relief && now-b.servedAt < memory {
+		return true
+	}
+	*b = bestCopy{relief, now}
+	return false
+}

@@ -101,6 +101,14 @@ func (l *pull) priority() float64 {
 	return grid.Relief(l.Load, l.left())
 }
 
+// contestedRelief is fetch.relief. A copy whose mirror has started has little left, and waiting would cost its source.
+func (l *pull) contestedRelief() float64 {
+	if l.Copy.Move == 0 || l.BytesPerSecond != 0 || l.Until != 0 {
+		return 0
+	}
+	return grid.Relief(l.Load, l.Copy.Bytes)
+}
+
 // worthCaching reports whether the service is busy for its size, or may be. Filling a cache costs a third of a copy's
 // CPU time, and one that spends under 1% of a core on 100 MiB would not earn that back.
 func (l *pull) worthCaching() bool {

@@ -46,6 +46,7 @@ type Puller struct {
 	Failed    func(error)
 	Event     func(name string)
 
+	leading    bool
 	pulls      []*pull
 	caughtUp   catchUpMeter
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
@@ -94,6 +95,9 @@ func (p *Puller) Want(copies []host.Copy) {
 	p.report()
 	p.run()
 }
+
+// Lead says whether this replica leads. Only a leader fills a cache as it copies, since calls wait for no other's misses.
+func (p *Puller) Lead(leading bool) { p.leading = leading }
 
 // Need says that the state machine is waiting for a copy, which is then fetched at once or given up.
 func (p *Puller) Need(move grid.MoveID) {
@@ -172,7 +176,10 @@ func (p *Puller) fetch(l *pull) {
 	if l.Copy.Move == 0 && l.image.Pin == 0 {
 		p.requestImage(l)
 	}
-	f := fetch{l.nonce, l.Copy.Move, l.image, l.at.Since, l.oldestUseful(), l.refusals >= p.Replicas-1, l.unshared, size, l.at.Next}
+	f := fetch{
+		nonce: l.nonce, move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
+		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: l.at.Next,
+	}
 	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
 }
 
@@ -279,6 +286,9 @@ func (p *Puller) take(l *pull, got page) {
 	} else if !l.needed {
 		l.dueAt = l.askedAt + timeFor(int64(len(got.Pairs)), l.BytesPerSecond)
 	}
+	if got.outranked {
+		l.dueAt += p.Limits.GiveWayTime.Use()
+	}
 	if !p.open(l, got) {
 		return
 	}
@@ -325,7 +335,7 @@ func (p *Puller) openIntake(l *pull) bool {
 		l.intake, err = p.Store.Intake(l.Space)
 		if err != nil {
 			p.abandon(l, err)
-		} else if p.Limits.WarmAboveBytes.Exceeded(l.Copy.Bytes) && l.worthCaching() {
+		} else if p.leading && p.Limits.WarmAboveBytes.Exceeded(l.Copy.Bytes) && l.worthCaching() {
 			l.intake.Warm()
 		}
 	}

@@ -42,6 +42,7 @@ type Server struct {
 	needed    atomic.Bool // the group can commit nothing until another replica has a state
 
 	// On Lane:
+	best    bestCopy
 	images  []*image // oldest first
 	waiting uint64   // the pin of the unshared image that is to be served once it is confirmed
 }
@@ -77,6 +78,7 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	answer := func(p page) {
 		p.nonce = f.nonce
 		s.World.Send(from, grid.Bulk, p.frame())
+		p.Release()
 	}
 	switch {
 	case f.move != 0:
@@ -117,6 +119,7 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	case !still || err != nil:
 		return page{verdict: unknown}
 	}
+	p.outranked = s.best.outranks(f.relief, s.World.Elapsed(), s.Limits.GiveWayTime.Get())
 	p.changedBytes = s.Store.ChangedBytes(offer.Space, cmp.Or(f.since, offer.Since))
 	return p
 }

@@ -9,6 +9,9 @@
 package transfer
 
 import (
+	"bytes"
+	"math"
+
 	"github.com/zeebo/xxh3"
 
 	"meridian/internal/grid"
@@ -25,6 +28,7 @@ type fetch struct {
 	atLeast  uint64        // the lowest index of which a page is of any use
 	insist   bool          // even if the sender leads, and has better things to do
 	unshared bool          // a new image need not be one that other replicas have pinned too
+	relief   float64       // that the copy brings for each byte, or 0 if it neither gives way nor is given way to
 	maxBytes int           // or 0 only to renew the image's lease
 	from     []byte
 }
@@ -34,12 +38,15 @@ const maxPageBytes = 4 << 20
 func (f *fetch) frame() []byte {
 	b := wire.Uint(wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce), f.move)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
-	return wire.Bytes(wire.Uint(b, f.maxBytes), f.from)
+	return wire.Bytes(wire.Uint(wire.Fixed(b, math.Float64bits(f.relief)), f.maxBytes), f.from)
 }
 
 func decodeFetch(content []byte) (fetch, error) {
 	r := wire.Read(content)
-	return fetch{r.Fixed(), grid.MoveID(r.Uint()), readImageID(&r), r.Uint(), r.Uint(), r.Bool(), r.Bool(), int(min(r.Uint(), maxPageBytes)), r.Bytes()}, r.Err()
+	return fetch{
+		nonce: r.Fixed(), move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
+		unshared: r.Bool(), relief: math.Float64frombits(r.Fixed()), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
+	}, r.Err()
 }
 
 func appendImageID(b []byte, id store.ImageID) []byte {
@@ -67,20 +74,26 @@ type page struct {
 	verdict      verdict
 	image        store.ImageID
 	changedBytes int64 // of the changes that are kept since the index that was asked for
+	outranked    bool  // the sender is serving a copy that brings more relief, so this one should wait
 	store.Page
 }
 
+// frame puts the pairs last, so that they are copied once, into memory that need not be cleared first.
 func (p *page) frame() []byte {
-	b := append(make([]byte, 0, 96+len(p.Next)+len(p.Pairs)), byte(grid.FramePage))
-	b = appendImageID(wire.Uint(wire.Fixed(b, p.nonce), p.verdict), p.image)
-	b = wire.Uint(wire.Bytes(wire.Bytes(wire.Uint(b, p.changedBytes), p.Pairs), p.Next), p.Index)
-	return wire.Fixed(b, xxh3.Hash(b[1:]))
+	head := appendImageID(wire.Uint(wire.Fixed(nil, p.nonce), p.verdict), p.image)
+	head = wire.Uint(wire.Bytes(wire.Bool(wire.Uint(head, p.changedBytes), p.outranked), p.Next), p.Index)
+	sum := wire.Fixed([]byte{byte(grid.FramePage)}, xxh3.HashSeed(p.Pairs, xxh3.Hash(head)))
+	return bytes.Join([][]byte{sum, head, p.Pairs}, nil)
 }
 
 func decodePage(content []byte) (page, error) {
 	r := wire.Read(content)
-	p := page{r.Fixed(), verdict(r.Uint()), readImageID(&r), int64(r.Uint()), store.Page{Pairs: r.Bytes(), Next: r.Bytes(), Index: r.Uint()}}
-	if sum := r.Fixed(); r.Err() != nil || r.More() || sum != xxh3.Hash(content[:len(content)-8]) {
+	sum := r.Fixed()
+	p := page{
+		nonce: r.Fixed(), verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), outranked: r.Bool(),
+		Page: store.Page{Next: r.Bytes(), Index: r.Uint(), Pairs: r.Rest()},
+	}
+	if r.Err() != nil || sum != xxh3.HashSeed(p.Pairs, xxh3.Hash(content[8:len(content)-len(p.Pairs)])) {
 		return page{}, wire.ErrMalformed
 	}
 	if len(p.Next) == 0 {
