@@ -1,5 +1,7 @@
 package store
 
+import "bytes"
+
 // After a restart the cache is empty, and a large service with a backlog of calls would read its state back one
 // key at a time. Reading it in order costs about a tenth as much for each key. So the store counts misses, and a
 // space that has many is worth reading into whatever room the cache has free.
@@ -56,16 +58,31 @@ func (p *Prefetch) End() { delete(p.store.partOf(p.space).misses, p.space) }
 // Ticket is to be taken before each Read.
 func (p *Prefetch) Ticket() Ticket { return p.store.partOf(p.space).cache.sweeps }
 
-// Read returns about maxBytes of the next pairs, or nil at the end or if the store can't be read.
+// Read returns about maxBytes of the next pairs, or nil at the end or if the store can't be read. It goes through the
+// block cache, because its pages may be too small to be worth opening every table for.
 func (p *Prefetch) Read(maxBytes int) (pairs []byte) {
-	if p.ended {
+	s := p.store
+	if p.ended || s.enter() != nil {
 		return nil
 	}
-	page, err := p.store.ReadPage(p.space, p.from, maxBytes)
-	if p.from, p.ended = page.Next, page.Next == nil; err != nil {
+	defer s.leave()
+	it, err := s.view()
+	if err != nil {
 		return nil
 	}
-	return page.Pairs
+	r := dataRange(p.space, p.from)
+	it.SetBounds(r.Start, r.End)
+	pairs = make([]byte, 0, maxBytes+maxBytes/8)
+	for it.First(); it.Valid() && len(pairs) < maxBytes; it.Next() {
+		pairs = AppendPair(pairs, it.Key()[dataPrefixBytes:], it.Value())
+	}
+	if p.ended = !it.Valid(); !p.ended {
+		p.from = bytes.Clone(it.Key()[dataPrefixBytes:])
+	}
+	if s.fail(it.Close()) != nil {
+		return nil
+	}
+	return pairs
 }
 
 // Add caches those of a page's keys that aren't cached, and reports whether there is room for more.
