@@ -66,7 +66,7 @@ backlog, the registry's memory of responses, and its waits for a module. Each de
 | `leader-ignores-its-followers-commit` | 273 | a replica waits for a state, with a machine lost |
 | `wall-time-never-goes-back` | 116 | a call is told that it has expired, after 7 s |
 
-Each is one run, so the figures say only that it takes hundreds of seeds.
+Each is one run, so the figures say only that it takes hundreds of seeds. [simulation](simulation.md#it-can-fail) has later ones: the second now takes thousands.
 
 ## Wrong guesses
 

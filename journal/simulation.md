@@ -109,6 +109,13 @@ and the fault's extra key took the leader alone over it, so that it answered dif
 of the count and nothing else changed, both passed. A second reader found the test wrong and the new one as strict, and noted that the fault still writes 8 bytes more toward
 one handler's limit, which could cause a false failure but can't hide a real one.
 
+Two later changes have yet to be reviewed:
+
+- `ef57609`: the other replicas now write those 8 bytes too, to a key that doesn't change. No seed had failed by them.
+- `1dda227`: the simulation looks for a call that waits for records to expire as often as such a call may wait, and not every 3 s.
+  In seed 374532 an outcome lived for 2 s, and each call expired between two looks, so time never leapt. Only seeds that draw an
+  `OutcomeLife` below 6 s are affected.
+
 ## Runs
 
 | commit | seeds | failed | simulated | calls checked | moves done, aborted |
@@ -182,41 +189,80 @@ released   622 (24; 13)   548 (24; 11)        527 (24; 14)
 aborted    348 (24; 10)   407 (24; 10)        377 (24; 9)
 ```
 
+## Runs with drawn limits
+
+A seed replays only at its own commit. Each run was of new seeds, after the failures of the one before had been mended, except as the
+next section says. On rented cores a seed takes about 0.7 s.
+
+| commit | seeds | failed | simulated | calls checked | moves done, aborted |
+|---|---|---|---|---|---|
+| `182ca7e` | 6,000 | 4 | | | |
+| `0576c0d` | 5,250 | 3 | | | |
+| `3d5979a` | 300,000 to 310,239 | 1 | 118 h | 9,690,874 | 66,431; 34,918 |
+| `d1efd46` | 34,546 from 310,240, and 1 to 3,000 | 6 | 432 h | 35,813,096 | 241,493; 127,968 |
+| `89e4fe8` | 350,000 to 384,999, and 1 to 3,010 | 4 | 436 h | 35,718,595 | 245,354; 127,391 |
+| `89e4fe8`, with the three commits from `1dda227` to `7167b5d` | 400,000 to 417,999, and 1 to 3,000 | 3 | 240 h | 19,942,611 | 135,404; 71,390 |
+| `7167b5d` | 420,000 to 431,999 | 0 | 137 h | 11,391,934 | 78,202; 41,049 |
+
+[bugs.md](bugs.md) has the causes. Two seeds had a wrong answer, `expired` for a call under a second old ([wrong-clocks](wrong-clocks.md)).
+In two, a group waited for ever. The rest were too slow, or aborted a move without need. About one seed in 10,000 has failed in each
+run but the last, so that clean run doesn't show that none would.
+
+Wrong guesses, and options that were not taken:
+
+- Seed 203010 was reported as a call with no outcome after a step of the clocks, and had nothing to do with clocks: a follower waited
+  for a transcript that it had dropped. The simulation lets records expire only when all replicas are ready, so the call waited too.
+- **Keeping a diverged leader from announcing its digest** (seed 205341) would take a comparison of traces before each mirror starts: one more round
+  trip for every move, and no answer in a tie, which is what that seed had. The verification is that comparison already, so the move now aborts
+  as soon as it fails.
+- **Sizing all pages by the last round trip** (seed 205268) would let a copy that is being slowed on purpose make up for it with larger pages. Only
+  moves that name a rate do so. That seed also made its first round twice, since the changes were no longer kept, and still would.
+
 ## Seeds that still fail
 
-At `182ca7e`, 4 of 6,000 seeds failed: two by a fault of the test (`f491901`), and two by bugs (`51bc44a`, `67719dc`). At `0576c0d`, 3 of 5,250 others did. None had a wrong
-answer, each missed the 60 s that are allowed for progress, and none is mended. A seed replays only at its own commit.
+These are the three failures of the sixth run. None had a wrong answer, each missed the 60 s that are allowed for progress, and neither the
+system nor the test has been changed for them. The causes are read from their logs, and not proven by a fix.
 
 | seed | what happens | cause |
 |---|---|---|
-| 203010 | with a minority lost, a new call has no outcome 60 s after the clocks were put right | not found |
-| 205268 | a copy ends after 60.7 s | not found |
-| 205341 | two moves in turn hold up their destination for 30 s each | Most copies fail their digests. For the second move, a diverged leader had announced its own digest, so right copies were refused. Such a move should abort at once, and waits for the registry's 30 s |
+| 401388 | a move of 1.1 MB is still being verified | Its replicas drew pages of 128 bytes. The verification reads a page at each step, and a step takes up to 20 ms |
+| 406428 | one call of 63 has not ended | Its session had expired. The simulated client gives up only its oldest call, after each timeout of up to 8 s. This may be a fault of the test |
+| 414989 | 72 calls have no outcome | Gateways resend after 20 to 100 ms, and an entry takes one frame, so the leader's queue grows faster than it drains. Its `expired` then comes after the gateway has given up that attempt, and is ignored |
 
 ## It can fail
 
-`go run ./internal/sim/mutants` breaks one rule at a time, and runs seeds from 1 until one fails. The unbroken
-system passes all of those seeds. Measured at `a18cb50`. At `602955a` all 17 were caught too, within 739 seeds.
+`go run ./internal/sim/mutants` breaks one rule at a time, and runs seeds from 1 until one fails. Measured on the code of the sixth run above, where the unbroken
+system passes seeds 1 to 3,000.
 
-| broken rule | seeds | caught as |
+| mutant | seeds | caught as |
 |---|---|---|
-| skip the log's fsync | 2 | replicas differ at an index |
-| acknowledge before the write | 25 | replicas differ at an index |
-| let a wiped replica vote | 9 | replicas differ at an index |
-| trust a restarted disk | 15 | replicas differ at an index |
-| rely on old disks being few with no power cut | 67 | replicas differ at an index |
-| resume a frozen source on a timeout | 6 | a service forked |
-| leave the clients' records behind | 2 | calls have no outcome |
-| leave the timers behind | 2 | a service waits for outcomes or timers |
-| run an early call | 2 | calls ran out of order |
-| forget a caller without asking | 3 | a service waits for outcomes or timers |
-| drop the calls held in a freeze | 2 | calls have no outcome |
-| take a slice twice | 6 | a call ran twice |
-| leave deletes out of the journal | 10 | no progress: a replica stays without its copy |
-| cut the log ahead of the checkpoint | 481 | no progress: a replica waits for a state |
-| let the scribe speak without the leader's digest | 739 | replicas differ at an index |
-| let crews share an outbox | 1 | replicas differ at an index |
-| take over without a copy | 93 | replicas differ at an index |
+| `skip-fsync` | 5 | no progress: a group has lost its majority's data |
+| `acknowledge-before-the-write` | 32 | replicas differ at an index |
+| `wiped-replica-votes` | 7 | replicas differ at an index |
+| `trust-a-restarted-disk` | 11 | replicas differ at an index |
+| `rely-on-old-disks-without-a-power-cut` | 23 | replicas differ at an index |
+| `leader-ignores-its-followers-commit` | **not in 3,000** | see below |
+| `thaw-on-a-timeout` | 10 | an answered call is not in the final state |
+| `leave-client-records-behind` | 1 | calls have no outcome |
+| `leave-timers-behind` | 3 | calls have no outcome |
+| `run-an-early-call` | 2 | calls ran out of order |
+| `forget-a-caller-unasked` | 1 | calls have no outcome |
+| `drop-held-calls` | 3 | calls have no outcome |
+| `take-a-slice-twice` | 2 | a call ran twice |
+| `a-full-window-is-never-polled` | 38 | calls have no outcome |
+| `mirror-misses-deletes` | 1 | a service doesn't hold what was written to it |
+| `rounds-miss-short-lived-keys` | 172 | a copy doesn't match its digest |
+| `rounds-miss-short-lived-records` | 34 | a copy doesn't match its digest |
+| `cut-the-log-ahead-of-the-checkpoint` | 15 | no progress: a replica waits for a state |
+| `scribe-speaks-alone` | 733 | replicas differ at an index |
+| `crews-share-an-outbox` | 1 | replicas differ at an index |
+| `wall-time-never-goes-back` | 66 | a fresh call has no outcome |
+| `expire-calls-by-an-unsettled-clock` | 64 | a fresh call is told that it has expired |
+| `take-over-without-a-copy` | 3 | replicas differ at an index |
 
-Three take far more seeds than when first measured: the scribe 739 against 295, the cut log 481 against 125, and taking over
-without a copy 93 against 4. So a run of a hundred seeds is weak evidence for those rules.
+The survivor took 273 seeds when it was written. At `7167b5d`, 1 of 7,452 seeds from 420,000 caught it (423388: a replica waits for a state), and
+`TestACommitThatOnlyReplicasWithoutAStateKnowIsShared` catches it at once. Each figure is one run: `rely-on-old-disks-without-a-power-cut` took 219
+seeds a few commits earlier. So a run of a hundred seeds is weak evidence for several rules.
+
+The command counts any failing seed as a catch. At `d1efd46` two mutants were "caught" by seed 590, which failed without them too, so the same
+seeds must first be run unbroken.
