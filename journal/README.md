@@ -17,6 +17,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 ## Moves
 
+- [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
 - [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.

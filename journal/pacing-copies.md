@@ -57,6 +57,43 @@ ingesting and reading back alike. It replaces the signal by which an overloaded 
 At first "the work just done" was the time that had passed, which on a full machine is mostly waiting for a CPU. `storm` then took 23.2 s. With the thread's CPU time it takes 14.8,
 which is still slower than the 8.5 s of the old design.
 
+## Which copy goes first
+
+A source is copied to several groups at once, and each of those ordered only its own copies. In `crowd 8001` the hottest service thus shared its source with two idle ones and 64 small ones, all
+mirrored at once. Its first round of 100 MiB took 16 s, and its callers fell 6.7 s behind. Each row is one run on a Xeon, with up to 3 cores taken by other work, and has the changes above it.
+
+| `crowd 8001` | stall | time for the hottest |
+|---|---|---|
+| `59004d5` | 6,700 ms | 21.4 s |
+| scans [past the block cache](reading-past-the-block-cache.md), and no rests | 3,548 ms | 10.1 s |
+| and checkpoints only by bytes | 1,708 ms | 8.6 s |
+| rests again, and an idle replica compacts at full speed | 251 ms | 8.7 s |
+| copies give way at their source; 24 MiB of small moves at a time; only the leader [fills a cache](warming-the-destination.md#only-the-leader) | 221; 149 ms | 6.7; 8.4 s |
+
+- **Giving way.** A sender tells a copy when it has just served one that brings more relief for each byte, and that copy then takes one page in 200 ms (`transfer/pace.go`). A queue by priority at
+  the sender would fill each gap between the best copy's pages with the others', and those would still cost their destinations as much. Pausing by the registry needs a round of messages for each change, and
+  a paused move looks stuck. The price is that an idle service which was ordered first now arrives last, and later than its target.
+- **Fewer small moves at a time.** On `crowd 3`, 256 MiB gave 228 ms, in a run whose host was already noisy, and 24 MiB gave 74 to 119 in five. `storm` took 10.8 and 11.1 s, so it cost nothing there.
+- **Checkpoints by the cost of a replay** were my first suspect. On `crowd 3` the stall was 117 ms without them, and the machine had 3 more idle CPUs before the moves. They stay, since a [restart](restarting.md) needs them.
+- **One scan for all seven replicas** was not built. Scanning is now a fifth of a copy's cost. And one slow or diverged replica of the source would then spoil all seven copies, where now it spoils one.
+
+What is left is a trade of the stall against the time, and no point on it meets both targets:
+
+| `crowd 3`: rest below this share of idle time | stall | time for the hottest (3.0 s allowed) |
+|---|---|---|
+| 20% | 170 ms | 4.2 s |
+| **35%** | 113; 94 ms | 5.5; 3.5 s |
+| 50% | 75 ms | 11.5 s |
+
+Eight processors for each replica, instead of four, gave 119 ms. Yielding the disk four times as long gave 74, in the quietest run of all, which I don't count as a gain.
+
+## Compactions
+
+With large values the disk is the limit: it takes about 1,000 MB/s, and the source's own checkpoints and compactions used 600 of those. Compacting a service that is about to be dropped is wasted. So while seven
+eighths of a store are leaving, its compactions wait, until 24 checkpoints lie uncompacted (`store/space.go`). `haul 4`, 1.3 GiB of 16 KiB values, then moved in 17.0 s instead of 27.5.
+
+Compactions were also paced at 12 MiB/s when nothing else was written. A minute after 1.3 GiB had been loaded, 1.5 GiB of them were still due. A replica whose log is idle now lifts that pace.
+
 ## Wrong guesses
 
 - I blamed a slow first round on the number of tables that the source has to merge. It was the controller at its floor.
@@ -65,9 +102,11 @@ which is still slower than the 8.5 s of the old design.
 - A destination turned to another replica when its own had not yet heard of the move. So replicas piled up on whichever heard first, often the leader,
   which then served pages for the whole copy. A leader's profile showed it.
 
+- A service that writes 24 MiB a second doubles every wait while its mirror runs, which is as long as its copies are read back. I blamed the draining of the backlog. At a third of the rate, `haul 3`
+  stalled for 81 ms instead of 98 in those seconds, which is within the noise. The mirror's own writes, through two logs, are the likelier cause.
+
 ## What to try next
 
-- Start a small service's mirror only when its turn to be copied has come, so that few are mirrored at once; and mirror records once, at the freeze, where a service has few.
-- Have one replica of the source scan each range for all seven of the destination. That would save six sevenths of the scanning.
-- The source's scans still go through Pebble's block cache, which has no way to read past it. Only the later rounds don't.
-- Checkpoints that are due by the cost of a replay ([restarting](restarting.md)) come about once a second on such a source. Their share in these figures was not measured alone.
+- A freeze is four commits in a row, which is 20 to 45 ms in `crowd`. Sending the held calls to the destination during the freeze would save one of them.
+- Send tables as they are, which would save the scan and the building of tables: about half of a copy's CPU time.
+- Send the mirror's writes outside the logs.

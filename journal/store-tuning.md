@@ -21,7 +21,7 @@ against 318 to 486), for a gain within the noise. One-second runs gave 29 µs fo
 were misleading, probably because they ended while the heap was still growing.
 
 Pebble has no way to read without filling its block cache, so pages rely on that cache's own
-resistance to scans. How much a bulk copy slows misses has not been measured.
+resistance to scans. How much a bulk copy slows misses was not measured, and [it was a lot](reading-past-the-block-cache.md).
 
 ## Random overwrites (`BenchmarkOverwrite`, 4 million, 8 MiB checkpoints)
 

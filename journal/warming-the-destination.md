@@ -30,3 +30,11 @@ under 1% of a core for each 100 MiB isn't warmed.
 
 **Mistakes.** The limit of half the cache was first for each intake, so two could have taken all of it; a second reader found that.
 Records over 64 KiB were in Go's heap, where the collector lets as much garbage gather again: `haul 1` peaked at 1,529 and 1,422 MiB. They are now mapped.
+
+## Only the leader
+
+In a profile of `haul 8004`, filling seven caches took 3.1 of the copy's 11 cores. But no call waits for a follower's misses: it applies the leader's recorded writes without reading, and runs handlers only
+in its turn as the verifier. So only the replica that leads when the copy begins fills a cache now. `haul 5` then stalled for 38 ms in two runs, and the machine's load was back at its old level 5 s after the move.
+A follower reads the service in only if it is more than half busy, or its group is behind.
+
+The price is that a successor, elected soon after a move, starts with a cold cache, as after a restart. That has not been timed.
