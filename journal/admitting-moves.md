@@ -19,7 +19,8 @@ losers are one-line changes to the second case in `admit`, and were not committe
 | every waiter reserves its room at both ends | 10 waves: one group's queue closes all the others | has its turn |
 | **only the first waiter in each lane reserves** | 8 waves, which the first group needs by itself | has its turn |
 
-With the chosen rule, 40 moves off one group are 1 wave, 500 in a cycle 2, and 500 at random 3.
+With the chosen rule, 40 moves off one group are 1 wave, 500 in a cycle 2, and 500 at random 3. Those counts are for 256 MiB of small moves at a time. That was
+later [cut to 24](pacing-copies.md#which-copy-goes-first), and they are now 4, 11 and 12 shorter waves.
 
 ## Lanes
 

@@ -23,7 +23,7 @@ func (h *harness) runWaves(o *request.Order) (waves int) {
 		var begins []told
 		for _, m := range h.told {
 			if b := m.GetBegin(); b != nil {
-				begins, begin = append(begins, m), h.slice(begin, m.to, begun(b.Move, 256<<10))
+				begins, begin = append(begins, m), h.slice(begin, m.to, begun(b.Move, 2<<20))
 			}
 		}
 		if h.told = nil; begins == nil {
@@ -39,13 +39,13 @@ func (h *harness) runWaves(o *request.Order) (waves int) {
 	}
 }
 
-// shape returns an order of n moves of 256 KiB, in a grid that found has filled.
+// shape returns an order of n moves of 2 MiB, in a grid that found has filled.
 func shape(n uint32, move func(i uint32) (service, to uint32)) *request.Order {
 	o := &request.Order{Request: new(apiv1.OrderRequest)}
 	for i := range n {
 		service, to := move(i)
 		o.Request.Moves = append(o.Request.Moves, &apiv1.Placement{Address: address(service), Group: to})
-		o.Sizes = append(o.Sizes, &request.Size{Service: service, Bytes: 256 << 10})
+		o.Sizes = append(o.Sizes, &request.Size{Service: service, Bytes: 2 << 20})
 	}
 	return o
 }
@@ -57,16 +57,16 @@ func TestWaves(t *testing.T) {
 		order *request.Order
 		waves int
 	}{
-		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 1},
-		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 2},
-		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 3},
-		// The first group needs 8 waves by itself, and its queue must not keep the others from moving meanwhile.
+		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 4},
+		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 11},
+		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 12},
+		// The first group needs 42 waves by itself, and its queue must not keep the others from moving meanwhile.
 		{"500 off one group, then 1,000 among the rest", shape(1500, func(i uint32) (uint32, uint32) {
 			if i < 500 {
 				return 8*i + 1, 1 + i%7
 			}
 			return 8*((i-500)/7) + 2 + i%7, 1 + (i+1)%7
-		}), 8},
+		}), 42},
 	} {
 		h := newHarness(t, false)
 		h.found(8, 4000)
