@@ -19,6 +19,7 @@ type pull struct {
 	needed bool           // the state machine is waiting for it
 
 	// Of a move:
+	outranked  bool  // its sender has told it to give way
 	roundBegan int64 // at.Bytes then
 	roundBytes int64 // that the last round was expected to have, or 0
 	lost       bool  // no replica has the changes since at.Since any more

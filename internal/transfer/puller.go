@@ -144,7 +144,7 @@ func (p *Puller) run() {
 		if next == 0 || due < next {
 			next = max(due, now+1)
 		}
-		if l.refusals < p.Replicas && l.BytesPerSecond == 0 { // one that is stuck or held back keeps no other waiting
+		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.outranked { // one that is stuck or held back keeps no other waiting
 			running++
 		}
 	}
@@ -286,7 +286,7 @@ func (p *Puller) take(l *pull, got page) {
 	} else if !l.needed {
 		l.dueAt = l.askedAt + timeFor(int64(len(got.Pairs)), l.BytesPerSecond)
 	}
-	if got.outranked {
+	if l.outranked = got.outranked; l.outranked {
 		l.dueAt += p.Limits.GiveWayTime.Use()
 	}
 	if !p.open(l, got) {
