@@ -106,6 +106,7 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 	}
 	s.forget()
 	s.machine = s.newMachine(s.room.budget)
+	s.compactions.postpone(false)
 	in := &Intake{store: s, era: s.era, whole: true, id: id, table: s.newTable(CategoryIntake)}
 
 	unfinished, progress, found, err := s.readProgress(restoreKey)

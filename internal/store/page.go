@@ -23,7 +23,8 @@ const smallPageBytes, largePageBytes = 16 << 10, 16 << 20
 
 var pageBuffers sync.Pool
 
-// Release lets a later page have the memory of this one's pairs. Calling it is optional.
+// Release lets a later page have the memory of this one's pairs, so no slice of them may outlive the call.
+// Calling it is optional.
 func (p *Page) Release() {
 	if cap(p.Pairs) > 2*smallPageBytes {
 		pageBuffers.Put(new(p.Pairs))

@@ -173,7 +173,8 @@ func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (Page, error
 func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) bool) error {
 	s, keys := p.store, dataRange(sp, from)
 	return p.read(func(it *pebble.Iterator) {
-		// The only ranges that are ever deleted are whole spaces. So if Pebble finds one pair, none covers this space.
+		// The merge ignores deletions of ranges. Only a drop makes one, and a dropped space is never written again; an
+		// intake that starts over cuts the tables instead. So if Pebble finds one pair here, no such deletion covers any.
 		if it.SetBounds(keys.Start, keys.End); !it.First() {
 			return
 		}

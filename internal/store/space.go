@@ -99,7 +99,7 @@ const maxPostponedSublevels = 24
 // mayPostponeCompactions reports whether nearly all of the store belongs to services that are leaving. Compacting
 // those would take a third of the disk's bandwidth from their copies, to tidy what is about to be dropped.
 func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
-	if space := s.compactions.space; len(leaving) == 0 || space != nil && space.Usage().Low() {
+	if len(leaving) == 0 {
 		return false
 	}
 	var bytes uint64
@@ -144,10 +144,12 @@ func (g *compactionGate) postpone(postponed bool) {
 	g.postponed = postponed
 }
 
-// retry lets compactions go on if there is space for them, or with anew in any case.
+// retry lets compactions go on if there is space for them, or with anew whatever the space. On a disk that is low
+// none is postponed.
 func (g *compactionGate) retry(anew bool) {
 	g.mu.Lock()
 	release := g.release
+	g.postponed = g.postponed && (g.space == nil || !g.space.Usage().Low())
 	if release == nil || g.postponed || !anew && g.needed > 0 && g.space.Usage().Spare(diskspace.Compaction) < g.needed {
 		g.mu.Unlock()
 		return
