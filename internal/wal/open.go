@@ -194,24 +194,32 @@ func (d *disk) scanLive(names []string, early *earlyFeed) (frames []*frame, err 
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(begins[b], begins[a]) })
 	var newest header
 	fileOf := map[uint64]string{}
-	for i, name := range names {
+	read := func(name string) error {
 		if start, found := fileOf[newest.Oldest]; found && begins[name] < min(begins[start], newest.Oldest) {
-			continue
+			return nil
 		}
 		found, err := d.scan(name, early)
-		if err != nil {
-			return nil, err
-		}
 		for _, f := range found {
 			if fileOf[f.Number] = name; f.Number > newest.Number {
 				newest = f.header
 			}
 		}
 		frames = append(frames, found...)
-		if early.oldest == 0 && begins[name] != math.MaxUint64 {
+		return err
+	}
+	for ; len(names) > 0 && early.oldest == 0; names = names[1:] {
+		if err := read(names[0]); err != nil {
+			return nil, err
+		}
+		if begins[names[0]] != math.MaxUint64 {
 			early.oldest, early.next = newest.Oldest, newest.Oldest
-			older := names[i+1:]
-			slices.Reverse(older[:sort.Search(len(older), func(i int) bool { return begins[older[i]] < newest.Oldest })])
+		}
+	}
+	chained := sort.Search(len(names), func(i int) bool { return begins[names[i]] < newest.Oldest })
+	slices.Reverse(names[:chained])
+	for _, name := range names {
+		if err := read(name); err != nil {
+			return nil, err
 		}
 	}
 	return frames, nil
