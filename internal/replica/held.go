@@ -9,7 +9,8 @@ import (
 )
 
 // A heldLane is a lane that runs nothing until it is released. The control lane is one, because other lanes begin
-// their work, and report to it, before the log is open.
+// their work, and report to it, before the log is open. The pull lane is another: no frame is delivered until then,
+// so the puller would take its sources to be silent, and give up a good copy.
 type heldLane struct {
 	lane     world.Lane
 	released atomic.Bool

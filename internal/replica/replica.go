@@ -38,6 +38,7 @@ type Replica struct {
 	store    *store.Store
 	space    *diskspace.Space
 	control  *heldLane
+	pull     *heldLane
 	chore    world.Lane // for the log's spare files, and other small jobs on the disk
 	applier  *applier
 	server   *transfer.Server
@@ -118,8 +119,9 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		NeedCheckpoint: r.applier.needCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.inquire) },
 	}
+	r.pull = &heldLane{lane: w.NewLane("pull", world.Bulk)}
 	r.puller = &transfer.Puller{
-		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: w.NewLane("pull", world.Bulk),
+		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
 		NeedImage: r.needImage, Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,

@@ -60,5 +60,6 @@ func (r *Replica) start(index uint64) (err error) {
 		r.tick()
 	})
 	r.control.release()
+	r.pull.release()
 	return nil
 }

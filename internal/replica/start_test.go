@@ -7,17 +7,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian/internal/host"
 	"meridian/internal/sim/simworld"
 	"meridian/internal/wal"
 )
 
-// The machine lane has begun by then, and reports to a control lane that has no log to work with.
-func TestAReplicaWhoseLogCannotBeOpenedStops(t *testing.T) {
-	var stopped error
-	cfg := Config{
-		Replicas: 3, FS: vfs.NewMem(), Dir: "replica", Log: slog.New(slog.DiscardHandler), Tuning: DefaultTuning(),
-		Stopped: func(err error) { stopped = err },
-	}
+// withLockedLog opens a replica whose log is held by another, lets a minute pass after act, and closes it.
+func withLockedLog(t *testing.T, cfg Config, act func(*Replica)) *Replica {
+	cfg.Replicas, cfg.FS, cfg.Dir, cfg.Log, cfg.Tuning = 3, vfs.NewMem(), "replica", slog.New(slog.DiscardHandler), DefaultTuning()
 	cfg.CacheBytes, cfg.BlockCacheBytes, cfg.SegmentBytes = 1<<20, 1<<20, 32<<10
 	locked, err := cfg.openLog(nil, wal.EarlyReader{})
 	if err != nil {
@@ -30,10 +27,35 @@ func TestAReplicaWhoseLogCannotBeOpenedStops(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.Lost(cfg.Self)
-	g.pass(time.Second)
+	act(r)
+	g.pass(time.Minute)
 	life.End()
-	if err := r.Close(); err != nil || stopped == nil || r.Health().Ready {
-		t.Errorf("it stopped with %v, and closed with %v", stopped, err)
+	if err := r.Close(); err != nil {
+		t.Error(err)
 	}
+	return r
+}
+
+// The machine lane has begun by then, and reports to a control lane that has no log to work with.
+func TestAReplicaWhoseLogCannotBeOpenedStops(t *testing.T) {
+	var stopped error
+	r := withLockedLog(t, Config{Stopped: func(err error) { stopped = err }}, func(r *Replica) { r.Lost(r.cfg.Self) })
+	if stopped == nil || r.Health().Ready {
+		t.Errorf("it stopped with %v", stopped)
+	}
+}
+
+// An early replay asks this of the puller when it comes to an entry that counts on a copy. No page can arrive yet.
+func TestNoCopyIsGivenUpBeforeTheLogIsOpen(t *testing.T) {
+	cfg := Config{Stopped: func(error) {}, Event: func(name string) {
+		if name == "copy given up" {
+			t.Error("the copy was given up")
+		}
+	}}
+	withLockedLog(t, cfg, func(r *Replica) {
+		r.puller.Lane.Do(func() {
+			r.puller.Want([]host.Copy{{Move: 1, Source: 1}})
+			r.puller.Need(1)
+		})
+	})
 }
