@@ -110,6 +110,7 @@ func (s *Server) Pin(atLeast uint64) (pin uint64, ok bool) {
 func (s *Server) pin(atLeast uint64) (*image, verdict) {
 	shelf := s.stocked()
 	// A replica that lacks a copy is sound again when that move is aborted. But the abort has to be committed.
+	// If the log turns out to hold the seal instead, the receiver lacks the copy just as this replica does.
 	if shelf.Abortable && s.needed.Load() {
 		shelf.Sound, shelf.Lacking = true, false
 	}

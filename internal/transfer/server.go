@@ -19,7 +19,7 @@ type Shelf struct {
 	Checkpoint uint64 // the index of the last one that is on disk
 	Sound      bool   // it lacks no copy, so it is fit to be another replica's state
 	Lacking    bool   // the replica now lacks a state or a copy, so its next checkpoint won't be sound
-	Abortable  bool   // it has a state, and no move whose copy it lacks can have been committed
+	Abortable  bool   // it has a state, and has not applied the seal of any move whose copy it lacks
 	Sharing    bool   // it is writing a checkpoint that the other followers are writing too
 	Leading    bool
 }
