@@ -172,12 +172,16 @@ func (c *call) closeAttempt(id grid.AttemptID) bool {
 
 // takeAnswer accepts an answer from any group: a reply that was put off comes from wherever the service is
 // by then.
-func (r *Router) takeAnswer(a *grid.Answer) {
+func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 	s := r.byID[a.Service]
 	if s == nil {
 		return
 	}
-	if c := r.flows[flowID{s, a.Session}].call(a.Number); c != nil {
+	c := r.flows[flowID{s, a.Session}].call(a.Number)
+	if a.Status >= grid.Expired && (c == nil || !slices.Contains(c.open, a.Attempt)) {
+		from.lateAttempt, from.lateAt = a.Attempt, r.now
+	}
+	if c != nil {
 		r.settle(c, a)
 	}
 	r.learnRoute(s, a.Route)

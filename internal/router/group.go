@@ -25,6 +25,9 @@ type group struct {
 	probed time.Duration
 	wanted bool // some work waits for the group; each tick finds this out afresh
 
+	lateAttempt grid.AttemptID // the last that it turned away after the router had given that attempt up
+	lateAt      time.Duration
+
 	frame  []byte // the FrameCalls being filled
 	filled bool   // listed in Router.filled
 }

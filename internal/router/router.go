@@ -130,7 +130,7 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 				r.takeHint(g, from.Index, by, hint)
 			}
 		case grid.FrameAnswers:
-			r.takeAnswers(content)
+			r.takeAnswers(g, content)
 		case grid.FrameResponse:
 			r.takeResponse(from.Group, content)
 		}
@@ -140,11 +140,11 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 	})
 }
 
-func (r *Router) takeAnswers(content []byte) {
+func (r *Router) takeAnswers(from *group, content []byte) {
 	var answer grid.Answer
 	for reader := wire.Read(content); reader.More(); {
 		if answer.Read(&reader); reader.Err() == nil {
-			r.takeAnswer(&answer)
+			r.takeAnswer(from, &answer)
 		}
 	}
 }

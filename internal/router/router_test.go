@@ -334,3 +334,26 @@ func TestANewLeaderGetsTheSmallestBacklogFirst(t *testing.T) {
 	s.lead(node(0, 2), 2, 2)
 	s.wantAttempts("0/2@1[9 2 3 4]")
 }
+
+// The leader's queue is longer than a client waits. It drains only if the router stops adding to it.
+func TestACallIsNotResentWhileAttemptsThatWereGivenUpAreBeingRefused(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 5)
+	s.passLed(scriptTimeout + time.Second)
+	s.wantOutcomes("5:timeout")
+	givenUp := len(s.open[5])
+	s.attempts()
+	s.call("a", 5)
+	s.wantAttempts("0/0@1[5]")
+	for range givenUp {
+		s.passLed(defaults.Router.FirstResend.Get() / 2)
+		s.answer(0, grid.Expired, home, 5)
+	}
+	s.wantAttempts("")
+	s.wantOutcomes("")
+
+	s.passLed(defaults.Router.FirstResend.Get() * 3 / 2) // now the silence may be a loss
+	s.wantAttempts("0/0@1[5]")
+	s.answer(0, grid.Expired, home, 5)
+	s.wantOutcomes("5:expired")
+}

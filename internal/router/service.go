@@ -194,8 +194,11 @@ func (r *Router) backOff(wait time.Duration) time.Duration {
 // calls that were sent no later than this one, this one is only waiting, and a resend would add to the load.
 func (r *Router) resendIfLost(c *call) {
 	s := c.service
-	silent, overtaken := r.now-s.answeredAt >= c.backoff, s.reached > c.sentAt
-	if r.now-c.sentAt < c.backoff || !s.reachable() || !silent && !overtaken {
+	if r.now-c.sentAt < c.backoff || !s.reachable() {
+		return
+	}
+	silent, overtaken := r.now-s.answeredAt >= c.backoff && !r.behindOldAttempts(c), s.reached > c.sentAt
+	if !silent && !overtaken {
 		return
 	}
 	if silent {
@@ -203,4 +206,13 @@ func (r *Router) resendIfLost(c *call) {
 	}
 	c.backoff = r.backOff(c.backoff)
 	r.send(c)
+}
+
+// behindOldAttempts reports whether a call's group is still turning away attempts that were sent before the call's
+// latest, and so long ago that they have been given up. Such refusals end no call. If they counted as silence, resends
+// could lengthen the leader's queue faster than it drains, and no refusal would ever come in time again.
+func (r *Router) behindOldAttempts(c *call) bool {
+	g := c.service.group
+	return len(c.open) > 0 && g.lateAt != 0 && r.now-g.lateAt < c.backoff &&
+		int32(c.open[len(c.open)-1]-g.lateAttempt) > 0 // ids wrap around
 }
