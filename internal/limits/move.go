@@ -77,6 +77,11 @@ type Transfer struct {
 	MaxImages Count `default:"16" draw:"2.."`
 	// WarmAboveBytes is the size above which a copy brings a cache of its own, which has a fixed cost of about 1 MiB.
 	WarmAboveBytes DiskBytes `default:"2MiB" draw:"1B.."`
+	// VerifySteps is in how many steps a copy is read back, if steps of one page would be more.
+	VerifySteps Count `default:"1024" draw:"1.."`
+	// LongVerifyStepBytes is the most to which a step is lengthened for that. Other work waits for a step, and the
+	// move for all of them, so it must be more than the smallest pages.
+	LongVerifyStepBytes Bytes `default:"1MiB" draw:"1KiB.."`
 	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A
 	// smaller one is read again after a restart.
 	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`

@@ -488,3 +488,25 @@ func TestEmptyBatchesDoNotPileUpAheadOfTheSeal(t *testing.T) {
 		s.expect(freeze < 500*time.Millisecond, "the freeze lasted %v", freeze)
 	})
 }
+
+// A page of the copy may be 16 times the usual size. The verification's steps were always of the usual size.
+func TestACopyOfManySmallPagesIsVerifiedInFewSteps(t *testing.T) {
+	shape := calm(2, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.PageBytes = 128
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		for range 5 {
+			s.outcomeOf(s.ask(mover, witness.Task{Keys: 1 << 30, Writes: 2000, ValueBytes: 120}))
+		}
+		id := s.startMove(mover, 1)
+		s.awaitPhase(id, phaseFollowing)
+		began := s.Now()
+		s.awaitPhase(id, phaseFrozen)
+		s.expect(s.Now()-began < 15*time.Second, "the verification took %v", s.Now()-began)
+		s.expectDone(id)
+	})
+}

@@ -40,7 +40,7 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 		if from == nil {
 			changed, total = sumChanges(claim.Changes)
 		}
-		sum, next, err := snapshot.Sum(claim.Space, from, v.StepBytes, changed)
+		sum, next, err := snapshot.Sum(claim.Space, from, v.stepBytes(claim), changed)
 		v.read.Add(sum.Bytes)
 		if total, from = total.Plus(sum), next; err == nil && next == nil {
 			done(claim.Move, total == claim.Sum)
@@ -56,6 +56,12 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 		v.Lane.Do(step)
 	}
 	v.Lane.Do(step)
+}
+
+// stepBytes lengthens the steps if they would be too many, since each waits for its turn on the lane.
+func (v *Verifier) stepBytes(claim host.Claim) int {
+	steps := v.Limits.VerifySteps.Clamp(int(claim.Sum.Bytes)/v.StepBytes + 1)
+	return max(v.StepBytes, v.Limits.LongVerifyStepBytes.Clamp(int(claim.Sum.Bytes)/steps))
 }
 
 // sumChanges returns the sum of each changed key's last pair, and of all of them.
