@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type session struct {
 	numbers uint64
 	pending []*call // by number
 	over    bool    // it has been told that a record has expired, and makes no more calls
+	hole    uint64  // the first number that it gave up with no outcome, or 0
 }
 
 type call struct {
@@ -134,6 +136,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 			return c.outcome != nil
 		}
 		o.status, o.mayExpire = grid.UnknownSession, true
+		from.hole = cmp.Or(from.hole, c.number)
 	}
 	if c.outcome == nil {
 		s.finish(c, o)
@@ -144,12 +147,14 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 }
 
 // hopeless reports whether a call may be refused for ever: for its age, or for a lower number that has expired.
+// While there are faults, only a session's oldest call is given up. After them, those behind a hole needn't take turns.
 func (s *simulation) hopeless(c *call) bool {
 	from, now := c.session, s.TrueTime()
 	waited := s.Now()-c.sentAt > 2*s.shared.Client.MaxGapWait.Get()
 	stale := waited && now.Sub(c.firstSent) >= s.shared.Client.OutcomeLife.Get() && s.reached["event: stamp out of step"] > 0
 	idle := waited && s.mayBeForgotten(from)
-	return c.outcome == nil && from.pending[0] == c && (stale || c.number > 1 && (from.over || idle))
+	behindHole := waited && !s.lively && from.hole != 0 && c.number > from.hole
+	return c.outcome == nil && (from.pending[0] == c || behindHole) && (stale || c.number > 1 && (from.over || idle))
 }
 
 // mayBeForgotten reports whether a session is old enough for its service to have dropped its record.

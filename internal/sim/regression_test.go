@@ -510,3 +510,21 @@ func TestACopyOfManySmallPagesIsVerifiedInFewSteps(t *testing.T) {
 		s.expectDone(id)
 	})
 }
+
+// None of them can run, and the service takes MaxGapWait to say so of each.
+func TestTheCallsOfAForgottenSessionEndTogether(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		from := s.newSession(s.deployOn(0)[0])
+		s.outcomeOf(s.perform(from, witness.Task{}))
+		for range 3 {
+			s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
+			s.outcomeOf(s.ask(from.service, witness.Task{}))
+			s.pass(5 * time.Second)
+		}
+		for range 60 {
+			s.perform(from, witness.Task{})
+		}
+		s.awaitCalls()
+		s.expect(from.over, "the session was not forgotten")
+	})
+}
