@@ -72,3 +72,6 @@ because what a seed does changes with the code.
 | 1 seed in 37,546 | A pause of the whole grid counted toward the 2 minutes that a source gives a move, which was then aborted. | As at the registry, only time in which the group runs is counted. | `TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove` |
 | 1 seed in 38,010, with drawn limits | A source sent empty batches faster than its stream carried them, so the seal waited 20 s behind them, and each move was aborted. | It sends none while it has anything unacknowledged. | `TestEmptyBatchesDoNotPileUpAheadOfTheSeal` |
 | 2 seeds in 38,010 | In a group of three, the only replica with a state lacked a move's copy. It gave its state to nobody until the move had ended, which took a commit, which took a second state. The group waited for ever. | If too few have a state to commit, it gives its own, unless the move has been sealed. | `TestTheOnlyStateIsCopiedThoughItLacksACopy` |
+| 1 seed in 21,000, with drawn limits | Resends lengthened a leader's queue faster than it drained. Its refusals then came after their attempts had been given up, so no call ended, and the resends went on. | A call is not resent while its group is refusing older attempts that were given up. | `TestACallIsNotResentWhileAttemptsThatWereGivenUpAreBeingRefused` |
+| 1 seed in 21,000, with drawn limits | A copy was verified in steps of one page, however small, and each step waited for its lane. | Steps are lengthened if there would be over 1,024. | `TestACopyOfManySmallPagesIsVerifiedInFewSteps` |
+| a review | A replay that began while the log was being read could ask for a copy, but no frame was delivered until the log was open. After 5 s the replica gave up a good copy. | Nothing is fetched until the log is open. | `TestNoCopyIsGivenUpBeforeTheLogIsOpen` |

@@ -96,6 +96,8 @@ of a loaded machine. `go test ./internal/consensus` runs eleven smaller searches
 | 7 | 1 | 1 | | 3 | 1 | | 5,885,368 | 18 s |
 | 7 | 1 | | | 3 | | 1 | 2,299,774 | 7 s |
 
+At `361ccaf` all of these were searched again, with no finding and the same numbers of states, and the model found each past bug.
+
 **What keeps it small.** There is no queue of messages: a request stays in flight for ever, and an answer is recorded where it was
 given. Replicas have no names. An old disk goes back to the base, since old appends can bring it to any log that it ever had.
 Three more reductions together took one search from 5,389,756 states to 1,107,567: a candidate wins as soon as it can, an append

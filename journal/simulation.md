@@ -191,8 +191,8 @@ aborted    348 (24; 10)   407 (24; 10)        377 (24; 9)
 
 ## Runs with drawn limits
 
-A seed replays only at its own commit. Each run was of new seeds, after the failures of the one before had been mended, except as the
-next section says. On rented cores a seed takes about 0.7 s.
+A seed replays only at its own commit. Each run was of new seeds, after the failures of the one before had been mended, except that those of
+the sixth were mended only after the seventh. On rented cores a seed takes about 0.7 s.
 
 | commit | seeds | failed | simulated | calls checked | moves done, aborted |
 |---|---|---|---|---|---|
@@ -203,10 +203,11 @@ next section says. On rented cores a seed takes about 0.7 s.
 | `89e4fe8` | 350,000 to 384,999, and 1 to 3,010 | 4 | 436 h | 35,718,595 | 245,354; 127,391 |
 | `89e4fe8`, with the three commits from `1dda227` to `7167b5d` | 400,000 to 417,999, and 1 to 3,000 | 3 | 240 h | 19,942,611 | 135,404; 71,390 |
 | `7167b5d` | 420,000 to 431,999 | 0 | 137 h | 11,391,934 | 78,202; 41,049 |
+| `361ccaf` | 500,000 to 515,999 | 0 | 181 h | 15,231,342 | 104,134; 54,798 |
 
 [bugs.md](bugs.md) has the causes. Two seeds had a wrong answer, `expired` for a call under a second old ([wrong-clocks](wrong-clocks.md)).
 In two, a group waited for ever. The rest were too slow, or aborted a move without need. About one seed in 10,000 has failed in each
-run but the last, so that clean run doesn't show that none would.
+run but the last two. The seventh was clean though it still had the faults of the sixth, so a clean run doesn't show that no seed would fail.
 
 Wrong guesses, and options that were not taken:
 
@@ -218,16 +219,28 @@ Wrong guesses, and options that were not taken:
 - **Sizing all pages by the last round trip** (seed 205268) would let a copy that is being slowed on purpose make up for it with larger pages. Only
   moves that name a rate do so. That seed also made its first round twice, since the changes were no longer kept, and still would.
 
-## Seeds that still fail
+## The last three failures
 
-These are the three failures of the sixth run. None had a wrong answer, each missed the 60 s that are allowed for progress, and neither the
-system nor the test has been changed for them. The causes are read from their logs, and not proven by a fix.
+No seed is known to fail now. The three failures of the sixth run had no wrong answer, and each missed the 60 s that are allowed for progress.
+Two were faults of the system, and were confirmed by replaying the seed on its own code with the fix added.
 
-| seed | what happens | cause |
-|---|---|---|
-| 401388 | a move of 1.1 MB is still being verified | Its replicas drew pages of 128 bytes. The verification reads a page at each step, and a step takes up to 20 ms |
-| 406428 | one call of 63 has not ended | Its session had expired. The simulated client gives up only its oldest call, after each timeout of up to 8 s. This may be a fault of the test |
-| 414989 | 72 calls have no outcome | Gateways resend after 20 to 100 ms, and an entry takes one frame, so the leader's queue grows faster than it drains. Its `expired` then comes after the gateway has given up that attempt, and is ignored |
+| seed | cause | change | evidence |
+|---|---|---|---|
+| 414989 | Gateways resent after 20 to 100 ms, and an entry took one frame, so the leader's queue grew faster than it drained. Each `expired` came after its attempt had been given up, ended no call, and counted as silence | A call is not resent while its group is refusing older attempts that were given up | With the rule switched on at 58 s, in the midst of the jam, `expired` reached the clients after 10 s, and the run passed |
+| 401388 | A copy of 1.1 MB was verified in steps of one page of 128 bytes, and a step waits up to 20 ms for its lane | Steps are lengthened, up to 1 MiB, so that there are about 1,024. With the default page nothing changes | The verification took 4.9 s, where it had not ended after 29 |
+| 406428 | **The test was wrong.** A session had been forgotten, and the service takes 5 s to refuse each of its calls, all at the same time. The simulated client gave up only its oldest call at each timeout, 12 in 50 s | Once the faults have ended, any call behind one that was given up is given up at its own next timeout, if it has waited for twice `MaxGapWait` | The seed's log, and `TestTheCallsOfAForgottenSessionEndTogether`, which the old client fails on a grid with no fault. The seed was not replayed with this change |
+
+The change to the client (`361ccaf`) has yet to be reviewed by someone who didn't write it, and the mutants have not been run since. The minute, the
+first call that a session may give up, and the audit are as before. A call behind that one may now be given up sooner than it was.
+
+Options that were not taken for 414989, and only reasoned about:
+
+- **Believing a late `expired`.** An answer doesn't carry the call's stamp, and an earlier request with the same number may have had another. It would
+  also leave the queue full.
+- **Dropping repeats at the leader** would have it decode and look up every call, all the time, for the sake of a rare state.
+- **Counting late refusals for each service**, as outcomes are. The queue is the group's, so services with one call each would still seem silent.
+
+A late *outcome* names no attempt, so it holds back no resend of another service's call. It does end its own call, so that state makes progress.
 
 ## It can fail
 
