@@ -23,12 +23,9 @@ const intolerable = "rewind-all"
 const spell = 3 * time.Second // several elections long
 
 var groupFaults = []fault{
-	{"kill-leader", leaderFault((*target).kill)},
-	{"pause-leader", leaderFault((*target).pause)},
-	{"cut-leader", leaderFault((*target).cut)},
-	{"stop-leader", leaderFault(func(t *target, n ...*node) { t.end("stop", n, (*node).Stop) })},
+	killLeader, pauseLeader, cutLeader, stopLeader,
 	// Gateways and other groups still reach this one, so it could give stale answers.
-	{"strand-leader", leaderFault(func(t *target, n ...*node) { t.cutFrom([]grid.GroupID{t.id}, n...) })},
+	leaderFault("strand-leader", func(t *target, n ...*node) { t.cutFrom([]grid.GroupID{t.id}, n...) }),
 	{"hurt-some", hurtSome},
 	{"cut-link", cutLink},
 	{"bad-minority", badMinority},
@@ -48,6 +45,11 @@ var groupFaults = []fault{
 }
 
 var (
+	killLeader  = leaderFault("kill-leader", (*target).kill)
+	pauseLeader = leaderFault("pause-leader", (*target).pause)
+	cutLeader   = leaderFault("cut-leader", (*target).cut)
+	stopLeader  = leaderFault("stop-leader", func(t *target, n ...*node) { t.end("stop", n, (*node).Stop) })
+
 	gatewayFault = fault{"gateway", hurtGateways}
 	gridFault    = fault{"blackout", blackout}
 )
@@ -74,13 +76,14 @@ func (o Options) checkFaults() error {
 	return nil
 }
 
-func leaderFault(blow func(*target, ...*node)) func(*target) {
-	return func(t *target) {
+func leaderFault(name string, blow func(*target, ...*node)) fault {
+	return fault{name, func(t *target) {
 		leader, _ := t.roles()
 		t.ambush()
 		blow(t, leader)
 		t.hold(4 * time.Second)
-	}
+		t.expectServed(name+": another replica serves", HTTPProbe, t.struck, leaderLimit)
+	}}
 }
 
 // hurtSome kills, pauses or cuts off any number of replicas, up to all. Their disks stay good.

@@ -11,8 +11,9 @@ import (
 const (
 	outcomeLimit  = 10 * time.Second // from the end of all faults until each call sent before then has its outcome
 	failoverLimit = 3 * time.Second  // for a restarted group to serve, and for calls to get around a cut link
+	leaderLimit   = time.Second      // for calls to be served when their group has lost its leader
 	clockLimit    = time.Minute      // from when a wrong clock is put right until calls are served as before
-	freeingLimit  = time.Minute      // from a deletion until its space can be used again
+	freeingLimit  = time.Minute      // from a deletion or a move's end until its space can be used again
 	statusLimit   = 10 * time.Second // for status to report a group that is down or stuck, or a wrong clock
 )
 

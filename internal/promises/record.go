@@ -84,10 +84,11 @@ type Client string
 
 // Probes make one call at a time to an anchor, and resend it at once, so their latency is the grid's doing.
 const (
-	AnyClient Client = ""
-	HTTPProbe Client = "http" // calls through the first gateway only
-	GoProbe   Client = "go"   // the client package, with all gateways to choose from
-	ReadProbe Client = "read" // like HTTPProbe, and only reads
+	AnyClient  Client = ""
+	HTTPProbe  Client = "http"  // calls through the first gateway only
+	GoProbe    Client = "go"    // the client package, with all gateways to choose from
+	ReadProbe  Client = "read"  // like HTTPProbe, and only reads
+	RelayProbe Client = "relay" // like HTTPProbe, and each call waits for one to another group
 )
 
 // An Attempt is one request and its response.

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A Report is the result of a run. Of its times only the record's deadlines are part of the verdict.
+// A Report is the result of a run. Of its times only the record's deadlines and Freeing are part of the verdict.
 type Report struct {
 	Violations []Violation
 	Record     *Record

@@ -246,6 +246,9 @@ func (r *run) awaitFreeing() error {
 		}
 		if laggard == nil {
 			r.report.Freeing, r.report.DiskBytes = r.now()-began, r.grid.DiskBytes()
+			if limit := r.limit(freeingLimit); r.report.Freeing > limit {
+				return fmt.Errorf("old copies were kept for %v, and the limit is %v", r.report.Freeing, limit)
+			}
 			return nil
 		}
 		if !sleep(r.alive, 200*time.Millisecond) {

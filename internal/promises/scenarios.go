@@ -18,6 +18,9 @@ import (
 // dealt there without the limits, which overlapping faults would make meaningless.
 var scenarios = []fault{
 	{"move-written", moveWritten},
+	killLeader, pauseLeader, cutLeader, stopLeader,
+	{"minority-stays-down", minorityStaysDown},
+	{"cut-leader-group", cutLeaderFromGroup},
 	{"cut-one-way", cutOneWay},
 	{"cut-gateway-link", cutGatewayLink},
 	{"cut-gateway-group", cutGatewayFromGroup},
@@ -78,6 +81,32 @@ func nodeIDs(nodes []*node) (ids []grid.NodeID) {
 		ids = append(ids, n.ID)
 	}
 	return ids
+}
+
+// minorityStaysDown kills a minority with the leader. Before any of them returns, the largest service must move to or
+// from the group, and every call must have its outcome.
+func minorityStaysDown(t *target) {
+	leader, followers := t.roles()
+	t.ambush()
+	t.kill(append(followers[:t.minority()-1], leader)...)
+	t.hold(spell)
+	m, _ := t.moveLargest()
+	if m = t.awaitMove(m, nil); m != nil && aborted(m.Phase) {
+		t.broken(Progress, "with only a minority of group %s down, a move was aborted: %v", t.name, m)
+	}
+	t.expect(Deadline{Name: "minority-stays-down: calls end without it", From: t.struck, Limit: outcomeLimit})
+}
+
+// cutLeaderFromGroup cuts the leader off from another group, which its followers still reach. Calls between the two
+// groups must go on meanwhile.
+func cutLeaderFromGroup(t *target) {
+	other, anchors := t.targets[(int(t.id)+1)%t.Groups], t.byKind[kindAnchor]
+	t.startLoad(load{service: anchors[t.id], client: RelayProbe, window: 1, gap: probeGap, script: always("relay", anchors[other.id]+" 1 note")})
+	leader, _ := t.roles()
+	t.ambush()
+	t.cutFrom([]grid.GroupID{other.id}, leader)
+	t.hold(2 * spell)
+	t.expectServed("cut-leader-group: calls reach the other group", RelayProbe, t.struck, failoverLimit)
 }
 
 // cutOneWay lets the leader, or a minority with it, only send or only receive: within its group, or with every
