@@ -109,7 +109,7 @@ and the fault's extra key took the leader alone over it, so that it answered dif
 of the count and nothing else changed, both passed. A second reader found the test wrong and the new one as strict, and noted that the fault still writes 8 bytes more toward
 one handler's limit, which could cause a false failure but can't hide a real one.
 
-Two later changes have yet to be reviewed:
+A second reader found two later changes sound. Neither changes an assertion or a time limit:
 
 - `ef57609`: the other replicas now write those 8 bytes too, to a key that doesn't change. No seed had failed by them.
 - `1dda227`: the simulation looks for a call that waits for records to expire as often as such a call may wait, and not every 3 s.
@@ -230,8 +230,9 @@ Two were faults of the system, and were confirmed by replaying the seed on its o
 | 401388 | A copy of 1.1 MB was verified in steps of one page of 128 bytes, and a step waits up to 20 ms for its lane | Steps are lengthened, up to 1 MiB, so that there are about 1,024. With the default page nothing changes | The verification took 4.9 s, where it had not ended after 29 |
 | 406428 | **The test was wrong.** A session had been forgotten, and the service takes 5 s to refuse each of its calls, all at the same time. The simulated client gave up only its oldest call at each timeout, 12 in 50 s | Once the faults have ended, any call behind one that was given up is given up at its own next timeout, if it has waited for twice `MaxGapWait` | The seed's log, and `TestTheCallsOfAForgottenSessionEndTogether`, which the old client fails on a grid with no fault. The seed was not replayed with this change |
 
-The change to the client (`361ccaf`) has yet to be reviewed by someone who didn't write it, and the mutants have not been run since. The minute, the
-first call that a session may give up, and the audit are as before. A call behind that one may now be given up sooner than it was.
+A second reader found the old client wrong, and the new one (`361ccaf`) as strict in what it demands. The minute, the first call that a session may
+give up, and the audit are as before. A call behind that one may now be given up sooner, so the audit may see fewer late outcomes, but the old client
+too gave it up at its first timeout as the oldest call. The eight mutants that lose, reorder or expire calls were run again, and each was caught within 80 seeds.
 
 Options that were not taken for 414989, and only reasoned about:
 
