@@ -36,10 +36,11 @@ One run each, on a quiet 32-core Xeon, with seeds that had not been used before.
 | | rounds | 821 ms | 36.6 s | 22× | **905 MiB** |
 
 I had expected rounds to gain most on the larger service, and there they lost. Of their stall, 575 ms were the source's leader waiting for a majority to apply earlier entries.
-The stall had the same stage on another machine, so it is probably not noise. Why the followers fell behind is not known. They serve the pages, and a later round merges many tables, so that is where to look first.
+The cause was [the scan's use of the block cache](reading-past-the-block-cache.md), which both designs share, and without it rounds move that service in 15.8 s, with a stall of 85 ms.
+With that mended, `haul 9102` (365 MiB of 400 B values) gave 96 ms, 7.1 s and 2.1× by rounds, and 120 ms, 9.6 s and 4.0× by the mirror, in one run each of `e82e8fc`.
 
-**The choice** is rounds for a service above 32 MiB, and the mirror alone below, where the copy is too short for a backlog to matter. It was made on the rule above, before these runs, and
-**they don't settle it**. One limit, `Move.RoundsAboveBytes`, switches between the two, so the comparison is cheap to repeat.
+**The choice** is rounds for a service above 32 MiB, and the mirror alone below, where the copy is too short for a backlog to matter. It was made on the rule above, before these runs.
+Rounds have won two of the three comparisons, and the third had that fault. One limit, `Move.RoundsAboveBytes`, switches between the two, so the comparison is cheap to repeat.
 
 ## Verifying without reading on the way
 
@@ -62,4 +63,6 @@ Rounds go on only while each halves what is left. After that the mirror takes ov
 ## What is left
 
 - The mirror charges for every write, even to the same key, and a small service's backlog grows while its move is paused.
-- A move of which most copies fail their digest is aborted only by the registry's 30 s without progress. The leader knows at once, and should say so.
+- **The mirror can tip a leader that is nearly full.** In `haul 9111` (1.4 GiB of 2 KiB values, 11,500 scattered writes a second) misses keep the source's leader 70% busy, and 79% during the rounds. In the
+  last seconds, with 24 MiB a second to record, store and send as well, it was over 90% busy, and calls waited for 729 ms. I suspected the postponed compactions, but without them it was 1,741 ms. A miss costs 20 µs
+  on that machine under 6 checkpoints and 26 under 13, so fewer of those would not mend it either. The cure is probably for followers to send the mirror, outside the logs.

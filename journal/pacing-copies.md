@@ -107,6 +107,6 @@ Compactions were also paced at 12 MiB/s when nothing else was written. A minute 
 
 ## What to try next
 
-- A freeze is four commits in a row, which is 20 to 45 ms in `crowd`. Sending the held calls to the destination during the freeze would save one of them.
+- A call that meets a freeze waits for three commits, 28 ms at the median in `crowd`, and then for a fourth to be forwarded. Sending held calls on during the freeze would save that one.
 - Send tables as they are, which would save the scan and the building of tables: about half of a copy's CPU time.
 - Send the mirror's writes outside the logs.
