@@ -237,16 +237,19 @@ func TestAMoveDoesNotAddToItsOwnBacklog(t *testing.T) {
 		l.Move.FreezeInterval.Set(time.Millisecond)
 		l.Replica.AckDelay.Set(30 * time.Millisecond)
 	}
-	story(t, shape, func(s *simulation) {
-		mover := s.deployOn(0)[0]
-		s.fill(mover, 100<<10)
-		s.awaitCalls()
-		stop := s.keepCalling(mover, 5*time.Millisecond, witness.Task{Keys: 50, Writes: 3, ValueBytes: 200})
-		s.when(phaseChecked, func(*sighting) { stop() })
-		began := s.Now()
-		s.move(mover, 1)
-		s.expect(s.Now()-began < 10*time.Second, "the move took %v", s.Now()-began)
-	})
+	story(t, shape, func(s *simulation) { s.expectPromptMoveUnder(witness.Task{Keys: 50, Writes: 3, ValueBytes: 200}) })
+}
+
+// expectPromptMoveUnder moves a service that is given a task every 5 ms until its copies have been checked.
+func (s *simulation) expectPromptMoveUnder(task witness.Task) {
+	mover := s.deployOn(0)[0]
+	s.fill(mover, 100<<10)
+	s.awaitCalls()
+	stop := s.keepCalling(mover, 5*time.Millisecond, task)
+	s.when(phaseChecked, func(*sighting) { stop() })
+	began := s.Now()
+	s.move(mover, 1)
+	s.expect(s.Now()-began < 10*time.Second, "the move took %v", s.Now()-began)
 }
 
 // The stream is full and frees room for one batch at a time, and getting ready to freeze fills a batch.
@@ -259,16 +262,7 @@ func TestAMoveFreezesThoughItsLastBatchFillsTheWindow(t *testing.T) {
 		l.Replica.FrameBytes.Set(1)
 		l.Replica.FlightBytes.Set(1)
 	}
-	story(t, shape, func(s *simulation) {
-		mover := s.deployOn(0)[0]
-		s.fill(mover, 100<<10)
-		s.awaitCalls()
-		stop := s.keepCalling(mover, 5*time.Millisecond, witness.Task{})
-		s.when(phaseChecked, func(*sighting) { stop() })
-		began := s.Now()
-		s.move(mover, 1)
-		s.expect(s.Now()-began < 10*time.Second, "the move took %v", s.Now()-began)
-	})
+	story(t, shape, func(s *simulation) { s.expectPromptMoveUnder(witness.Task{}) })
 }
 
 func TestANeighbourThatFillsTheStreamDoesNotStarveAMove(t *testing.T) {
@@ -292,15 +286,17 @@ func TestANeighbourThatFillsTheStreamDoesNotStarveAMove(t *testing.T) {
 	})
 }
 
+func tinyPages() replica.Tuning {
+	t := smallTuning()
+	t.PageBytes = 128
+	return t
+}
+
 // The pages are so small that each takes longer to read and write than the rate allows for it.
 func TestAMoveReachesTheRateThatItNames(t *testing.T) {
 	const bytes, bytesPerSecond = 512 << 10, 64 << 10
 	shape := calm(2, 3)
-	shape.tuning = func() replica.Tuning {
-		t := smallTuning()
-		t.PageBytes = 128
-		return t
-	}
+	shape.tuning = tinyPages
 	story(t, shape, func(s *simulation) {
 		mover := s.deployOn(0)[0]
 		for range 8 {

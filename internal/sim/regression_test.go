@@ -15,17 +15,22 @@ import (
 // Each story here retells a seed that once failed. journal/bugs.md has the causes. Stories are kept and not
 // seeds, because what a seed does changes with the code.
 
-// spoilSeal starts a move whose seal will match no replica's copy: the source's leader diverges after the
-// digests have been checked, sends what it alone has written, and is then replaced.
-func (s *simulation) spoilSeal(mover *service) uint64 {
-	var mend func()
-	s.when(phaseExpect, func(*sighting) { mend = s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
+// moveShortOfFreeze takes a move to group 1 as far as its checked digests. The source won't freeze until mend is called,
+// because it can't hear the registry.
+func (s *simulation) moveShortOfFreeze(mover *service) (id uint64, mend func()) {
+	s.when(phaseExpect, func(*sighting) { mend = s.cutLinks(grid.Registry, 0) })
 	s.when(phaseCopying, func(*sighting) { s.After(time.Second, s.cutLinks(1, 0)) })
 	s.fill(mover, 100<<10)
 	s.awaitCalls()
-	id := s.startMove(mover, 1)
+	id = s.startMove(mover, 1)
 	s.awaitPhase(id, phaseChecked)
+	return id, mend
+}
 
+// spoilSeal starts a move whose seal will match no replica's copy: the source's leader diverges after the
+// digests have been checked, sends what it alone has written, and is then replaced.
+func (s *simulation) spoilSeal(mover *service) uint64 {
+	id, mend := s.moveShortOfFreeze(mover)
 	s.diverge(s.groups[0].leader())
 	s.outcomeOf(s.ask(mover, witness.Task{}))
 	s.await(patience, s.unreadyReplicas)
@@ -421,13 +426,7 @@ func TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService(t *testing.T) {
 func TestTimeInWhichItsSourceDidNotRunDoesNotAbortAMove(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		mover := s.deployOn(0)[0]
-		var mend func()
-		s.when(phaseExpect, func(*sighting) { mend = s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
-		s.when(phaseCopying, func(*sighting) { s.After(time.Second, s.cutLinks(1, 0)) })
-		s.fill(mover, 100<<10)
-		s.awaitCalls()
-		id := s.startMove(mover, 1)
-		s.awaitPhase(id, phaseChecked)
+		id, mend := s.moveShortOfFreeze(mover)
 		s.pass(100 * time.Millisecond)
 		s.Leap(time.Hour)
 		s.pass(time.Second)
@@ -492,11 +491,7 @@ func TestEmptyBatchesDoNotPileUpAheadOfTheSeal(t *testing.T) {
 // A page of the copy may be 16 times the usual size. The verification's steps were always of the usual size.
 func TestACopyOfManySmallPagesIsVerifiedInFewSteps(t *testing.T) {
 	shape := calm(2, 3)
-	shape.tuning = func() replica.Tuning {
-		t := smallTuning()
-		t.PageBytes = 128
-		return t
-	}
+	shape.tuning = tinyPages
 	story(t, shape, func(s *simulation) {
 		mover := s.deployOn(0)[0]
 		for range 5 {
