@@ -41,6 +41,8 @@ type Options struct {
 	// DiskBytes, if set, gives each replica a disk of its own of this size, which really fills. The disks are
 	// in memory, and last until Unmount or the end of this program, which must have called EnterMountNamespace.
 	DiskBytes int64
+	// SharedDisks gives one such disk to all the replicas that have the same index, except the registry's.
+	SharedDisks bool
 
 	// Port is the one that the first gateway takes if it is free. Zero means any.
 	Port int
@@ -57,6 +59,9 @@ type Grid struct {
 
 	planning sync.Mutex // held while a group is added or a node replaced
 	plan     *provision.Plan
+
+	mounting    sync.Mutex
+	sharedDisks []string // the mount points of Options.SharedDisks
 
 	mu    sync.Mutex // guards nodes, and the manifest
 	nodes []*Node    // in the order of topology.Compare

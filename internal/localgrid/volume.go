@@ -4,7 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
+
+	"meridian/internal/grid"
 )
 
 // A volume is a replica's bounded disk: a tmpfs that is mounted on its data folder. See Options.DiskBytes.
@@ -22,7 +26,7 @@ func (n *Node) mount() error {
 	if err := os.MkdirAll(n.data, 0o700); err != nil {
 		return err
 	}
-	if err := mountVolume(n.data, n.grid.options.DiskBytes); err != nil {
+	if err := n.grid.mountDisk(n); err != nil {
 		return fmt.Errorf("mounting the disk of node %v: %w", n.ID, err)
 	}
 	filler, err := os.CreateTemp(n.data, "filler")
@@ -31,6 +35,27 @@ func (n *Node) mount() error {
 	}
 	n.volume = &volume{filler}
 	return os.Remove(filler.Name())
+}
+
+// mountDisk mounts a new disk on a replica's data folder, or a folder of the disk that it shares.
+func (g *Grid) mountDisk(n *Node) error {
+	if !g.options.SharedDisks || n.ID.Group == grid.Registry {
+		return mountVolume(n.data, g.options.DiskBytes)
+	}
+	g.mounting.Lock()
+	defer g.mounting.Unlock()
+	disk := filepath.Join(g.Dir(), fmt.Sprintf("disk-%d", n.ID.Index))
+	if !slices.Contains(g.sharedDisks, disk) {
+		if err := errors.Join(os.MkdirAll(disk, 0o700), mountVolume(disk, g.options.DiskBytes)); err != nil {
+			return err
+		}
+		g.sharedDisks = append(g.sharedDisks, disk)
+	}
+	folder, err := os.MkdirTemp(disk, "replica")
+	if err != nil {
+		return err
+	}
+	return bindFolder(folder, n.data)
 }
 
 func (n *Node) unmount() error {
@@ -44,7 +69,16 @@ func (n *Node) unmount() error {
 }
 
 // Unmount discards the bounded disks of a grid that has been stopped, so that its folder can be removed.
-func (g *Grid) Unmount() error { return each(g.Nodes(), (*Node).unmount) }
+func (g *Grid) Unmount() error {
+	err := each(g.Nodes(), (*Node).unmount)
+	g.mounting.Lock()
+	defer g.mounting.Unlock()
+	for _, disk := range g.sharedDisks {
+		err = errors.Join(err, unmountVolume(disk))
+	}
+	g.sharedDisks = nil
+	return err
+}
 
 func (n *Node) withVolume(do func(*volume) error) error {
 	n.changes.Lock()

@@ -66,6 +66,8 @@ func mountVolume(dir string, bytes int64) error {
 	return unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", bytes))
 }
 
+func bindFolder(folder, dir string) error { return unix.Mount(folder, dir, "", unix.MS_BIND, "") }
+
 func resizeVolume(dir string, bytes int64) error {
 	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("size=%d", bytes))
 }

@@ -11,5 +11,6 @@ func EnterMountNamespace() {}
 func CanBoundDisks() bool { return false }
 
 func mountVolume(string, int64) error  { return errors.ErrUnsupported }
+func bindFolder(string, string) error  { return errors.ErrUnsupported }
 func resizeVolume(string, int64) error { return errors.ErrUnsupported }
 func unmountVolume(string) error       { return nil }

@@ -49,7 +49,12 @@ type fixture struct {
 
 // start deploys a service at each address, on group 0.
 func start(t *testing.T, addresses ...string) fixture {
-	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: *replicas, DiskBytes: *diskMiB << 20})
+	return startWith(t, localgrid.Options{Replicas: *replicas}, addresses...)
+}
+
+func startWith(t *testing.T, o localgrid.Options, addresses ...string) fixture {
+	o.Groups, o.DiskBytes = 2, *diskMiB<<20
+	g := gridtest.Start(t, o)
 	c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token(), Timeout: patience()})
 	f := fixture{t, g, c}
 	f.must(err)
