@@ -301,6 +301,7 @@ func (h *Host) takeOver(move grid.MoveID) {
 		return
 	}
 	h.env.Note("destination took over")
+	h.env.Store.Own(a.service.space)
 	delete(h.arrivals, move)
 	h.settling[move], h.choresChanged = h.env.Index, true
 	a.service.resumeClock()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -24,6 +25,7 @@ type Checkpoint struct {
 	index   uint64
 	state   [][]byte
 	drops   []SpaceID
+	owns    []SpaceID
 	tracked []Tracked
 	parts   []frozenPart
 	written bool
@@ -44,12 +46,12 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	if s.running != nil {
 		panic("store: a checkpoint is already running")
 	}
-	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, tracked: s.tracked}
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, tracked: s.tracked}
 	for _, in := range s.parts {
 		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
 		clear(in.misses)
 	}
-	s.drops = nil
+	s.drops, s.owns = nil, nil
 	return s.running
 }
 
@@ -102,6 +104,7 @@ func (c *Checkpoint) write() error {
 	}()
 	c.writeState(tables[0])
 	slices.Sort(c.drops)
+	slices.Sort(c.owns)
 	dropped, err := c.findDropped()
 	if err != nil {
 		return err
@@ -137,18 +140,19 @@ func (c *Checkpoint) write() error {
 	return errors.Join(s.keepIncrements(c.tracked, added), s.reclaim(dropped))
 }
 
-// spaces returns, in order, the dropped spaces that are given and the others that have changed.
+// spaces returns, in order, the dropped spaces that are given and the others that have changed or become owned.
 func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
-	spaces := slices.Clone(dropped)
+	spaces := slices.Clone(c.owns)
 	for _, in := range c.parts {
-		for sp := range in.changes.latest {
-			if _, gone := slices.BinarySearch(c.drops, sp); !gone {
-				spaces = append(spaces, sp)
-			}
-		}
+		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
 	}
+	spaces = slices.DeleteFunc(spaces, func(sp SpaceID) bool {
+		_, gone := slices.BinarySearch(c.drops, sp)
+		return gone
+	})
+	spaces = append(spaces, dropped...)
 	slices.Sort(spaces)
-	return spaces
+	return slices.Compact(spaces)
 }
 
 func (c *Checkpoint) writeState(t *table) {
@@ -215,7 +219,14 @@ type sortItem struct {
 }
 
 func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
-	in := &c.parts[slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp] != 0 })]
+	if _, owned := slices.BinarySearch(c.owns, sp); owned {
+		t.delete(arrivalKey(sp))
+	}
+	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp] != 0 })
+	if i < 0 {
+		return
+	}
+	in := &c.parts[i]
 	c.items = in.sortSpace(sp, c.items[:0])
 	for _, item := range c.items {
 		r := in.memory.at(item.address)

@@ -104,9 +104,7 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 	if err := s.usable(); err != nil {
 		return nil, err
 	}
-	s.forget()
-	s.machine = s.newMachine(s.room.budget)
-	s.compactions.postpone(false)
+	s.rewind()
 	in := &Intake{store: s, era: s.era, whole: true, id: id, table: s.newTable(CategoryIntake)}
 
 	unfinished, progress, found, err := s.readProgress(restoreKey)
@@ -190,10 +188,10 @@ func (in *Intake) ContinueWith(id ImageID, from []byte) error {
 }
 
 // MarkVerified records that a space whose copy is done has been read back and found whole, so that a replica
-// which restarts need not read it again.
+// which restarts need not read it again. It does nothing to a copy that has been discarded meanwhile.
 func (s *Store) MarkVerified(sp SpaceID) error {
 	in, err := s.Intake(sp)
-	if err != nil {
+	if err != nil || !in.progress.Done {
 		return err
 	}
 	in.progress.Verified = true
@@ -300,7 +298,7 @@ func (s *Store) mayTakeIn(sp SpaceID) error {
 	if _, restoring := s.Restoring(); restoring {
 		return ErrRestoring
 	}
-	if s.dropped.has(sp) {
+	if s.dropped.has(sp) || s.owned.has(sp) {
 		return ErrDropped
 	}
 	return nil
@@ -345,7 +343,8 @@ func (s *Store) readProgress(key []byte) (id ImageID, p Progress, found bool, er
 // rememberedDrops is far more than can happen while a background lane gets round to an intake.
 const rememberedDrops = 1 << 15
 
-// recentDrops stops an intake that is late for its space from leaving pairs that nobody will drop.
+// recentDrops stops an intake that is late for its space from leaving pairs that nobody will drop, or a record
+// that calls an owned space a copy.
 type recentDrops struct {
 	mu           sync.Mutex
 	newer, older map[SpaceID]bool
@@ -364,4 +363,10 @@ func (d *recentDrops) has(sp SpaceID) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.newer[sp] || d.older[sp]
+}
+
+func (d *recentDrops) clear() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.newer, d.older = nil, nil
 }

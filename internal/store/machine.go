@@ -23,6 +23,7 @@ type machine struct {
 	adopted      map[SpaceID]*part
 	sparedBefore int64     // by parts that have been released
 	drops        []SpaceID // since the last cut
+	owns         []SpaceID // since the last cut
 	tracked      []Tracked
 	running      *Checkpoint
 }

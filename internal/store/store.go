@@ -45,8 +45,8 @@ var (
 	ErrClosed = errors.New("closed")
 	// ErrRestoring reports the use of a store whose restore is unfinished.
 	ErrRestoring = errors.New("the store is being restored")
-	// ErrDropped reports an intake into a space that has been dropped.
-	ErrDropped = errors.New("the space has been dropped")
+	// ErrDropped reports an intake into a space that has been dropped, or is owned by now.
+	ErrDropped = errors.New("the space takes no more pages")
 )
 
 // The format's version is the name of an empty file, which can't be half written.
@@ -97,6 +97,7 @@ type Store struct {
 	staged   atomic.Uint64           // numbers the tables being built
 	ingests  atomic.Uint64
 	dropped  recentDrops
+	owned    recentDrops
 
 	increments increments
 	warm       warmCaches
@@ -299,7 +300,15 @@ func (s *Store) forget() {
 	}
 	s.warm.close()
 	s.room.close()
-	s.dropped.newer, s.dropped.older = nil, nil
+	s.dropped.clear()
+	s.owned.clear()
+}
+
+// rewind forgets all that has been written since the last checkpoint.
+func (s *Store) rewind() {
+	s.forget()
+	s.machine = s.newMachine(s.room.budget)
+	s.compactions.postpone(false)
 }
 
 // Close waits for the background calls in progress, and releases the store. The machine lane must
