@@ -75,3 +75,4 @@ because what a seed does changes with the code.
 | 1 seed in 21,000, with drawn limits | Resends lengthened a leader's queue faster than it drained. Its refusals then came after their attempts had been given up, so no call ended, and the resends went on. | A call is not resent while its group is refusing older attempts that were given up. | `TestACallIsNotResentWhileAttemptsThatWereGivenUpAreBeingRefused` |
 | 1 seed in 21,000, with drawn limits | A copy was verified in steps of one page, however small, and each step waited for its lane. | Steps are lengthened if there would be over 1,024. | `TestACopyOfManySmallPagesIsVerifiedInFewSteps` |
 | a review | A replay that began while the log was being read could ask for a copy, but no frame was delivered until the log was open. After 5 s the replica gave up a good copy. | Nothing is fetched until the log is open. | `TestNoCopyIsGivenUpBeforeTheLogIsOpen` |
+| a review | Replicas that lacked an arriving service's copy counted toward commits, and dropped their states at the takeover. So did a holder that fell behind the log. One lost disk, or cut links alone, could leave a group with no state. | No log is cut beyond what a majority has applied, no newer state is given up, and the source keeps its copy until then. | `TestAMoveSurvivesOneLostDiskWhileOtherHoldersLag`, `TestCutsAloneDoNotLeaveAGroupWithoutAState` |

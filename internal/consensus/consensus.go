@@ -62,6 +62,7 @@ type Node struct {
 	commit   uint64 // raft's, or higher if we have led and a follower knew more (commit.go)
 	opened   position
 	floor    uint64 // every replica's log reaches this far
+	stable   uint64 // see stable.go
 	eager    bool
 	hurried  bool // by the leader
 	ticks    int

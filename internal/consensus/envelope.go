@@ -12,6 +12,7 @@ import (
 type envelope struct {
 	standing
 	toLife   uint64 // the receiver's, as the sender knows it, or 0
+	stable   uint64 // see stable.go
 	admitted bool   // from a leader: that life may count once its state has caught up
 	floor    uint64 // from a leader
 	hurry    bool   // from a leader
@@ -26,7 +27,7 @@ func (e *envelope) frame() []byte {
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady)
-	b = wire.Bool(wire.Uint(wire.Bool(wire.Fixed(b, e.toLife), e.admitted), e.floor), e.hurry)
+	b = wire.Bool(wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor), e.hurry)
 	if m == nil {
 		return b
 	}
@@ -57,7 +58,7 @@ func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
 	e := envelope{
 		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool()},
-		toLife:   r.Fixed(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool(),
+		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool(),
 	}
 	if e.life == 0 {
 		r.Fail()

@@ -37,7 +37,7 @@ func fromLeader(t pb.MessageType) bool {
 
 func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
-	e := envelope{standing: n.trust.standing, toLife: p.life, message: m}
+	e := envelope{standing: n.trust.standing, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
 		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.eager
 	}
@@ -50,6 +50,7 @@ func (n *Node) Receive(from int, content []byte) {
 	if err != nil || from >= n.Replicas || from == int(n.Self.Index) {
 		return
 	}
+	n.LearnStable(e.stable)
 	n.meet(from, e.standing)
 	m, p := e.message, &n.peers[from]
 	if m == nil || e.precedes(p.standing) { // admission doesn't vouch for what a life said before it

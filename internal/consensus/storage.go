@@ -62,13 +62,14 @@ func (s storage) FirstIndex() (uint64, error) {
 	return base + 1, nil
 }
 
-// Snapshot holds no state, only a committed position from which a follower's log can go on.
+// Snapshot holds no state, only the position from which a follower's log is to go on: the stable index.
 func (s storage) Snapshot() (*pb.Snapshot, error) {
-	term, ok := s.Log.Term(s.commit)
+	index := min(s.Stable(), s.commit)
+	term, ok := s.Log.Term(index)
 	if !ok {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.commit), Term: new(term), ConfState: s.members()}}, nil
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(index), Term: new(term), ConfState: s.members()}}, nil
 }
 
 // quiet is raft's logger. The replica logs what an operator needs; a broken invariant still panics.

@@ -122,7 +122,7 @@ func (n *Node) greet() {
 }
 
 // SetState tells the node how far its owner has applied the log, or 0 if it has no state, and whether that
-// state is fit to lead with. A state that isn't still counts: it may take a commit to make it fit again.
+// state is fit to lead with. A state that isn't still counts: it is only waiting for a copy.
 //
 // A life counts only once it has applied all that was committed when it was admitted. Holding those entries is not
 // enough: one of them may need the copy of a service that an old disk lacks, and that only a peer's state still has.

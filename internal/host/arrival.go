@@ -1,12 +1,8 @@
 package host
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"iter"
-	"math"
-	"slices"
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
@@ -14,19 +10,12 @@ import (
 	"meridian/internal/store"
 )
 
-// ErrMissedCopy means that the group has taken over a service of which this replica has no good copy.
-// Its peers' later state of that one service would run calls twice, so it needs the whole group's.
-var ErrMissedCopy = errors.New("this replica missed the copy of a service that has moved in")
-
 // An arrival is the destination's side of a move.
 //
-// Each replica fetches and verifies its copy by itself, so what the group does must never depend on the copy: it
-// acts only on facts that the leader has put in the log. A replica whose copy is missing, or doesn't match the
-// source's digest, is hollow. It goes through the same steps, is not counted, and stops at the commit.
-//
-// The source's writes are applied blind: each batch says what it adds to the sum, so no old value is read. The sum
-// is therefore only a claim, until the replica has read its whole copy back, in the background. No replica
-// goes past the seal before it has.
+// Each replica fetches and verifies its copy by itself (copy.go), so what the group does must never depend on the
+// copy: it acts only on facts that the leader has put in the log. The one entry that needs the copy is the takeover,
+// and a replica that lacks it waits there. The source keeps the service's final state until the takeover is stable
+// (consensus/stable.go), so a copy can be fetched again for as long as the group may depend on that.
 type arrival struct {
 	move           grid.MoveID
 	source         grid.GroupID
@@ -36,17 +25,11 @@ type arrival struct {
 	paused         bool
 	inRounds       bool
 	stage          arrivalStage
-	mirrored       uint64 // the source's index after which its writes come as Changes
-	through        uint64 // and up to which they have come
+	inLog          bool   // the service is so small that all of it comes as Changes
+	through        uint64 // the source's index up to which its writes have come
 
-	// These are this replica's own.
-	service *service
-	copy    copyState
-	newest  uint64 // the highest index of the source from which the copy has anything
-	// unwritten holds the batches that may not be on the disk yet, until they are handed over with a claim. The
-	// first saved of them are in the last checkpoint that was begun.
-	unwritten [][]byte
-	saved     int
+	service *service // only its sum is the same on all replicas
+	copy    localCopy
 }
 
 type arrivalStage uint8
@@ -58,26 +41,11 @@ const (
 	verifying                          // the source's writes are being applied, and the replicas verify their copies
 	awaitingSeal                       // enough of them have
 	sealed                             // the registry has been told that the move is prepared
-	refused                            // too few copies are valid, and the registry has been asked to abort
+	refused                            // the registry has been asked to abort
 )
 
-type copyState uint8
-
-const (
-	copyUnverified copyState = iota
-	copyVerifying
-	copyVerified
-	copyWrong   // it doesn't match the source's digest
-	copyMissing // the replica could not fetch it
-)
-
-func (a *arrival) hollow() bool { return a.copy >= copyWrong }
-
-// noteCheckpoint is called when a checkpoint is begun, and so the one before it is on the disk.
-func (a *arrival) noteCheckpoint() {
-	a.unwritten = slices.Delete(a.unwritten, 0, a.saved)
-	a.saved = len(a.unwritten)
-}
+// following reports whether the source's writes are arriving through the log, or all have.
+func (a *arrival) following() bool { return verifying <= a.stage && a.stage <= sealed }
 
 func (h *Host) onExpect(m *control.Expect) {
 	move := grid.MoveID(m.Move)
@@ -137,20 +105,23 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 	}
 	for a := range h.arrivalsAt(finishingCopy, facts.Copied) {
 		h.env.Note("destination copied")
-		h.openCopy(a)
 		h.reach(a, verifying, control.Ready_COPIED)
+		if !h.openCopy(a) {
+			h.env.Note("copy late")
+		}
 	}
 	for a := range h.arrivalsAt(verifying, facts.Verified) {
 		h.reach(a, awaitingSeal, control.Ready_VERIFIED)
 	}
-	for a := range h.arrivalsAt(verifying, facts.Invalid) {
-		h.env.Note("destination gave up")
-		a.stage, h.choresChanged = refused, true
-		h.giveUp(a.move, "too few of its replicas have a copy that matches the source's digest")
+	for _, stage := range [...]arrivalStage{verifying, awaitingSeal} {
+		for a := range h.arrivalsAt(stage, facts.Invalid) {
+			h.refuseArrival(a, "too few of its replicas have a copy that matches the source's digest")
+		}
 	}
 	if facts.Applied == 0 {
 		return
 	}
+	h.stable = max(h.stable, facts.Applied)
 	for _, move := range inOrder(h.settling) {
 		if h.settling[move] <= facts.Applied {
 			delete(h.settling, move)
@@ -158,6 +129,12 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 			h.tellRegistry(&control.Message{Kind: &control.Message_Settled{Settled: &control.Settled{Move: uint64(move), Everyone: facts.Everyone}}})
 		}
 	}
+}
+
+func (h *Host) refuseArrival(a *arrival, reason string) {
+	h.env.Note("destination gave up")
+	a.stage, a.copy.batches, h.choresChanged = refused, nil, true
+	h.giveUp(a.move, reason)
 }
 
 func sumOf(seal *control.Seal) store.Sum {
@@ -169,125 +146,40 @@ func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
 	if a == nil || a.source != from || a.stage != awaitingMirror {
 		return
 	}
-	a.stage, a.mirrored, a.service.sum, h.choresChanged = finishingCopy, m.Start.GetSourceIndex(), sumOf(m.Start), true
-	if m.NoCopy {
-		a.stage, a.newest = verifying, a.mirrored
+	a.service.sum, a.inLog, h.choresChanged = sumOf(m.Start), m.NoCopy, true
+	if start := m.Start.GetSourceIndex(); a.inLog {
+		a.stage, a.copy = verifying, localCopy{state: copyUnverified, newest: start}
+	} else {
+		a.stage, a.through, a.copy.until = finishingCopy, start, start
 	}
 }
 
-// openCopy takes this replica's copy from the disk. Its records are read now, and kept up with each batch
-// of changes, so that nothing is left to load during the freeze.
-func (h *Host) openCopy(a *arrival) {
-	progress, err := h.env.Store.Arrived(a.service.space)
-	switch {
-	case err != nil:
-		h.env.Fail(err)
-	case !progress.Done:
-		h.env.Note("hollow: no copy")
-		a.copy = copyMissing
-	default:
-		a.resume(progress)
-		h.env.Store.Adopt(a.service.space)
-		a.service.loadRecords()
-	}
-}
-
-// resume takes what the disk says of the copy. A replica that has its state from a peer has the peer's copy, and
-// the peer's record of it.
-func (a *arrival) resume(progress store.Progress) {
-	if a.newest = progress.Newest; progress.Verified {
-		a.copy = copyVerified
-	}
-}
-
+// onChanges takes a batch of the source's writes. Each batch says what it adds to the sum, so no old value is read.
+// The sum is therefore only a claim, until the replica has read its whole copy back.
 func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	a := h.arrivals[grid.MoveID(m.Move)]
 	if a == nil || a.source != from || a.stage < verifying || a.stage >= sealed {
 		return
 	}
-	s := a.service
-	if a.copy != copyMissing {
-		s.applyChanges(m.Pairs)
-	}
-	if a.copy == copyUnverified && len(m.Pairs) > 0 {
-		a.unwritten = append(a.unwritten, m.Pairs)
-	}
-	s.sum, a.through = s.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
+	a.service.sum, a.through = a.service.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
 	if m.Seal != nil {
 		h.seal(a, m.Seal)
 	}
-}
-
-// applyChanges also leaves the keys that the service is writing in the cache, ready for its first calls.
-// Malformed changes are skipped, and the copy then fails its verification.
-func (s *service) applyChanges(pairs []byte) {
-	st := s.crew.store
-	_ = store.EachChange(pairs, func(key, value []byte, present bool) error {
-		if present {
-			st.Set(s.space, key, value)
-		} else {
-			st.Unset(s.space, key)
-		}
-		if len(key) > 0 && key[0] >= tagCallee {
-			var sum store.Sum
-			if present {
-				sum = store.SumOf(key, value)
-			}
-			s.restore(key, value, sum)
-		}
-		return nil
-	})
+	if len(m.Pairs) > 0 && a.following() {
+		h.takeBatch(a, m.Pairs)
+	}
 }
 
 func (h *Host) seal(a *arrival, seal *control.Seal) {
-	h.env.Note("destination sealed")
-	a.stage, a.through = sealed, math.MaxUint64 // the source writes nothing more
 	if a.service.sum != sumOf(seal) {
-		h.judge(a, false)
+		h.env.Note("wrong digest")
+		h.refuseArrival(a, "the service's writes don't add up to the digest in the source's seal")
+		return
 	}
-	h.choresChanged = h.choresChanged || a.copy != copyVerified
+	h.env.Note("destination sealed")
+	a.stage, h.choresChanged = sealed, true
 	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: h.env.Index}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
-}
-
-// judge records whether the copy matches the source's digest.
-func (h *Host) judge(a *arrival, matches bool) {
-	switch {
-	case a.hollow():
-	case matches:
-		a.copy = copyVerified
-	default:
-		h.env.Note("hollow: wrong digest")
-		a.copy = copyWrong
-	}
-	h.choresChanged = true
-}
-
-// A Claim says that a copy, as the disk has it now and with some changes on top, adds up to a sum.
-type Claim struct {
-	Move    grid.MoveID
-	Space   store.SpaceID
-	Changes [][]byte // oldest first; the disk may have the first of them already
-	Sum     store.Sum
-}
-
-// TakeClaims returns, once, the claim about each copy that the changes have caught up with.
-func (h *Host) TakeClaims() (claims []Claim) {
-	for move, a := range h.arrivals {
-		if a.stage >= verifying && a.copy == copyUnverified && a.through >= a.newest {
-			claims = append(claims, Claim{move, a.service.space, a.unwritten, a.service.sum})
-			a.copy, a.unwritten, a.saved = copyVerifying, nil, 0
-		}
-	}
-	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Compare(a.Move, b.Move) })
-	return claims
-}
-
-// Verified says, between entries, whether a claim was true.
-func (h *Host) Verified(move grid.MoveID, matches bool) {
-	if a := h.arrivals[move]; a != nil {
-		h.judge(a, matches)
-	}
 }
 
 // takeOver acts on the commit. Calls that came ahead of it are parked, and follow.
@@ -296,9 +188,8 @@ func (h *Host) takeOver(move grid.MoveID) {
 	if a == nil {
 		panic("host: the registry committed a move that was not expected")
 	}
-	if a.copy != copyVerified {
-		h.env.Fail(ErrMissedCopy)
-		return
+	if a.copy.state != copyVerified {
+		panic("host: an entry was applied without the copy that it needs")
 	}
 	h.env.Note("destination took over")
 	h.env.Store.Own(a.service.space)

@@ -15,19 +15,15 @@ type Chores struct {
 	Compile [][sha256.Size]byte
 	Copies  []Copy
 	Offers  map[grid.MoveID]Offer
-	// Checks lists the moves of whose copies the group is waiting to hear that they have been verified.
+	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
-	// Reached lists, in order, indices of which the leader is to say when the replicas have applied them.
+	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
 	Reached []uint64
-	// Hollow is set while this replica lacks a copy that the group counts on.
-	Hollow bool
-	// Unprepared is set while the group has told the registry that a move is prepared, and this replica has no
-	// verified copy of it.
-	Unprepared bool
-	// Unverified is set while that is only because it has yet to verify the copy. It must apply no entry until it has.
-	Unverified bool
+	// Stable is the highest index that the log has said is stable. Sources have freed copies on the strength of it,
+	// so the group must still know it after all its replicas have restarted.
+	Stable uint64
 }
 
 // A Copy is a space to fetch from another group.
@@ -53,11 +49,13 @@ type Offer struct {
 	Mirrored uint64 // the index at which its mirror started, or 0
 }
 
-// A Check says whether this replica has verified a move's copy, or has found that it never will.
+// A Check says what this replica has of a move's copy.
 type Check struct {
 	Move     grid.MoveID
+	Bytes    int64 // about
 	Verified bool
-	Invalid  bool
+	Lacking  bool // it has yet to fetch the copy, or the copy is wrong
+	Invalid  bool // it can't be counted on for this move
 }
 
 // offers returns the spaces that destinations may read.
@@ -92,21 +90,21 @@ func (h *Host) Chores() *Chores {
 		return nil
 	}
 	h.choresChanged = false
-	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
+	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers(), Stable: h.stable}
 	for _, d := range h.departures {
 		c.Reach = append(c.Reach, grid.Registry, d.destination)
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]
-		if a.stage == finishingCopy || a.stage < finishingCopy && a.inRounds {
-			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.mirrored})
+		fetching, wrong := a.copy.state == copyFetching, a.copy.state == copyWrong
+		if fetching && a.stage != refused && (a.stage >= finishingCopy || a.inRounds) {
+			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.copy.until})
 		}
-		if a.stage == verifying {
-			c.Checks = append(c.Checks, Check{move, a.copy == copyVerified, a.hollow()})
+		if a.stage == verifying || a.stage == awaitingSeal {
+			// Once the source may freeze, there is no time to fetch a copy again: the group would wait for it at the takeover.
+			invalid := wrong || fetching && a.stage == awaitingSeal
+			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid})
 		}
-		c.Hollow = c.Hollow || a.hollow()
-		c.Unprepared = c.Unprepared || a.stage == sealed && a.copy != copyVerified
-		c.Unverified = c.Unverified || a.stage == sealed && a.copy < copyVerified
 	}
 	for _, index := range h.settling {
 		c.Reached = append(c.Reached, index)

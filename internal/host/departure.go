@@ -322,7 +322,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 }
 
 // An oldCopy is the space of a service that has left. Replicas of the destination that missed the copy
-// can still read it, and it is the way back should the destination lose all of its own.
+// can still read it. It is kept at least until the takeover is stable there (consensus/stable.go).
 type oldCopy struct {
 	space  store.SpaceID
 	offer  Offer

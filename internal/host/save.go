@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 4
+const savedFormat = 5
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -34,7 +34,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
 	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
-	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.behindSince))
+	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.stable), h.pumpedAt), h.behindSince))
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -54,9 +54,6 @@ func (h *Host) Save() []byte {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	for _, a := range h.arrivals {
-		a.noteCheckpoint()
-	}
 	return h.appendMoves(b)
 }
 
@@ -93,7 +90,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.behindSince, h.disk = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), readDiskCredit(&r)
+	h.version, h.stable, h.pumpedAt, h.behindSince, h.disk = r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
@@ -270,32 +267,17 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.mirrored), a.through)
-	return appendSum(wire.Uint(wire.Uint(wire.Uint(b, a.copy), a.newest), a.service.id), a.service.sum)
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.inLog), a.through)
+	return a.copy.save(appendSum(wire.Uint(b, a.service.id), a.service.sum))
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 	a := &arrival{
 		move: move, source: grid.GroupID(r.Uint()), bytes: int64(r.Uint()), bytesPerSecond: int64(r.Uint()), load: math.Float64frombits(r.Fixed()),
-		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), mirrored: r.Uint(), through: r.Uint(),
-		copy: copyState(r.Uint()), newest: r.Uint(), service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
+		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), inLog: r.Bool(), through: r.Uint(),
+		service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
 	}
 	a.service.sum = readSum(r)
 	h.arrivals[move] = a
-	if a.stage < verifying || a.copy == copyMissing {
-		return
-	}
-	a.service.loadRecords()
-	progress, err := h.env.Store.Arrived(a.service.space)
-	if err != nil {
-		r.Fail()
-	}
-	// A catch-up may take the saved state from one peer and the copy from another. So only the copy's own record
-	// can say that it has been verified.
-	if a.copy == copyVerifying || a.copy == copyVerified {
-		a.copy = copyUnverified
-	}
-	if a.copy == copyUnverified && progress.Done {
-		a.resume(progress)
-	}
+	h.loadCopy(a, r)
 }

@@ -64,9 +64,9 @@ type Transfer struct {
 	ImagePatience Duration `default:"15s" draw:"3s.."`
 	// SpaceInterval is the least time between tries at a copy for which the disk has no space.
 	SpaceInterval Duration `default:"1s" draw:"10ms.."`
-	// HopelessAfter is the time without a page after which a replica gives up a copy that its group has gone on
-	// without.
-	HopelessAfter Duration `default:"5s" draw:"100ms.."`
+	// UnavailableAfter is the time without a page after which a replica that is waiting for a copy takes a peer's
+	// state instead, if its group no longer needs its own.
+	UnavailableAfter Duration `default:"5s" draw:"100ms.."`
 	// StatusInterval is the time between a copy's reports of its progress.
 	StatusInterval Duration `default:"200ms" draw:"1us.."`
 	// ImageLease is how long an image stays pinned with nobody reading it.

@@ -138,7 +138,7 @@ type Replica struct {
 	// ChaseWindow is the time within which a replica that needs a second state from a peer counts as chasing its
 	// group.
 	ChaseWindow Duration `default:"5m" draw:"1ms.."`
-	// ChaseGrace is how long copies are kept open for such a replica.
+	// ChaseGrace is how long sources keep their copies for such a replica.
 	ChaseGrace Duration `default:"3m" draw:"1ms.."`
 	// ChaseSilence is its silence after which they no longer are.
 	ChaseSilence Duration `default:"3s" draw:"1ms.."`

@@ -1,13 +1,15 @@
 package machine
 
 import (
+	"iter"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/wire"
 )
 
 // entryFormat is the first byte of an entry. A replica refuses one that it doesn't know.
-const entryFormat = 4
+const entryFormat = 5
 
 // An entry is its format, the time, the leader's facts, and then any number of these inputs.
 const (
@@ -53,4 +55,49 @@ func Entry(now grid.Time, facts *control.Facts, inputs ...Inputs) []byte {
 		entry = append(entry, in...)
 	}
 	return entry
+}
+
+// An input is one of an entry's inputs, decoded.
+type input struct {
+	kind    uint64
+	from    grid.GroupID // of a slice or an acknowledgement
+	gateway uint16       // of a request
+	number  uint64       // of the slice, or the request's id
+	data    []byte
+}
+
+// eachInput yields the entry's inputs, up to the first that is malformed.
+func (e Opened) eachInput(yield func(input) bool) {
+	for r := e.inputs; r.More(); {
+		in, from := input{kind: r.Uint()}, uint64(0)
+		switch in.kind {
+		case inputSlice:
+			from, in.number, in.data = r.Uint(), r.Uint(), r.Bytes()
+		case inputAck:
+			from, in.number = r.Uint(), r.Uint()
+		case inputCalls:
+			in.data = r.Bytes()
+		case inputRequest:
+			in.gateway, in.number, in.data = uint16(r.Uint()), r.Fixed(), r.Bytes()
+		default:
+			r.Fail()
+		}
+		if in.from = grid.GroupID(from); r.Err() == nil && from <= uint64(grid.Registry) && !yield(in) {
+			return
+		}
+	}
+}
+
+// Controls yields the control messages that the entry has from a group, without applying them. They may include
+// some that an earlier entry has brought already, or that a later one will bring again.
+func (e Opened) Controls(from grid.GroupID) iter.Seq[*control.Message] {
+	return func(yield func(*control.Message) bool) {
+		for in := range e.eachInput {
+			for r := wire.Read(in.data); in.kind == inputSlice && in.from == from && r.More(); {
+				if m, err := control.Decode(r.Bytes()); err == nil && !yield(m) {
+					return
+				}
+			}
+		}
+	}
 }

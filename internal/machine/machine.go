@@ -239,8 +239,8 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 	e.Now = max(e.Now, entry.Stamp)
 	e.wall.advance(e.Now, entry.Facts, &e.Limits.Machine.SettlingTime)
 	e.Streams.Begin(e.Now)
-	for entry.inputs.More() {
-		m.input(&entry.inputs)
+	for in := range entry.eachInput {
+		m.input(in)
 	}
 	out := Output{Now: e.Now, Wake: m.logic.Advance(entry.Facts)}
 	out.Streams, out.Frames = e.Streams.End(), append(e.answers, e.frames...)
@@ -255,29 +255,22 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 }
 
 // input takes one input. What is malformed is skipped, on every replica alike.
-func (m *Machine) input(r *wire.Reader) {
-	switch r.Uint() {
+func (m *Machine) input(in input) {
+	switch in.kind {
 	case inputSlice:
-		from, number, data := r.Uint(), r.Uint(), r.Bytes()
-		if r.Err() == nil && from <= uint64(grid.Registry) && m.env.Streams.Take(grid.GroupID(from), number) {
-			m.slice(grid.GroupID(from), data)
+		if m.env.Streams.Take(in.from, in.number) {
+			m.slice(in.from, in.data)
 		}
 	case inputAck:
-		if from, number := r.Uint(), r.Uint(); from <= uint64(grid.Registry) {
-			m.env.Streams.Ack(grid.GroupID(from), number)
-		}
+		m.env.Streams.Ack(in.from, in.number)
 	case inputCalls:
-		for calls := wire.Read(r.Bytes()); calls.More(); {
+		for calls := wire.Read(in.data); calls.More(); {
 			if call := calls.Bytes(); len(call) > 0 && grid.Kind(call[0]) == grid.KindClientCall {
 				m.logic.Deliver(call)
 			}
 		}
 	case inputRequest:
-		if request := (Request{Gateway: uint16(r.Uint()), ID: r.Fixed(), Body: r.Bytes()}); r.Err() == nil {
-			m.logic.Request(request)
-		}
-	default:
-		r.Fail()
+		m.logic.Request(Request{Gateway: in.gateway, ID: in.number, Body: in.data})
 	}
 }
 

@@ -28,14 +28,13 @@ type applier struct {
 	machine    *machine.Machine // nil while the state is being restored
 	host       *host.Host       // nil in the registry
 	queue      []wal.Entry
-	replayTo   uint64  // the commit index that the log held at the start; the highest number until that is known
-	leader     *leader // to whom output goes; only compared and handed back here
-	blocked    bool
-	clearAt    grid.Time // when an entry last left no call waiting
-	pressed    bool      // that is a while ago
+	replayTo   uint64       // the commit index that the log held at the start; the highest number until that is known
+	leader     *leader      // to whom output goes; only compared and handed back here
+	awaited    host.Awaited // the copy that the next entry is waiting for
+	clearAt    grid.Time    // when an entry last left no call waiting
+	pressed    bool         // that is a while ago
 
 	chores    host.Chores
-	copies    []transfer.Status
 	compiling map[[sha256.Size]byte]bool // true when done
 
 	checkpoints
@@ -54,7 +53,7 @@ type progress struct {
 	now        grid.Time // of that entry
 	trace      uint64
 	checkpoint uint64
-	blocked    bool
+	awaited    grid.MoveID
 	work       time.Duration // of all handlers so far, by their fuel
 	busy       time.Duration // spent applying so far
 	replay     time.Duration // to replay the entries since the last report
@@ -100,7 +99,7 @@ func (a *applier) open() (index uint64, err error) {
 func (a *applier) start(generation int) {
 	a.generation = generation
 	chores := a.takeChores()
-	if a.saved, a.sound = a.machine.Index(), !a.chores.Hollow; a.saved == machine.FirstIndex {
+	if a.saved = a.machine.Index(); a.saved == machine.FirstIndex {
 		a.saved = 0 // a new group's state is not on disk
 	}
 	index, term := a.machine.Index(), a.machine.Term
@@ -220,7 +219,7 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.Trace(), a.saved, a.blocked, 0, a.busy, a.takeReplayCost(), chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output}
 	if a.host != nil {
 		p.work = a.host.Work()
 	}
@@ -229,33 +228,6 @@ func (a *applier) report(chores *host.Chores, output *machine.Output) {
 	} else {
 		a.r.control.Do(func() { a.r.onProgress(p) })
 	}
-}
-
-// waitsForCopy holds back an entry that counts on a copy which this replica is still fetching, or verifying.
-func (a *applier) waitsForCopy(entry machine.Opened) bool {
-	was := a.blocked
-	a.blocked = a.chores.Unverified
-	for _, id := range entry.Facts.GetCopied() {
-		move := grid.MoveID(id)
-		wanted := slices.ContainsFunc(a.chores.Copies, func(c host.Copy) bool { return c.Move == move })
-		ended := slices.ContainsFunc(a.copies, func(s transfer.Status) bool { return s.Move == move && (s.Done || s.Hopeless) })
-		if wanted && !ended {
-			a.blocked = true
-			if !was {
-				a.r.puller.Lane.Do(func() { a.r.puller.Need(move) })
-			}
-		}
-	}
-	if a.blocked && !was {
-		a.r.cfg.Event("waited for a copy")
-		a.report(nil, nil)
-	}
-	return a.blocked
-}
-
-func (a *applier) onCopies(copies []transfer.Status) {
-	a.copies = copies
-	a.run()
 }
 
 // takeChores passes new chores to those who do them, and returns them.
@@ -293,8 +265,8 @@ func (a *applier) takeChores() *host.Chores {
 
 func (a *applier) stock() {
 	a.r.server.Stock(transfer.Shelf{
-		Offers: a.chores.Offers, Checkpoint: a.saved, Sound: a.sound, Lacking: a.machine == nil || a.chores.Hollow,
-		Abortable: a.machine != nil && !a.chores.Unprepared, Sharing: a.imageDue || a.sharing, Leading: a.leader != nil,
+		Offers: a.chores.Offers, Checkpoint: a.saved, Lacking: a.machine == nil || a.awaited.Move != 0,
+		Sharing: a.imageDue || a.sharing, Leading: a.leader != nil,
 	})
 }
 
@@ -352,46 +324,53 @@ func (a *applier) compile(hash [sha256.Size]byte) {
 
 // abandon drops a machine that has failed halfway through an entry.
 func (a *applier) abandon(err error) {
-	index, generation := a.machine.Index(), a.generation
+	index := a.machine.Index()
 	a.drop()
-	if !errors.Is(err, host.ErrMissedCopy) && !errors.Is(err, host.ErrTranscript) || a.r.store.Err() != nil {
+	if !errors.Is(err, host.ErrTranscript) || a.r.store.Err() != nil {
 		a.r.fail(err)
 		return
 	}
+	a.tellControl(func() { a.r.restore(index, err.Error()) })
+}
+
+// tellControl runs f on the control lane, unless that has had this machine replaced meanwhile.
+func (a *applier) tellControl(f func()) {
+	generation := a.generation
 	a.r.control.Do(func() {
 		if a.r.state.generation == generation {
-			a.r.restore(index, err.Error())
+			f()
 			a.r.settle()
 		}
 	})
 }
 
 func (a *applier) drop() {
-	a.machine, a.host, a.queue, a.blocked, a.chores, a.copies = nil, nil, nil, false, host.Chores{}, nil
-	a.saved, a.sound, a.imageDue, a.sharing, a.transcripts = 0, false, false, false, transcripts{}
+	a.machine, a.host, a.queue, a.awaited, a.chores = nil, nil, nil, host.Awaited{}, host.Chores{}
+	a.saved, a.imageDue, a.sharing, a.transcripts = 0, false, false, transcripts{}
 	clear(a.compiling)
 	a.prefetcher.stop()
 	a.stock()
 }
 
-// restore has a peer's state fetched, once nothing else uses the store.
-func (a *applier) restore(generation int, atLeast, fresh uint64) {
+// reopen drops the machine, and calls change on the puller's lane once nothing else uses the store. When that has
+// called done, it opens the machine again from whatever the store then holds.
+func (a *applier) reopen(generation int, event string, change func(done func())) {
 	a.drop()
 	r := a.r
+	open := func() {
+		if _, err := a.open(); err != nil {
+			r.fail(err)
+			return
+		}
+		r.cfg.Event(event)
+		a.announce()
+		a.start(generation)
+	}
 	through([]world.Lane{a.writer, a.lane, r.server.Lane}, func() {
 		r.server.Close()
 		r.puller.Lane.Do(func() {
-			r.puller.Restore(atLeast, fresh, func() {
-				a.lane.Do(func() {
-					if _, err := a.open(); err != nil {
-						r.fail(err)
-						return
-					}
-					r.cfg.Event("catch-up done")
-					a.announce()
-					a.start(generation)
-				})
-			})
+			r.puller.Close()
+			change(func() { a.lane.Do(open) })
 		})
 	})
 }

@@ -21,13 +21,12 @@ const entryOverheadBytes = 2048
 // that a restarted replica must read from its disk. Only the leader can estimate it, because followers skip most
 // handlers. So the leader puts its estimate in the log (takeReplayCost), and each replica adds that up.
 //
-// For a catch-up, the log names an entry after which every sound follower cuts one and pins it (transfer.Server.Share).
+// For a catch-up, the log names an entry after which every follower cuts one and pins it (transfer.Server.Share).
 // A follower that is still writing the one before applies nothing until it can. So the leader takes no part, nor does
 // a replica whose disk is full.
 type checkpoints struct {
 	writer  world.Lane
 	saved   uint64 // the index of the last one written
-	sound   bool   // it lacks no copy
 	needed  uint64 // an index that someone is waiting to see saved
 	tidying bool
 	writing bool
@@ -73,7 +72,7 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 		a.r.limits.ReplayTime.Use()
 	}
 	a.bytesLeft -= int64(bytes + entryOverheadBytes)
-	if facts.GetPinImage() && a.leader == nil && !a.chores.Hollow && !a.starved {
+	if facts.GetPinImage() && a.leader == nil && !a.starved {
 		a.imageDue = true
 		a.stock()
 	}
@@ -122,21 +121,21 @@ func (a *applier) tidy() {
 }
 
 func (a *applier) cut() {
-	m, index, sound := a.machine, a.machine.Index(), !a.chores.Hollow
+	m, index := a.machine, a.machine.Index()
 	a.writingBytes = int64(a.r.store.Dirty())
 	checkpoint := m.Cut()
 	a.tidying, a.writing, a.sharing, a.imageDue = false, true, a.imageDue, false
 	a.schedule()
 	trace, identical := m.Trace(), []store.SpaceID(nil)
 	if a.sharing && a.host != nil {
-		identical = a.host.IdenticalSpaces()
+		trace, identical = trace^a.host.LateCopies(), a.host.IdenticalSpaces()
 	}
 	a.write(checkpoint, m, func() {
 		a.r.cfg.Event("checkpoint")
 		if a.sharing {
 			a.share(trace, identical)
 		}
-		a.saved, a.sound, a.sharing = index, sound, false
+		a.saved, a.sharing = index, false
 		a.stock()
 		a.report(nil, nil)
 	})

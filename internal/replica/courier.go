@@ -177,11 +177,9 @@ func (k *link) rewind(from uint64) {
 	k.pass++
 }
 
-// unsent returns the slices that may go now. The registry commits on the word Prepared, so a leader whose
-// own copy doesn't match the seal, or that has dropped its state and can't tell, keeps that back: either a
-// successor's does match, or the move is aborted.
+// unsent returns the slices that may go now.
 func (c *courier) unsent(k *link) []stream.Slice {
-	if s := &c.r.state; c.r.limits.FlightBytes.Reached(k.flying) || k.group == grid.Registry && (s.chores.Unprepared || s.restoring) {
+	if c.r.limits.FlightBytes.Reached(k.flying) {
 		return nil
 	}
 	return k.slices[k.sent-k.acked:]
@@ -350,7 +348,7 @@ func (c *courier) tick() {
 		if overdue {
 			c.sendWith(k, stream.Header{Poll: true})
 		} else if !k.dirty && len(c.unsent(k)) > 0 {
-			c.send(k) // they were held back from the registry
+			c.send(k) // an acknowledgement that an earlier leader logged has made room for them
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (r *Replica) stand() {
 	}
 	r.disk.reported = r.disk.credit
 	s := &control.Standing{
-		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring && !r.state.chores.Hollow,
+		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest,
@@ -178,6 +178,9 @@ func (f *facts) review() {
 	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
+	flushed := f.r.node.Flushed()
+	stable, _ := ofMajority(f, func(i int, s *control.Standing) uint64 { return min(s.Applied, flushed[i]) })
+	f.r.node.LearnStable(stable)
 	f.quickestFlush = f.r.node.FlushTime()
 	for i, s := range f.standings {
 		if s != nil && f.r.node.Live(i) {
@@ -200,11 +203,7 @@ func (f *facts) review() {
 		if c.Until == 0 {
 			stage = control.Ready_NEAR
 		}
-		has := reached(c.Move, stage)
-		if f.chased(has) {
-			continue
-		}
-		switch ok, _ := f.agree(before, chore{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, has); {
+		switch ok, _ := f.agree(before, chore{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, reached(c.Move, stage)); {
 		case ok && stage == control.Ready_NEAR:
 			f.note().Near = append(f.note().Near, uint64(c.Move))
 		case ok:
@@ -224,6 +223,9 @@ func (f *facts) review() {
 	}
 	for _, index := range chores.Reached {
 		has := func(s *control.Standing) bool { return s.Applied >= index }
+		if index > f.r.node.Stable() || f.chased(has) {
+			break
+		}
 		if ok, everyone := f.agree(before, chore{index: index}, &f.r.limits.ApplyGrace, has); ok && index > f.note().Applied {
 			f.news.Everyone = everyone && (f.news.Applied == 0 || f.news.Everyone)
 			f.news.Applied = index
@@ -239,8 +241,7 @@ func reached(move grid.MoveID, stage control.Ready_Stage) func(*control.Standing
 	}
 }
 
-// unverifiable reports whether the replicas whose copy is invalid leave no majority that could verify one. They
-// count for no other move, and give no peer their state, until this move has ended. So it must not be left to time out.
+// unverifiable reports whether the replicas whose copy is invalid leave no majority that could verify one.
 func (f *facts) unverifiable(move grid.MoveID) bool {
 	possible := 0
 	for _, s := range f.standings {
@@ -265,7 +266,7 @@ func (f *facts) slow(index int) bool {
 	return ok && flush > 8*time.Duration(-usual)
 }
 
-// chased reports whether a copy is to be kept open for a replica that is chasing the group. Each copy that
+// chased reports whether a source is to keep its copy for a replica that is chasing the group. Each copy that
 // such a replica misses costs it a whole new state, during which it would miss the next.
 func (f *facts) chased(has func(*control.Standing) bool) bool {
 	now := f.r.world.Elapsed()
@@ -319,28 +320,40 @@ func (f *facts) reportCopies() {
 	movingFrom := map[grid.GroupID]bool{}
 	for _, c := range copies {
 		f.reported[c.Move], _ = ofMajority(f, func(_ int, s *control.Standing) int64 {
-			if i := slices.IndexFunc(s.Copying, func(p *control.Progress) bool { return p.Move == uint64(c.Move) }); i >= 0 {
-				return s.Copying[i].Bytes
-			} else if slices.Contains(s.Copied, uint64(c.Move)) {
+			if slices.Contains(s.Copied, uint64(c.Move)) {
 				return c.Bytes
 			}
-			return 0
+			return copyingBytes(s, c.Move)
 		})
 		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
 	}
 	for _, c := range copies {
-		if movingFrom[c.Source] || f.chased(func(*control.Standing) bool { return false }) {
+		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		}
 	}
 }
 
-// reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading.
+// copyingBytes returns how much a replica has of a copy that it is still fetching.
+func copyingBytes(s *control.Standing, move grid.MoveID) int64 {
+	for _, p := range s.GetCopying() {
+		if p.Move == uint64(move) {
+			return p.Bytes
+		}
+	}
+	return 0
+}
+
+// reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading
+// its copy back or fetching it late. A late copy may never catch up with the writes, so only its first rounds count.
 func (f *facts) reportChecks() {
 	before := f.verifiedBytes
 	f.verifiedBytes = 0
 	for _, s := range f.standings {
 		f.verifiedBytes += s.GetVerifiedBytes()
+		for _, c := range f.r.state.chores.Checks {
+			f.verifiedBytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
+		}
 	}
 	for _, c := range f.r.state.chores.Checks {
 		if f.verifiedBytes != before {
@@ -390,13 +403,23 @@ func count(values []uint64, v uint64) (n int) {
 	return n
 }
 
-// bestFollower prefers a sound one. But a leader with no state gives way to any that has one: if all of
-// them lack a copy, it takes an entry to free them of it, and only then can they give it their state.
+// bestFollower prefers one that has caught up. But a leader with no state gives way to any that has one.
 func (f *facts) bestFollower() (best int, ok bool) {
 	if best, ok = f.furthest((*control.Standing).GetSound); ok || !f.r.state.restoring {
 		return best, ok
 	}
 	return f.furthest(func(s *control.Standing) bool { return s.GetApplied() > 0 })
+}
+
+// copyHolder returns a follower that has verified a copy which the leader lacks. That one should lead, or the group's
+// calls would wait at the takeover.
+func (f *facts) copyHolder() (holder int, ok bool) {
+	for _, c := range f.r.state.chores.Checks {
+		if verified := reached(c.Move, control.Ready_VERIFIED); c.Lacking {
+			return f.furthest(func(s *control.Standing) bool { return s.GetSound() && verified(s) })
+		}
+	}
+	return 0, false
 }
 
 func (f *facts) furthest(able func(*control.Standing) bool) (best int, ok bool) {

@@ -40,9 +40,7 @@ func (r *Replica) publishHealth() {
 		h.WaitingFor = "the state of a peer, which it is fetching"
 	case r.state.inquiry.dispute != "":
 		h.WaitingFor = r.state.inquiry.dispute
-	case r.state.chores.Hollow:
-		h.WaitingFor = "the end of a move whose copy it missed, after which it may need a peer's state"
-	case r.state.blocked:
+	case r.state.awaited != 0:
 		h.WaitingFor = "the copy of a service that is moving in"
 	}
 	if wait := r.diskWait(); wait != "" && (h.WaitingFor == "" || r.disk.starved || r.state.restoring) {

@@ -325,6 +325,8 @@ func (l *leader) tick() {
 	stuck := r.state.fed > r.state.applied && r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt)
 	if !r.fit() || stuck || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
+	} else if holder, ok := l.facts.copyHolder(); ok {
+		l.handOverTo(holder)
 	}
 }
 

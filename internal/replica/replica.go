@@ -85,7 +85,7 @@ type state struct {
 	appliedAt  time.Duration
 	trace      uint64
 	checkpoint uint64
-	blocked    bool // waiting for a copy
+	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
 	chores     host.Chores
 	choresAt   time.Duration // when they changed
 	compiled   [][]byte
@@ -297,6 +297,10 @@ func (r *Replica) feed() {
 		r.restore(base, "it was behind the leader's log")
 		return
 	}
+	if r.missedCopy() {
+		r.restore(s.applied+1, "it had missed the copy of a service that has moved in")
+		return
+	}
 	// Nobody waits for a follower to apply, so it gathers entries: waking its lane, with cold caches, costs
 	// more than a small entry does. It takes them when a transcript comes, or at its next tick.
 	hurry := r.leader != nil || !r.known.Known || r.node.Hurried() || !r.node.Trusted()
@@ -320,7 +324,8 @@ func (r *Replica) feed() {
 	}
 }
 
-// restore drops this replica's state, and fetches a peer's as of an index or later. The log goes on.
+// restore drops this replica's state, and fetches a peer's as of an index or later. The log goes on. The state must
+// be faulty, or older than the stable index: see consensus/stable.go.
 func (r *Replica) restore(atLeast uint64, why string) {
 	r.cfg.Log.Warn("rebuilding the state from a peer", "why", why, "index", atLeast)
 	r.cfg.Event("catch-up begun")
@@ -329,12 +334,17 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
 	// that is half fetched is worth finishing.
 	fresh := max(atLeast, r.node.Commit())
-	r.state = state{generation: r.state.generation + 1, restoring: true}
 	r.space.Hold(r.space.Usage().Low())
-	r.server.Confirm(0, false)
 	r.node.Distrust()
-	generation := r.state.generation
-	r.applier.lane.Do(func() { r.applier.restore(generation, atLeast, fresh) })
+	r.reopenState("catch-up done", func(done func()) { r.puller.Restore(atLeast, fresh, done) })
+}
+
+// reopenState stops the machine while the store is changed beneath it: see applier.reopen.
+func (r *Replica) reopenState(event string, change func(done func())) {
+	generation := r.state.generation + 1
+	r.state = state{generation: generation, restoring: true}
+	r.server.Confirm(0)
+	r.applier.lane.Do(func() { r.applier.reopen(generation, event, change) })
 }
 
 // needImage asks the leader to have the followers pin an image, or stops asking. It may be called from any lane.
@@ -360,7 +370,7 @@ func (r *Replica) onProgress(p progress) {
 	}
 	term, _ := r.log.Term(p.applied)
 	r.steady.follow(p.now, term)
-	news := p.chores != nil || r.audited(p.applied) || s.blocked != p.blocked || r.entersTerm(p.applied)
+	news := p.chores != nil || r.audited(p.applied) || s.awaited != p.awaited || s.checkpoint != p.checkpoint || r.entersTerm(p.applied)
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied
 	}
@@ -370,9 +380,10 @@ func (r *Replica) onProgress(p progress) {
 	if p.checkpoint != s.checkpoint {
 		r.measureDisk()
 	}
-	s.applied, s.trace, s.checkpoint, s.blocked = p.applied, p.trace, p.checkpoint, p.blocked
+	s.applied, s.trace, s.checkpoint, s.awaited = p.applied, p.trace, p.checkpoint, p.awaited
 	if p.chores != nil {
 		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
+		r.node.LearnStable(s.chores.Stable)
 		r.node.SetEager(!r.node.Busy()) // followers have these chores too, once they have applied as much
 	}
 	r.noteFitness()
@@ -394,7 +405,7 @@ func (r *Replica) entersTerm(applied uint64) bool {
 	return before != after && after == r.node.Term()
 }
 
-func (r *Replica) fit() bool { return !r.state.restoring && !r.state.blocked && !r.state.chores.Hollow }
+func (r *Replica) fit() bool { return !r.state.restoring && r.state.awaited == 0 }
 
 func (r *Replica) noteFitness() {
 	before := r.node.Trusted()
@@ -409,15 +420,6 @@ func (r *Replica) noteFitness() {
 	r.chore.Do(r.discardDamaged)
 	r.stand()
 	r.publishHealth()
-}
-
-func (r *Replica) onCopies(copies []transfer.Status) {
-	r.applier.lane.Do(func() { r.applier.onCopies(copies) })
-	r.control.Do(func() {
-		r.state.copies = copies
-		r.stand()
-		r.settle()
-	})
 }
 
 func (r *Replica) tickInterval() time.Duration { return r.cfg.Limits.Consensus.TickInterval.Use() }
@@ -458,10 +460,10 @@ func (r *Replica) tick() {
 	r.publishHealth()
 }
 
-// truncateLog cuts the log behind the checkpoint, but keeps what a lagging replica needs, within reason.
+// truncateLog cuts the log behind the checkpoint and the stable index, but keeps what a lagging replica needs, within reason.
 func (r *Replica) truncateLog() {
 	spare := max(r.node.Floor(), r.log.IndexKeeping(r.keptLogBytes())-1)
-	r.log.Truncate(min(r.state.checkpoint, r.node.Commit(), spare))
+	r.log.Truncate(min(r.state.checkpoint, r.node.Commit(), r.node.Stable(), spare))
 }
 
 // HandOver gives up leadership for a planned stop, and calls done when it has, or has tried long enough.

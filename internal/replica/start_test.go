@@ -48,7 +48,7 @@ func TestAReplicaWhoseLogCannotBeOpenedStops(t *testing.T) {
 // An early replay asks this of the puller when it comes to an entry that counts on a copy. No page can arrive yet.
 func TestNoCopyIsGivenUpBeforeTheLogIsOpen(t *testing.T) {
 	cfg := Config{Stopped: func(error) {}, Event: func(name string) {
-		if name == "copy given up" {
+		if name == "copy unavailable" {
 			t.Error("the copy was given up")
 		}
 	}}

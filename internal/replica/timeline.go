@@ -92,7 +92,7 @@ func (a *applier) recordEntry(took time.Duration) {
 // recordWait notes what keeps the machine lane from applying the entries that it has.
 func (a *applier) recordWait() {
 	var kind timeline.Kind
-	if a.blocked {
+	if a.awaited.Move != 0 {
 		kind = timeline.AwaitCopy
 	} else if len(a.queue) > 0 && a.machine != nil && a.overfull() {
 		kind = timeline.AwaitCheckpoint

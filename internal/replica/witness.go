@@ -87,7 +87,7 @@ func (r *Replica) askWitnesses() {
 	}
 	if _, differing := q.differing(); r.state.restoring || r.world.Elapsed() > q.until && len(differing) == 0 {
 		*q = inquiry{}
-		r.server.Confirm(0, false)
+		r.server.Confirm(0)
 		return
 	}
 	for i := range uint16(r.cfg.Replicas) {
@@ -167,17 +167,14 @@ func (r *Replica) tally(index uint64) (t tally) {
 	return t
 }
 
-// states returns how many replicas in touch may have a state, this one included.
-func (t tally) states() int { return 1 + t.agree + t.differ + t.behind + t.unheard }
-
 func (t tally) confirms() bool {
 	return 1+t.agree > t.differ+t.behind && (t.agree > 0 || t.unheard == 0)
 }
 
 // weighWitnesses tells the server how far our state may be given away, and reports a dispute.
 func (r *Replica) weighWitnesses() {
-	q, confirmed, latest := &r.state.inquiry, uint64(0), r.tally(r.state.applied)
-	if latest.confirms() {
+	q, confirmed := &r.state.inquiry, uint64(0)
+	if r.tally(r.state.applied).confirms() {
 		confirmed = r.state.applied
 	}
 	for _, w := range q.witnesses {
@@ -185,7 +182,7 @@ func (r *Replica) weighWitnesses() {
 			confirmed = w.agreedAt
 		}
 	}
-	r.server.Confirm(confirmed, latest.states() < grid.Majority(r.cfg.Replicas))
+	r.server.Confirm(confirmed)
 
 	before := q.dispute
 	q.dispute = ""

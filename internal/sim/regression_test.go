@@ -35,7 +35,7 @@ func (s *simulation) spoilSeal(mover *service) uint64 {
 	s.outcomeOf(s.ask(mover, witness.Task{}))
 	s.await(patience, s.unreadyReplicas)
 	mend()
-	s.expectEvent("hollow: wrong digest")
+	s.expectEvent("wrong digest")
 	return id
 }
 
@@ -57,7 +57,7 @@ func TestAMoveWhoseCopiesFailVerificationAbortsAtOnce(t *testing.T) {
 		resume := s.pause(s.follower(s.groups[0]))
 		s.outcomeOf(s.ask(services[0], witness.Task{}))
 		id := s.startMove(services[0], 1)
-		s.expectEvent("hollow: wrong digest")
+		s.expectEvent("wrong digest")
 		resume()
 
 		began := s.Now()
@@ -444,12 +444,12 @@ func TestTheOnlyStateIsCopiedThoughItLacksACopy(t *testing.T) {
 		mover, resident := services[0], services[1]
 		s.fill(mover, 100<<10)
 		s.awaitCalls()
-		hollow := s.follower(g)
-		laggard, wiped := except(g.members, hollow, g.leader())[0], g.leader()
-		mendCopy := s.sever(func(from, to grid.NodeID) bool { return from == hollow.id && to.Group == 0 })
+		lacking := s.follower(g)
+		laggard, wiped := except(g.members, lacking, g.leader())[0], g.leader()
+		mendCopy := s.sever(func(from, to grid.NodeID) bool { return from == lacking.id && to.Group == 0 })
 		s.when(phaseExpect, func(*sighting) { s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
 		id := s.startMove(mover, 1)
-		s.expectEvent("hollow: no copy")
+		s.expectEvent("copy late")
 		mendCopy()
 
 		s.cutOff(laggard)

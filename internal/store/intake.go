@@ -26,7 +26,7 @@ type Progress struct {
 	Next   []byte // where the next page of this round starts, or nil between rounds
 	Oldest uint64 // the lowest index of this round's pages, which becomes Since when it ends
 
-	Done     bool // no more pages will be taken
+	Done     bool // the last round has reached the index that was asked for
 	Verified bool // see MarkVerified
 }
 
@@ -37,10 +37,15 @@ func (p Progress) After(page Page, until uint64) Progress {
 	}
 	p.Next, p.Newest, p.Bytes = bytes.Clone(page.Next), max(p.Newest, page.Index), p.Bytes+int64(len(page.Pairs))
 	if p.Next == nil {
-		p.Since, p.Done = p.Oldest, p.Oldest >= until
+		p.Since = p.Oldest
 	}
+	p.Done, p.Verified = p.Next == nil && p.Since >= until, false
 	return p
 }
+
+// Covers reports whether the copy is done, and has every change up to an index. If it is done and doesn't, it can
+// take further rounds.
+func (p Progress) Covers(index uint64) bool { return p.Done && p.Since >= index }
 
 // An ImageID names the [Snapshot] of a peer that a restore is reading.
 type ImageID struct {
@@ -70,6 +75,7 @@ func (s *Store) Intake(sp SpaceID) (*Intake, error) {
 		return nil, err
 	}
 	defer s.leave()
+	s.warm.drop(sp) // it would miss the further rounds of a copy that was done
 	in := &Intake{store: s, era: s.era, space: sp, room: s.room, table: s.newTable(CategoryIntake)}
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
@@ -145,7 +151,7 @@ func (in *Intake) Add(page Page, until uint64) error {
 	if in.err != nil {
 		return in.err
 	}
-	if err := in.check(page); err != nil {
+	if err := in.check(page, until); err != nil {
 		return err
 	}
 	return in.do(func() error { return in.add(page, in.progress.After(page, until)) })
@@ -211,8 +217,8 @@ func (in *Intake) do(step func() error) error {
 	return in.err
 }
 
-func (in *Intake) check(page Page) error {
-	if in.progress.Done {
+func (in *Intake) check(page Page, until uint64) error {
+	if in.progress.Covers(until) {
 		return fmt.Errorf("%w: the copy is complete", ErrBadPage)
 	}
 	last, empty := in.progress.Next, true

@@ -135,9 +135,7 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 func (s *Store) Drop(sp SpaceID) {
 	s.drops = append(s.drops, sp)
 	s.dropped.add(sp)
-	if c := s.warm.take(sp); c != nil {
-		c.close()
-	}
+	s.warm.drop(sp)
 }
 
 // Dirty returns the memory taken by the writes since the last cut, in bytes.

@@ -86,6 +86,12 @@ func (w *warmCaches) take(sp SpaceID) *cache {
 	return c
 }
 
+func (w *warmCaches) drop(sp SpaceID) {
+	if c := w.take(sp); c != nil {
+		c.close()
+	}
+}
+
 func (w *warmCaches) close() {
 	for _, c := range w.caches {
 		c.close()

@@ -56,9 +56,9 @@ func (p *Puller) CatchUpProgress() (bytes int64, sender uint32) {
 }
 
 // Restore replaces the whole store with a peer's, and then calls done. It finishes a half-read image if that is of
-// the index atLeast or later. A new image is of the index fresh or later. The state machine must have stopped.
+// the index atLeast or later. A new image is of the index fresh or later. The state machine must have stopped,
+// and the puller been closed.
 func (p *Puller) Restore(atLeast, fresh uint64, done func()) {
-	p.Close()
 	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: catchUpSpeed * p.BytesPerSecond})
 	l.catchUp, p.pulls = catchUp{atLeast: atLeast, fresh: fresh, restored: done}, []*pull{l}
 	p.turn(l)

@@ -9,7 +9,7 @@ import (
 
 // An image is a checkpoint that stays pinned for as long as a catch-up or an export renews its lease.
 //
-// A shared image is one that all sound followers have cut after the same entry. Shared images with the same index
+// A shared image is one that all followers have cut after the same entry. Shared images with the same index
 // and trace are equivalent: a catch-up may take each space, and the saved state, from any one of them. Inside the
 // spaces that are identical it may also change from one to another at any key. The rest is each replica's own:
 // its copies of arriving services, and what the saved state says of them.
@@ -109,16 +109,11 @@ func (s *Server) Pin(atLeast uint64) (pin uint64, ok bool) {
 
 func (s *Server) pin(atLeast uint64) (*image, verdict) {
 	shelf := s.stocked()
-	// A replica that lacks a copy is sound again when that move is aborted. But the abort has to be committed.
-	// If the log turns out to hold the seal instead, the receiver lacks the copy just as this replica does.
-	if shelf.Abortable && s.needed.Load() {
-		shelf.Sound, shelf.Lacking = true, false
-	}
-	if shelf.Checkpoint < atLeast || !shelf.Sound {
+	if shelf.Checkpoint < atLeast {
 		if shelf.Lacking {
 			return nil, busy
 		}
-		s.NeedCheckpoint(max(atLeast, shelf.Checkpoint+1))
+		s.NeedCheckpoint(atLeast)
 		return nil, soon
 	}
 	if m := s.find(func(m *image) bool { return m.id.Index == shelf.Checkpoint }); m != nil {
@@ -138,8 +133,8 @@ func (s *Server) pin(atLeast uint64) (*image, verdict) {
 	return s.keep(&image{Snapshot: snapshot, used: true}), served
 }
 
-// Share takes over a snapshot of a checkpoint that the other followers have cut too, on Lane. It is given the
-// state's trace, and in order the spaces that are identical on all replicas.
+// Share takes over a snapshot of a checkpoint that the other followers have cut too, on Lane. It is given a
+// digest of the state, and in order the spaces that are identical on all replicas.
 func (s *Server) Share(snapshot *store.Snapshot, trace uint64, identical []store.SpaceID) {
 	if !s.makeRoom() {
 		snapshot.Close()

@@ -14,9 +14,10 @@ import (
 type pull struct {
 	host.Copy
 	Status
-	intake *store.Intake
-	at     store.Progress // with the page that is being written
-	needed bool           // the state machine is waiting for it
+	intake    *store.Intake
+	at        store.Progress // with the page that is being written
+	needed    bool           // the state machine is waiting for it
+	abandoned bool           // its space has been dropped, or the store has failed
 
 	// Of a move:
 	outranked  bool  // its sender has told it to give way
@@ -41,7 +42,7 @@ type pull struct {
 }
 
 func (l *pull) resume(at store.Progress) {
-	l.at, l.Status.Bytes, l.Done, l.Near = at, at.Bytes, at.Done, at.Done
+	l.at, l.Status.Bytes, l.Done, l.Near = at, at.Bytes, at.Covers(l.Until), at.Done
 }
 
 func (l *pull) close() {
@@ -54,7 +55,7 @@ func (l *pull) close() {
 // active reports whether there is anything to fetch now. The last round has to wait for the mirror to start.
 func (l *pull) active() bool {
 	awaitsMirror := l.Near && l.Until == 0 && (l.lost || l.at.Next == nil && l.at.Since != 0)
-	return !l.Done && !l.Hopeless && !awaitsMirror && (!l.Paused || l.needed)
+	return !l.Done && !l.abandoned && !awaitsMirror && (!l.Paused || l.needed)
 }
 
 // until returns the index that ends the copy, once a round has reached it.

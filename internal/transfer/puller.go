@@ -16,11 +16,12 @@ import (
 
 // A Status is how far a move's copy has got.
 type Status struct {
-	Move     grid.MoveID
-	Bytes    int64
-	Near     bool // little is left, so the source may start its mirror
-	Done     bool // and on disk
-	Hopeless bool // no replica of the source will serve it
+	Move  grid.MoveID
+	Bytes int64
+	Near  bool // little is left, so the source may start its mirror
+	Done  bool // and on disk
+	// Unavailable says that the copy is needed, and that for now it can't be fetched. The puller keeps trying.
+	Unavailable bool
 }
 
 // A Puller fetches what its replica needs. All its methods are called on Lane, and so are its callbacks.
@@ -73,7 +74,7 @@ func (p *Puller) Want(copies []host.Copy) {
 			if old[i].Copy != c && old[i].nonce == 0 {
 				old[i].dueAt = 0
 			}
-			old[i].Copy = c
+			old[i].Copy, old[i].Done = c, old[i].at.Covers(c.Until)
 			p.pulls, old = append(p.pulls, old[i]), slices.Delete(old, i, i+1)
 			continue
 		}
@@ -99,7 +100,7 @@ func (p *Puller) Want(copies []host.Copy) {
 // Lead says whether this replica leads. Only a leader fills a cache as it copies, since calls wait for no other's misses.
 func (p *Puller) Lead(leading bool) { p.leading = leading }
 
-// Need says that the state machine is waiting for a copy, which is then fetched at once or given up.
+// Need says that the state machine is waiting for a copy, which is then fetched at once, even if it is paused.
 func (p *Puller) Need(move grid.MoveID) {
 	for _, l := range p.pulls {
 		if l.Copy.Move == move && !l.needed {
@@ -221,12 +222,12 @@ func (p *Puller) refused(l *pull, v verdict) {
 	case forgotten:
 		l.forgottenBy |= 1 << l.replica
 	}
-	switch {
-	case l.needed && (bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.HopelessAfter.Exceeded(now-l.heardAt)):
-		p.Event("copy given up")
-		l.Hopeless = true
-		l.close()
+	if l.needed && !l.Unavailable && (bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)) {
+		p.Event("copy unavailable")
+		l.Unavailable = true
 		p.report()
+	}
+	switch {
 	case l.forgottenBy != 0 && l.turns >= p.Replicas: // all have been asked, the leader too
 		l.lost, l.Near = true, true
 		p.report()
@@ -292,7 +293,8 @@ func (p *Puller) take(l *pull, got page) {
 	if !p.open(l, got) {
 		return
 	}
-	wasNear := l.Near
+	before := l.Status
+	l.Unavailable = false
 	// The next page travels while this one is written.
 	if l.advance(got, p.NearBytes); !l.at.Done {
 		p.run()
@@ -307,16 +309,14 @@ func (p *Puller) take(l *pull, got page) {
 	l.Status.Bytes += int64(len(got.Pairs))
 	p.Cached()
 	if l.Done = l.at.Done; l.Done {
-		if l.close(); l.needed {
-			p.Event("copy fetched late")
-		}
+		l.close()
 		p.charge(int64(p.PageBytes) / 2) // ending a copy takes several syncs, whatever its size
 	}
 	switch {
 	case l.Done && l.Copy.Move == 0:
 		p.pulls = nil
 		l.restored()
-	case l.Done || l.Near != wasNear || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
+	case l.Done || l.Near != before.Near || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
 		p.report()
 	}
 }
@@ -343,7 +343,7 @@ func (p *Puller) openIntake(l *pull) bool {
 }
 
 func (p *Puller) abandon(l *pull, err error) {
-	l.Done, l.Hopeless, l.nonce = false, true, 0
+	l.Done, l.abandoned, l.nonce = false, true, 0
 	l.close()
 	if errors.Is(err, store.ErrNoSpace) {
 		p.awaitSpace(l)
@@ -357,7 +357,7 @@ func (p *Puller) abandon(l *pull, err error) {
 func (p *Puller) awaitSpace(l *pull) {
 	p.Event("copy waited for disk space")
 	now := p.World.Elapsed()
-	l.Hopeless, l.dueAt = l.needed, now+p.Limits.SpaceInterval.Use()
+	l.abandoned, l.Unavailable, l.dueAt = false, l.needed, now+p.Limits.SpaceInterval.Use()
 	if l.Copy.Move == 0 {
 		// The peer must not keep its image for us. Each try copies all that fits, so a long one means a long pause.
 		l.dueAt += min(4*(now-l.turnedAt), p.Limits.ImageLease.Get())

@@ -17,9 +17,7 @@ import (
 type Shelf struct {
 	Offers     map[grid.MoveID]host.Offer
 	Checkpoint uint64 // the index of the last one that is on disk
-	Sound      bool   // it lacks no copy, so it is fit to be another replica's state
-	Lacking    bool   // the replica now lacks a state or a copy, so its next checkpoint won't be sound
-	Abortable  bool   // it has a state, and has not applied the seal of any move whose copy it lacks
+	Lacking    bool   // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
 	Sharing    bool   // it is writing a checkpoint that the other followers are writing too
 	Leading    bool
 }
@@ -39,7 +37,6 @@ type Server struct {
 	mu        sync.Mutex
 	shelf     Shelf
 	confirmed atomic.Uint64
-	needed    atomic.Bool // the group can commit nothing until another replica has a state
 
 	// On Lane:
 	best    bestCopy
@@ -56,11 +53,8 @@ func (s *Server) Stock(shelf Shelf) {
 }
 
 // Confirm says, from any lane, up to which index the state is known not to have diverged. No later image
-// is given to a peer. It also says whether the replicas in touch that have a state are too few to commit.
-func (s *Server) Confirm(index uint64, needed bool) {
-	s.confirmed.Store(index)
-	s.needed.Store(needed)
-}
+// is given to a peer.
+func (s *Server) Confirm(index uint64) { s.confirmed.Store(index) }
 
 func (s *Server) stocked() Shelf {
 	s.mu.Lock()

@@ -26,7 +26,7 @@ func TestAReplicaWithNoStateToGiveKeepsNobodyWaiting(t *testing.T) {
 	for lacking, want := range map[bool]verdict{false: soon, true: busy} {
 		asked := false
 		s := &Server{NeedWitnesses: func() {}, NeedCheckpoint: func(uint64) { asked = true }}
-		s.Stock(Shelf{Checkpoint: 7, Lacking: lacking})
+		s.Stock(Shelf{Checkpoint: 4, Lacking: lacking})
 		if got := s.serveStore(&fetch{atLeast: 5, unshared: true}, s.stocked()).verdict; got != want || asked == lacking {
 			t.Errorf("lacking: %v; its verdict is %d, want %d; it asked for a checkpoint: %v", lacking, got, want, asked)
 		}

@@ -194,7 +194,7 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
 //	source -> registry       Left
-//	destination -> registry  Settled    its live replicas, and a majority, have checked the digest
+//	destination -> registry  Settled    the takeover is stable, and its live replicas have applied it
 //	registry -> source       Release    the source frees its copy
 //
 // Until the commit the registry may send Abort instead. Each end learns of a move only from the
@@ -1802,7 +1802,7 @@ type Facts struct {
 	Reachable []uint32 `protobuf:"varint,1,rep,packed,name=reachable,proto3" json:"reachable,omitempty"`
 	// Modules that all live replicas, and a majority, have compiled.
 	Compiled [][]byte `protobuf:"bytes,2,rep,name=compiled,proto3" json:"compiled,omitempty"`
-	// Moves whose copy all live replicas, and a majority, hold. A replica that lacks one waits here.
+	// Moves whose copy all live replicas, and a majority, hold.
 	Copied  []uint64    `protobuf:"varint,3,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying []*Progress `protobuf:"bytes,4,rep,name=copying,proto3" json:"copying,omitempty"`
 	// Moves whose copy they have nearly fetched, and those whose copy they have verified.
@@ -1810,7 +1810,7 @@ type Facts struct {
 	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
-	// The index that all live replicas, and a majority, have applied; and whether all are live.
+	// An index that is stable, and that all live replicas have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
 	// What a majority's disks can take, if that has changed.
@@ -1823,7 +1823,7 @@ type Facts struct {
 	ReplayMicros uint32 `protobuf:"varint,20,opt,name=replay_micros,json=replayMicros,proto3" json:"replay_micros,omitempty"`
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
 	Wall *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
-	// A replica needs a whole state. Each sound follower pins a checkpoint of exactly this entry, so that any of them can serve it.
+	// A replica needs a whole state. Each follower pins a checkpoint of exactly this entry, so that any of them can serve it.
 	PinImage      bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2038,13 +2038,13 @@ type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
-	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and lacks no copy
+	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and has a state
 	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
 	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
-	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy is missing, or doesn't match the source's digest
+	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock

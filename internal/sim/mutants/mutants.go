@@ -89,8 +89,8 @@ var mutants = []mutant{
 	}}},
 	{"cut-the-log-ahead-of-the-checkpoint", []edit{{
 		"internal/replica/replica.go",
-		"min(r.state.checkpoint, r.node.Commit(), spare)",
-		"min(r.state.applied, r.node.Commit(), spare)",
+		"min(r.state.checkpoint, r.node.Commit(), r.node.Stable(), spare)",
+		"min(r.state.applied, r.node.Commit(), r.node.Stable(), spare)",
 	}}},
 	{"scribe-speaks-alone", []edit{{
 		"internal/replica/scribe.go",
@@ -112,9 +112,9 @@ var mutants = []mutant{
 		"w.env.SettledWall()",
 		"w.env.Wall()",
 	}}},
-	{"take-over-without-a-copy", []edit{{
-		"internal/host/arrival.go",
-		"	if a.copy != copyVerified {\n		h.env.Fail(ErrMissedCopy)",
-		"	if false {\n		h.env.Fail(ErrMissedCopy)",
+	{"take-over-with-a-wrong-copy", []edit{{
+		"internal/host/copy.go",
+		"	if a.copy.state, h.choresChanged = copyVerified, true; !matches {",
+		"	if a.copy.state, h.choresChanged = copyVerified, true; false {",
 	}}},
 }

@@ -1,0 +1,31 @@
+package consensus
+
+// An entry that is committed is on a majority's logs, but not every one of those replicas can apply it: an entry
+// may need data from outside the log, such as the copy of a service that is moving in. So the log alone doesn't say
+// which states a group can do without. The stable index does. It is an index that a majority of the replicas have
+// applied, and have in their logs on disk, so that each of them could reach it again from its own disk.
+//
+// Three rules make sure that the state survives the loss of any minority:
+//
+//  1. No log begins after the stable index. Logs are not truncated beyond it, and a replica that is behind the
+//     leader's log is given it as its new base.
+//  2. A replica gives up a healthy state only if that is older than the stable index.
+//  3. Whatever an entry needs from outside the log is kept until the stable index has passed that entry.
+//
+// By the second rule, some survivor has a state at the stable index or later. By the first, a survivor that holds
+// the last committed entry holds all those since that state. By the third, they can all be applied.
+//
+// Once an index is stable it stays so. Any replica may therefore tell any other, and every message does.
+// journal/who-holds-the-copy.md compares this with the designs that were rejected.
+
+// Stable returns the highest index that this replica knows to be stable.
+func (n *Node) Stable() uint64 {
+	base, _ := n.Log.Base()
+	return max(n.stable, base)
+}
+
+// LearnStable takes an index that is stable.
+func (n *Node) LearnStable(index uint64) { n.stable = max(n.stable, index) }
+
+// Flushed returns, on a leader, up to which index each replica has this leader's log on its disk.
+func (n *Node) Flushed() []uint64 { return n.matches()[:n.Replicas] }

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"slices"
+
+	"meridian/internal/grid"
+	"meridian/internal/machine"
+	"meridian/internal/store"
+	"meridian/internal/transfer"
+)
+
+// This file joins the copies of arriving services (host/copy.go) to the lanes that fetch and verify them.
+
+// onCopies takes the puller's report, on its lane.
+func (r *Replica) onCopies(copies []transfer.Status) {
+	r.applier.lane.Do(func() { r.applier.onCopies(copies) })
+	r.control.Do(func() {
+		r.state.copies = copies
+		r.stand()
+		r.settle()
+	})
+}
+
+func (a *applier) onCopies(copies []transfer.Status) {
+	if a.host == nil {
+		return
+	}
+	for _, c := range copies {
+		if c.Done {
+			a.host.Fetched(c.Move)
+		}
+	}
+	a.copyChanged()
+}
+
+// copyChanged goes on after a copy has been opened or verified between two entries.
+func (a *applier) copyChanged() {
+	if chores := a.takeChores(); chores != nil {
+		a.report(chores, nil)
+		a.verifyCopies()
+		a.run()
+	}
+}
+
+// verifyCopies has the copies read back that have caught up with their changes. The snapshot must have no
+// checkpoint that is later than the claims.
+func (a *applier) verifyCopies() {
+	h := a.host
+	if h == nil {
+		return
+	}
+	claims := h.TakeClaims()
+	if len(claims) == 0 {
+		return
+	}
+	verified := func(move grid.MoveID, matches bool) {
+		a.lane.Do(func() {
+			if a.host == h {
+				a.r.cfg.Event("copy read back")
+				h.Verified(move, matches)
+				a.copyChanged()
+			}
+		})
+	}
+	a.pin(func(snapshot *store.Snapshot) { a.r.verifier.Verify(snapshot, claims, verified) })
+}
+
+// waitsForCopy holds back an entry that takes over a service of which this replica has no verified copy.
+func (a *applier) waitsForCopy(entry machine.Opened) bool {
+	if a.host == nil {
+		return false
+	}
+	r, awaited := a.r, a.host.Awaits(entry)
+	if awaited == a.awaited {
+		return awaited.Move != 0
+	}
+	a.awaited = awaited
+	a.stock()
+	a.report(nil, nil)
+	switch index := a.machine.Index(); {
+	case awaited.Move == 0:
+		return false
+	case awaited.Wrong && awaited.InLog:
+		a.tellControl(func() { r.restore(index+1, "it had applied a service's writes differently from the majority") })
+	case awaited.Wrong:
+		a.tellControl(func() { r.discardCopy(awaited.Space) })
+	default:
+		r.cfg.Event("waited for a copy")
+		r.puller.Lane.Do(func() { r.puller.Need(awaited.Move) })
+	}
+	return true
+}
+
+// discardCopy erases a copy that is wrong, so that it is fetched again. The copy's writes are mixed with the others in
+// the cache, so the state goes back to its last checkpoint, and the log is replayed from there.
+func (r *Replica) discardCopy(space store.SpaceID) {
+	r.cfg.Log.Warn("the copy of a service that is moving in doesn't match its digest, and will be fetched again")
+	r.reopenState("copy discarded", func(done func()) {
+		if err := r.store.Discard(space); err != nil {
+			r.fail(err)
+			return
+		}
+		done()
+	})
+}
+
+// missedCopy reports whether the replica is waiting for a copy that it can't fetch, and may take a peer's state instead.
+// Until the takeover is stable the group may need this replica's state, and the source still has the copy.
+func (r *Replica) missedCopy() bool {
+	s := &r.state
+	unavailable := func(c transfer.Status) bool { return c.Move == s.awaited && c.Unavailable }
+	return s.awaited != 0 && slices.ContainsFunc(s.copies, unavailable) && r.node.Stable() > s.applied
+}
