@@ -57,7 +57,8 @@ func Format(cfg Config) error {
 	return errors.Join(consensus.Found(log, machine.FirstIndex), log.Close())
 }
 
-// openState opens the store, or an empty one in place of one that is damaged.
+// openState opens the store. If that is damaged it erases the arriving copies that are, and if the damage is
+// elsewhere it opens an empty store instead.
 func (r *Replica) openState() (err error) {
 	if err := r.cfg.FS.MkdirAll(r.cfg.Dir, 0o700); err != nil {
 		return err
@@ -67,6 +68,9 @@ func (r *Replica) openState() (err error) {
 		err = store.ErrDamaged
 	} else {
 		err = r.openStore()
+	}
+	if errors.Is(err, store.ErrDamaged) {
+		err = r.repairStore(err)
 	}
 	if errors.Is(err, store.ErrDamaged) && r.cfg.Replicas > 1 {
 		r.cfg.Log.Error("the state on disk is damaged, and will be rebuilt", "error", err)
@@ -86,22 +90,58 @@ func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 	return err
 }
 
-func (r *Replica) openStore() (err error) {
-	r.store, err = store.Open(r.cfg.FS, r.cfg.path(stateDir), store.Options{
+func (r *Replica) storeOptions() store.Options {
+	return store.Options{
 		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, Log: r.cfg.Log, OnDamage: r.fail,
 		IntakeBytes: min(128*r.cfg.PageBytes, maxIntakeBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
-	})
+	}
+}
+
+func (r *Replica) openStore() (err error) {
+	r.store, err = store.Open(r.cfg.FS, r.cfg.path(stateDir), r.storeOptions())
 	return err
+}
+
+// repairStore opens a damaged store without its damaged copies. If it has none, the damage is returned.
+func (r *Replica) repairStore(damage error) error {
+	// The mark goes first. After a crash, a mark that no copy explains would cost the whole state.
+	erased, err := store.Repair(r.cfg.FS, r.cfg.path(stateDir), r.storeOptions(), r.removeDamageMark)
+	switch {
+	case err != nil:
+		return err
+	case len(erased) > 0:
+		r.cfg.Log.Warn("erased damaged copies of arriving services, which will be fetched again", "copies", len(erased))
+		r.cfg.Event("damaged copy erased")
+	case r.cfg.Replicas > 1:
+		return damage
+	default: // there is no other state, so it goes on with this one as far as it can
+		if err := r.removeDamageMark(); err != nil {
+			return err
+		}
+	}
+	return r.openStore()
 }
 
 // markDamage leaves word for the next start, which might not come upon the bad block by itself.
 func (r *Replica) markDamage(cause error) {
-	if !errors.Is(cause, store.ErrDamaged) || r.cfg.Replicas == 1 {
+	if !errors.Is(cause, store.ErrDamaged) {
 		return
 	}
 	if mark, err := r.cfg.FS.Create(r.cfg.path(damageMark), vfs.WriteCategoryUnspecified); err == nil {
 		_ = mark.Close() // if the mark is lost, the damage is found again
 	}
+}
+
+// removeDamageMark also makes the other changes to the replica's folder durable.
+func (r *Replica) removeDamageMark() error {
+	if err := r.cfg.FS.RemoveAll(r.cfg.path(damageMark)); err != nil {
+		return err
+	}
+	dir, err := r.cfg.FS.OpenDir(r.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (r *Replica) setStateAside() error {
@@ -112,14 +152,7 @@ func (r *Replica) setStateAside() error {
 			return err
 		}
 	}
-	if err := fs.RemoveAll(r.cfg.path(damageMark)); err != nil {
-		return err
-	}
-	dir, err := fs.OpenDir(r.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return r.removeDamageMark()
 }
 
 func (r *Replica) discardDamaged() {

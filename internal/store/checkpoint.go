@@ -115,9 +115,9 @@ func (c *Checkpoint) write() error {
 		switch _, gone := slices.BinarySearch(dropped, sp); {
 		case gone:
 			shared.deleteRange(spaceRange(sp))
-		case tracks(c.tracked, sp):
-			// A tracked space's table is also its increment. The spaces after it need a new one, since the
-			// tables of one ingest must not overlap.
+		case tracks(c.tracked, sp) || s.copies.has(sp):
+			// A tracked space's table is also its increment, and a copy shares no table. The spaces after it need
+			// a new one, since the tables of one ingest must not overlap.
 			own[sp] = s.newTable(CategoryCheckpoint)
 			tables = append(tables, own[sp], s.newTable(CategoryCheckpoint))
 			c.writeChanges(own[sp], sp)
@@ -134,10 +134,11 @@ func (c *Checkpoint) write() error {
 	if err != nil {
 		return s.fail(err)
 	}
-	if err := s.ingest(savedRange, nil, tables...); err != nil {
+	if err := s.ingest(savedRange, func() error { return s.unlistCopies(c.owns) }, tables...); err != nil {
 		return err
 	}
-	return errors.Join(s.keepIncrements(c.tracked, added), s.reclaim(dropped))
+	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
+	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped))
 }
 
 // spaces returns, in order, the dropped spaces that are given and the others that have changed or become owned.

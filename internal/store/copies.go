@@ -1,6 +1,140 @@
 package store
 
-import "context"
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const copyName = "%x.copy"
+
+// copies lists the spaces that can be fetched again: those that have the record of an intake, which stays until a
+// checkpoint owns or drops the space. Damage to a copy must cost nothing else, so no table holds both a copy's keys and
+// others. Such a table can be cut out of Pebble without being read.
+//
+// The record may itself be what is damaged, so the list is kept on the disk as the names of empty files. A name is made
+// before its record, and removed before the checkpoint that owns its space. So a crash may leave a copy without a name,
+// which is then treated like an owned space, but never an owned space with one.
+type copies struct {
+	mu     sync.Mutex
+	spaces []SpaceID // in order
+}
+
+func (c *copies) load(names []string) {
+	for _, name := range names {
+		var sp SpaceID
+		if _, err := fmt.Sscanf(name, copyName, &sp); err == nil && name == fmt.Sprintf(copyName, sp) {
+			c.set(sp, true)
+		}
+	}
+}
+
+func (c *copies) set(sp SpaceID, listed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i, found := slices.BinarySearch(c.spaces, sp); listed && !found {
+		c.spaces = slices.Insert(c.spaces, i, sp)
+	} else if found && !listed {
+		c.spaces = slices.Delete(c.spaces, i, i+1)
+	}
+}
+
+func (c *copies) has(sp SpaceID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, found := slices.BinarySearch(c.spaces, sp)
+	return found
+}
+
+func (c *copies) list() []SpaceID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.spaces)
+}
+
+// tableEnd returns the key before which a table that starts at a key must end, or nil if it may go on.
+func (c *copies) tableEnd(start []byte) []byte {
+	for _, sp := range c.list() {
+		r := spaceRange(sp)
+		if bytes.Compare(start, r.Start) < 0 {
+			return r.Start
+		} else if bytes.Compare(start, r.End) < 0 {
+			return r.End
+		}
+	}
+	return nil
+}
+
+func (s *Store) copyPath(sp SpaceID) string { return s.fs.PathJoin(s.dir, fmt.Sprintf(copyName, sp)) }
+
+// listCopy durably adds a space to the copies.
+func (s *Store) listCopy(sp SpaceID, category vfs.DiskWriteCategory) error {
+	if s.copies.has(sp) {
+		return nil
+	}
+	if err := createEmpty(s.fs, s.copyPath(sp), category); err != nil {
+		return err
+	}
+	s.copies.set(sp, true)
+	return syncDir(s.fs, s.dir)
+}
+
+// unlistCopies durably removes from the copies those of some spaces that are among them.
+func (s *Store) unlistCopies(spaces []SpaceID) error {
+	spaces = s.onlyCopies(spaces)
+	if len(spaces) == 0 {
+		return nil
+	}
+	for _, sp := range spaces {
+		if err := s.fs.Remove(s.copyPath(sp)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return s.fail(err)
+		}
+		s.copies.set(sp, false)
+	}
+	return s.fail(syncDir(s.fs, s.dir))
+}
+
+func (s *Store) onlyCopies(spaces []SpaceID) []SpaceID {
+	return slices.DeleteFunc(slices.Clone(spaces), func(sp SpaceID) bool { return !s.copies.has(sp) })
+}
+
+// eraseCopies erases those of some spaces that are copies.
+func (s *Store) eraseCopies(spaces []SpaceID) error {
+	for _, sp := range s.onlyCopies(spaces) {
+		if err := s.erase(sp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// erase removes a space's pairs and its record, in one durable step that writes no table.
+func (s *Store) erase(sp SpaceID) error {
+	if s.fail(s.db.Excise(context.Background(), spaceRange(sp))); s.Err() != nil {
+		return s.Err()
+	}
+	return s.unlistCopies([]SpaceID{sp})
+}
+
+// eraseLeftoverCopies erases the copies that have no record, because of a crash as they were begun or dropped.
+func (s *Store) eraseLeftoverCopies() error {
+	for _, sp := range s.copies.list() {
+		_, _, found, err := s.readProgress(arrivalKey(sp))
+		if err == nil && !found {
+			err = s.erase(sp)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Own says, on the machine lane, that a space is no longer a copy that can be fetched again. It takes no more
 // pages, and the next checkpoint deletes the record of its intake.
@@ -22,7 +156,6 @@ func (s *Store) Discard(sp SpaceID) error {
 		return ErrRestoring
 	}
 	s.rewind()
-	s.fail(s.db.Excise(context.Background(), spaceRange(sp)))
-	s.compactions.retry(true)
-	return s.Err()
+	defer s.compactions.retry(true)
+	return s.erase(sp)
 }

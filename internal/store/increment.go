@@ -142,11 +142,7 @@ func (s *Store) linkIncrements(tracked []Tracked, tables map[SpaceID]*table, ind
 func (s *Store) link(t *table, path string) error {
 	_ = s.fs.Remove(path) // left by an attempt at this checkpoint that ran out of space
 	if t == nil || t.path == "" {
-		f, err := s.fs.Create(path, CategoryCheckpoint)
-		if err != nil {
-			return err
-		}
-		return f.Close()
+		return createEmpty(s.fs, path, CategoryCheckpoint)
 	}
 	if err := t.finish(); err != nil {
 		return err

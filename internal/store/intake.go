@@ -63,6 +63,8 @@ type Intake struct {
 	space    SpaceID
 	progress Progress
 	table    *table
+	filled   []*table // of a restore, before table and not yet ingested
+	tableEnd []byte   // of a restore, the key at which the next table must start, if any
 	room     *room
 	cache    *cache // nil unless it is warming one
 	key      []byte
@@ -122,6 +124,9 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 		return in, nil
 	}
 	if err := s.keepIncrements(nil, nil); err != nil { // the state that made them may have diverged
+		return nil, s.fail(err)
+	}
+	if err := s.unlistCopies(s.copies.list()); err != nil { // the peer may own them
 		return nil, s.fail(err)
 	}
 	record := s.newTable(vfs.WriteCategoryUnspecified) // it frees the whole store, so it is never refused space
@@ -246,6 +251,8 @@ func (in *Intake) add(page Page, p Progress) error {
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key
+		} else if err := in.separateCopies(key); err != nil {
+			return err
 		}
 		if present {
 			in.table.set(key, value)
@@ -278,11 +285,29 @@ func (in *Intake) land(p Progress) error {
 	if !p.Done {
 		record.set(restoreKey, encodeProgress(in.id, p))
 	}
-	err := s.ingest(restoreRange, nil, record, in.table)
-	if err == nil && p.Done {
+	if err := s.ingest(restoreRange, nil, append(in.filled, in.table, record)...); err != nil {
+		return err
+	}
+	if in.filled = nil; p.Done {
 		s.restore.Store(nil)
 	}
-	return err
+	return nil
+}
+
+// separateCopies is called before a restore adds a key. It lists the peer's copies, which it knows by their records,
+// and starts a new table at each end of one.
+func (in *Intake) separateCopies(key []byte) error {
+	s := in.store
+	if len(key) == dataPrefixBytes && key[0] == tagSpaces && key[dataPrefixBytes-1] == inSpaceArrival {
+		if err := s.listCopy(SpaceID(be.Uint64(key[1:])), CategoryIntake); err != nil {
+			return err
+		}
+	} else if in.table.path != "" && (in.tableEnd == nil || bytes.Compare(key, in.tableEnd) < 0) {
+		return nil
+	}
+	full := in.table
+	in.filled, in.table, in.tableEnd = append(in.filled, full), s.newTable(CategoryIntake), s.copies.tableEnd(key)
+	return full.finish()
 }
 
 // ingestProgress replaces the record of a space's intake, in one step with an erasure or some tables.
@@ -290,7 +315,12 @@ func (s *Store) ingestProgress(sp SpaceID, p Progress, erase pebble.KeyRange, ta
 	record := s.newTable(CategoryIntake)
 	defer record.discard()
 	record.set(arrivalKey(sp), encodeProgress(ImageID{}, p))
-	return s.ingest(erase, func() error { return s.mayTakeIn(sp) }, append(tables, record)...)
+	return s.ingest(erase, func() error {
+		if err := s.mayTakeIn(sp); err != nil {
+			return err
+		}
+		return s.listCopy(sp, CategoryIntake)
+	}, append(tables, record)...)
 }
 
 func (in *Intake) allowed() error {
@@ -312,7 +342,9 @@ func (s *Store) mayTakeIn(sp SpaceID) error {
 
 // Close abandons the pages that aren't durable yet.
 func (in *Intake) Close() {
-	in.table.discard()
+	for _, t := range append(in.filled, in.table) {
+		t.discard()
+	}
 	in.dropCache()
 	in.err = ErrClosed
 }

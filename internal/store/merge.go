@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
-	"errors"
 	"io"
 	"sync"
 
@@ -98,17 +97,9 @@ type cursor struct {
 	buffers block.BufferPool
 }
 
-func (c *cursor) open(fsys vfs.FS, o sstable.ReaderOptions) error {
-	f, err := fsys.Open(c.path)
-	if err != nil {
+func (c *cursor) open(fsys vfs.FS, o sstable.ReaderOptions) (err error) {
+	if c.reader, err = openTable(fsys, c.path, o); err != nil {
 		return err
-	}
-	readable, err := sstable.NewSimpleReadable(&readAhead{File: f})
-	if err != nil {
-		return errors.Join(err, f.Close())
-	}
-	if c.reader, err = sstable.NewReader(context.Background(), readable, o); err != nil {
-		return errors.Join(err, readable.Close())
 	}
 	c.buffers.Init(4) // two levels of index, a block of data, and the next
 	c.iter, err = c.reader.NewPointIter(context.Background(), sstable.IterOptions{

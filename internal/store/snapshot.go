@@ -72,7 +72,7 @@ func (s *Store) viewWithRuns(keys pebble.KeyRange) (*pebble.Iterator, []run, err
 	for {
 		before, err := s.listRuns(keys)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, s.fail(err)
 		}
 		it, err := s.view()
 		if err != nil {
@@ -100,7 +100,7 @@ func (s *Store) listRuns(keys pebble.KeyRange) (runs []run, err error) {
 			runs = append(runs, run{s.fs.PathJoin(s.dir, t.BackingSSTNum.String()+".sst"), pebble.KeyRange{Start: t.Smallest.UserKey, End: end}})
 		}
 	}
-	return runs, s.fail(err)
+	return runs, err
 }
 
 func decodeSaved(head []byte) (index, stateBytes uint64, err error) {

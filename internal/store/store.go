@@ -13,7 +13,7 @@
 // see only what is on the disk.
 //
 // The first I/O error or bad checksum fails the store for good: see [Store.Err]. A lack of disk space
-// doesn't: see [ErrNoSpace].
+// doesn't: see [ErrNoSpace]. Damage to a copy that can be fetched again costs only that copy: see [Repair].
 package store
 
 import (
@@ -52,7 +52,7 @@ var (
 // The format's version is the name of an empty file, which can't be half written.
 const (
 	formatPrefix = "store-format-"
-	formatName   = formatPrefix + "3"
+	formatName   = formatPrefix + "4"
 )
 
 // A SpaceID names an ordered set of keys. Every value is valid.
@@ -99,6 +99,7 @@ type Store struct {
 	dropped  recentDrops
 	owned    recentDrops
 
+	copies     copies
 	increments increments
 	warm       warmCaches
 
@@ -115,16 +116,7 @@ type Store struct {
 
 // Open opens the store in dir, or creates it.
 func Open(fsys vfs.FS, dir string, o Options) (*Store, error) {
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, defaultBlockCacheBytes)
-	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	s := &Store{
-		fs:          fsys,
-		dir:         fsys.PathJoin(dir),
-		intakeBytes: cmp.Or(o.IntakeBytes, defaultIntakeBytes),
-		snapshots:   map[*Snapshot]struct{}{},
-	}
-	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
-	s.useSpace(o)
+	s := newStore(fsys, dir, &o)
 	err := s.open(o)
 	if o.OnDamage != nil && err == nil {
 		s.onDamage.Store(&o.OnDamage)
@@ -136,7 +128,23 @@ func Open(fsys vfs.FS, dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) open(o Options) (err error) {
+// newStore returns a store that is yet to be opened, and fills in the options' defaults.
+func newStore(fsys vfs.FS, dir string, o *Options) *Store {
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, defaultBlockCacheBytes)
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	s := &Store{
+		fs:          fsys,
+		dir:         fsys.PathJoin(dir),
+		intakeBytes: cmp.Or(o.IntakeBytes, defaultIntakeBytes),
+		snapshots:   map[*Snapshot]struct{}{},
+	}
+	s.machine = s.newMachine(cmp.Or(o.CacheBytes, defaultCacheBytes))
+	s.useSpace(*o)
+	return s
+}
+
+// openTables opens Pebble, which starts no compaction until the scheduler's Done is called.
+func (s *Store) openTables(options *pebble.Options, compactions *scheduler) (err error) {
 	if err := s.fs.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
@@ -146,20 +154,30 @@ func (s *Store) open(o Options) (err error) {
 	if err := s.prepareDir(); err != nil {
 		return err
 	}
-	options, compactions := s.pebbleOptions(o), &scheduler{gate: &s.compactions}
-	options.Experimental.CompactionScheduler = compactions
+	options.Lock, options.Experimental.CompactionScheduler = s.lock, compactions
 	if s.db, err = openPebble(s.dir, options); err != nil {
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
+	}
+	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
+	s.readOptions = options.MakeReaderOptions()
+	return nil
+}
+
+func (s *Store) open(o Options) error {
+	compactions := &scheduler{gate: &s.compactions}
+	if err := s.openTables(s.pebbleOptions(o), compactions); err != nil {
+		return err
 	}
 	// Pebble reads every table's properties in the background anyway. Waiting for that finds a ruined table now,
 	// and not at a moment that depends on its goroutines, which a simulation could not replay.
 	if _, err := s.db.SSTables(pebble.WithProperties()); err != nil {
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
+	if err := s.eraseLeftoverCopies(); err != nil {
+		return err
+	}
 	compactions.Done()
-	s.tableOptions = options.MakeWriterOptions(0, s.db.TableFormat())
-	s.readOptions = options.MakeReaderOptions()
 	if err := s.loadIncrements(); err != nil {
 		return err
 	}
@@ -179,7 +197,7 @@ func openPebble(dir string, o *pebble.Options) (db *pebble.DB, err error) {
 	return pebble.Open(dir, o)
 }
 
-// prepareDir checks or records the format, and deletes the tables that a crash left unfinished.
+// prepareDir checks or records the format, lists the copies, and deletes the tables that a crash left unfinished.
 func (s *Store) prepareDir() error {
 	names, err := s.fs.List(s.dir)
 	if err != nil {
@@ -198,15 +216,20 @@ func (s *Store) prepareDir() error {
 		}
 	}
 	if !slices.Contains(names, formatName) {
-		f, err := s.fs.Create(s.fs.PathJoin(s.dir, formatName), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		if err := f.Close(); err != nil {
+		if err := createEmpty(s.fs, s.fs.PathJoin(s.dir, formatName), vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
 	}
+	s.copies.load(names)
 	return syncUpward(s.fs, s.dir)
+}
+
+func createEmpty(fsys vfs.FS, path string, category vfs.DiskWriteCategory) error {
+	f, err := fsys.Create(path, category)
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // syncUpward syncs a directory and its ancestors, up to one that this process can't have changed.

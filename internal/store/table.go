@@ -87,9 +87,9 @@ func (t *table) discard() {
 }
 
 // ingest is the only way that the store changes. In one durable step it erases a range, if one is
-// given, and adds tables that don't overlap each other. If allowed isn't nil it may veto the step,
-// and no other ingest comes between the two.
-func (s *Store) ingest(erase pebble.KeyRange, allowed func() error, tables ...*table) error {
+// given, and adds tables that don't overlap each other. If prepare isn't nil it is called first, and may veto
+// the step. No other ingest comes between the two.
+func (s *Store) ingest(erase pebble.KeyRange, prepare func() error, tables ...*table) error {
 	var paths []string
 	for _, t := range tables {
 		if err := t.finish(); err != nil {
@@ -101,8 +101,8 @@ func (s *Store) ingest(erase pebble.KeyRange, allowed func() error, tables ...*t
 	}
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
-	if allowed != nil {
-		if err := allowed(); err != nil {
+	if prepare != nil {
+		if err := prepare(); err != nil {
 			return err
 		}
 	}

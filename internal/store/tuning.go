@@ -24,7 +24,6 @@ const (
 func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p := &pebble.Options{
 		FS:                 fuse{s.pebbleFS, s},
-		Lock:               s.lock,
 		Logger:             pebbleLog{s, o.Log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          int64(o.BlockCacheBytes),
@@ -48,6 +47,9 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.Experimental.FileCacheShards = 1
 	p.Experimental.ReadSamplingMultiplier = -1 // reads never start compactions
 	p.Experimental.IngestSplit = func() bool { return true }
+	p.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, s.copies.tableEnd(start), nil
+	}
 	p.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for i := range p.Levels {
 		p.Levels[i] = pebble.LevelOptions{

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Repair reads every block of the copies in a store that isn't open, erases the copies that are damaged, and returns
+// them. If there are any, it calls found first, and changes nothing if that fails. A crash leaves each copy as it was
+// or erased.
+//
+// No copy shares a table, so its damage touches nothing else, and the rest isn't read. If that is damaged too, it is
+// reported like any damage, when it is next used.
+func Repair(fsys vfs.FS, dir string, o Options, found func() error) (erased []SpaceID, err error) {
+	s := newStore(fsys, dir, &o)
+	defer s.Close()
+	options := s.pebbleOptions(o)
+	options.DisableConsistencyCheck, options.DisableTableStats = true, true // both would stop at a damaged table
+	if err = s.openTables(options, &scheduler{gate: &s.compactions}); err == nil {
+		erased, err = s.damagedCopies(o.Log)
+	}
+	if len(erased) > 0 {
+		if err = found(); err == nil {
+			err = s.eraseCopies(erased)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("repairing the store in %s: %w", dir, err)
+	}
+	return erased, nil
+}
+
+func (s *Store) damagedCopies(log *slog.Logger) (damaged []SpaceID, err error) {
+	// An unfinished restore has no state to save, and would go on in the middle of an erased copy.
+	if _, _, restoring, err := s.readProgress(restoreKey); restoring || err != nil {
+		return nil, err
+	}
+	for _, sp := range s.copies.list() {
+		if damage := s.checkCopy(sp); damage != nil {
+			log.Warn("a copy is damaged", "error", damage)
+			damaged = append(damaged, sp)
+		}
+	}
+	return damaged, nil
+}
+
+// checkCopy reads the tables that hold a copy. It leaves out those that only reach across it.
+func (s *Store) checkCopy(sp SpaceID) error {
+	keys := spaceRange(sp)
+	runs, err := s.listRuns(keys) // which fails if a table is missing
+	if err != nil {
+		return err
+	}
+	for _, r := range runs {
+		if bytes.Compare(keys.Start, r.keys.Start) <= 0 && bytes.Compare(r.keys.End, keys.End) <= 0 {
+			if err := s.checkTable(r.path); err != nil {
+				return fmt.Errorf("%s: %w", r.path, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) checkTable(path string) error {
+	reader, err := openTable(s.fs, path, s.readOptions)
+	if err != nil {
+		return err
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// openTable opens a table's file past Pebble and its block cache.
+func openTable(fsys vfs.FS, path string, o sstable.ReaderOptions) (*sstable.Reader, error) {
+	f, err := fsys.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(&readAhead{File: f})
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, o)
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	return reader, nil
+}
