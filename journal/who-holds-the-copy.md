@@ -54,7 +54,8 @@ to wait for a replica that keeps missing copies, where the moves themselves used
 - **"Applied" is not enough.** A follower applies committed entries before its own flush, so after a power cut it can be behind what it reported.
   The leader takes the lower of what a replica has applied and what it has acknowledged.
 - **The stable index must outlive the leader that knew it.** Otherwise a replica that has missed a released copy waits for ever, after a restart with
-  a minority lost. The fact that releases a source is therefore kept in the replicated state.
+  a minority lost. It was first kept in the replicated state, with the fact that releases the source. The model found a dead end in that: after
+  the restart that entry may never be committed again, because the waiting replica doesn't count. It is now written beside the commit index, in each frame of the log.
 - **A wrong copy can't simply be dropped**, since its writes are mixed with others in the cache and in a running checkpoint. The replica erases it
   and replays its log from the last checkpoint, without leaving consensus. It does so only at the takeover: a wrong digest usually means that the
   source has diverged, and that move is about to be aborted.

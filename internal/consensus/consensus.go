@@ -62,7 +62,6 @@ type Node struct {
 	commit   uint64 // raft's, or higher if we have led and a follower knew more (commit.go)
 	opened   position
 	floor    uint64 // every replica's log reaches this far
-	stable   uint64 // see stable.go
 	eager    bool
 	hurried  bool // by the leader
 	ticks    int
@@ -300,7 +299,7 @@ func (n *Node) write(m *pb.Message) {
 	}
 	if m.Term != nil {
 		n.commit = max(n.commit, m.GetCommit())
-		n.Log.SetState(wal.State{Term: m.GetTerm(), Vote: m.GetVote(), Commit: n.commit})
+		n.Log.SetState(wal.State{Term: m.GetTerm(), Vote: m.GetVote(), Commit: n.commit, Stable: n.Stable()})
 	}
 	n.waiting = append(n.waiting, m.Responses...)
 }

@@ -21,11 +21,17 @@ package consensus
 // Stable returns the highest index that this replica knows to be stable.
 func (n *Node) Stable() uint64 {
 	base, _ := n.Log.Base()
-	return max(n.stable, base)
+	return max(n.Log.State().Stable, base)
 }
 
-// LearnStable takes an index that is stable.
-func (n *Node) LearnStable(index uint64) { n.stable = max(n.stable, index) }
+// LearnStable takes an index that is stable. It reaches the disk no later than the next entry. So if an entry lets a
+// source free its copy, those who hold that entry know that the takeover is stable, even after they have all restarted.
+func (n *Node) LearnStable(index uint64) {
+	if state := n.Log.State(); index > state.Stable {
+		state.Stable = index
+		n.Log.SetState(state)
+	}
+}
 
 // Flushed returns, on a leader, up to which index each replica has this leader's log on its disk.
 func (n *Node) Flushed() []uint64 { return n.matches()[:n.Replicas] }

@@ -121,7 +121,6 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 	if facts.Applied == 0 {
 		return
 	}
-	h.stable = max(h.stable, facts.Applied)
 	for _, move := range inOrder(h.settling) {
 		if h.settling[move] <= facts.Applied {
 			delete(h.settling, move)

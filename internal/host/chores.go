@@ -21,9 +21,6 @@ type Chores struct {
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
 	Reached []uint64
-	// Stable is the highest index that the log has said is stable. Sources have freed copies on the strength of it,
-	// so the group must still know it after all its replicas have restarted.
-	Stable uint64
 }
 
 // A Copy is a space to fetch from another group.
@@ -90,7 +87,7 @@ func (h *Host) Chores() *Chores {
 		return nil
 	}
 	h.choresChanged = false
-	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers(), Stable: h.stable}
+	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
 	for _, d := range h.departures {
 		c.Reach = append(c.Reach, grid.Registry, d.destination)
 	}

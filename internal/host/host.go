@@ -68,7 +68,6 @@ type Host struct {
 	oldCopies  map[grid.MoveID]*oldCopy
 	arrivals   map[grid.MoveID]*arrival
 	settling   map[grid.MoveID]uint64 // the index of the commit
-	stable     uint64                 // the highest index that the log has said is stable
 	pumpedAt   grid.Time
 	disk       diskCredit
 	compiling  map[moduleHash]struct{}

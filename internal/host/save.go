@@ -34,7 +34,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
 	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
-	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.stable), h.pumpedAt), h.behindSince))
+	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.behindSince))
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -90,7 +90,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.stable, h.pumpedAt, h.behindSince, h.disk = r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), readDiskCredit(&r)
+	h.version, h.pumpedAt, h.behindSince, h.disk = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))

@@ -383,7 +383,6 @@ func (r *Replica) onProgress(p progress) {
 	s.applied, s.trace, s.checkpoint, s.awaited = p.applied, p.trace, p.checkpoint, p.awaited
 	if p.chores != nil {
 		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
-		r.node.LearnStable(s.chores.Stable)
 		r.node.SetEager(!r.node.Busy()) // followers have these chores too, once they have applied as much
 	}
 	r.noteFitness()

@@ -15,7 +15,7 @@ import (
 // call, to be found one day in a recycled segment. The header covers its entries' checksums.
 const (
 	frameMagic       = 0x4d52_4631
-	headerBytes      = 16 + 8*11
+	headerBytes      = 16 + 8*12
 	entryHeaderBytes = 20
 
 	// frameAlignment divides the offset of every frame, whichever options it was written with.
@@ -40,9 +40,9 @@ type header struct {
 	BodySum    uint64
 }
 
-func (h *header) words() [11]*uint64 {
+func (h *header) words() [12]*uint64 {
 	return [...]*uint64{
-		&h.Number, &h.Previous, &h.Oldest, &h.Term, &h.Vote, &h.Commit,
+		&h.Number, &h.Previous, &h.Oldest, &h.Term, &h.Vote, &h.Commit, &h.Stable,
 		&h.BaseIndex, &h.BaseTerm, &h.FirstIndex, &h.BodyBytes, &h.BodySum,
 	}
 }

@@ -42,8 +42,8 @@ type Entry struct {
 	Data        []byte
 }
 
-// State is what Raft must remember besides its entries.
-type State struct{ Term, Vote, Commit uint64 }
+// State is what consensus must remember besides its entries.
+type State struct{ Term, Vote, Commit, Stable uint64 }
 
 // Options tune a log. They may differ from one Open to the next.
 type Options struct {
@@ -194,7 +194,7 @@ func (l *Log) keep(n int) {
 	l.inMemory, l.placed = min(l.inMemory, n), min(l.placed, n)
 }
 
-// SetState changes the state. The commit index can be learned again, so it isn't worth a write of its own.
+// SetState changes the state. The commit and stable indices aren't worth a write of their own, and go with the next.
 func (l *Log) SetState(s State) {
 	l.changed = l.changed || s.Term != l.state.Term || s.Vote != l.state.Vote
 	l.state = s

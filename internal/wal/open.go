@@ -20,7 +20,7 @@ import (
 // The label is a file of one block that is written once: checksum:8 version:8 secret:8, then zeros.
 const (
 	labelName     = "label"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // Open opens the log in dir, or creates it. A flush that a crash tore is forgotten. After any
