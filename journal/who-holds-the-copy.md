@@ -52,7 +52,8 @@ to wait for a replica that keeps missing copies, where the moves themselves used
 - **A new base at the commit index** looks harmless, since the leader's own log is cut at the stable index. But the rebased replica may be elected,
   and then rebases the last holder. The base must be the stable index itself.
 - **"Applied" is not enough.** A follower applies committed entries before its own flush, so after a power cut it can be behind what it reported.
-  The leader takes the lower of what a replica has applied and what it has acknowledged.
+  So it reports the lower of what it has applied and what it has flushed. At first the leader combined the report with the replica's acknowledgements, and
+  the model showed that the two can be from before and after a crash.
 - **The stable index must outlive the leader that knew it.** Otherwise a replica that has missed a released copy waits for ever, after a restart with
   a minority lost. It was first kept in the replicated state, with the fact that releases the source. The model found a dead end in that: after
   the restart that entry may never be committed again, because the waiting replica doesn't count. It is now written beside the commit index, in each frame of the log.

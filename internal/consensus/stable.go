@@ -32,6 +32,3 @@ func (n *Node) LearnStable(index uint64) {
 		n.Log.SetState(state)
 	}
 }
-
-// Flushed returns, on a leader, up to which index each replica has this leader's log on its disk.
-func (n *Node) Flushed() []uint64 { return n.matches()[:n.Replicas] }

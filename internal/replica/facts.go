@@ -41,7 +41,7 @@ func (r *Replica) stand() {
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp),
-		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest,
+		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: min(r.state.applied, r.log.Flushed()),
 	}
 	for _, c := range r.state.copies {
 		if c.Near {
@@ -178,8 +178,7 @@ func (f *facts) review() {
 	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
-	flushed := f.r.node.Flushed()
-	stable, _ := ofMajority(f, func(i int, s *control.Standing) uint64 { return min(s.Applied, flushed[i]) })
+	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
 	f.r.node.LearnStable(stable)
 	f.quickestFlush = f.r.node.FlushTime()
 	for i, s := range f.standings {

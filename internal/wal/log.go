@@ -111,6 +111,15 @@ func (l *Log) Base() (index, term uint64) { return l.baseIndex, l.baseTerm }
 // Last returns the index of the last entry, or the base if there is none.
 func (l *Log) Last() uint64 { return l.baseIndex + uint64(len(l.slots)) }
 
+// Flushed returns the index up to which the entries that the log holds are on the disk.
+func (l *Log) Flushed() uint64 {
+	n, flushed := l.placed, l.disk.flushed.Load()
+	for n > 0 && l.slots[n-1].frame > flushed {
+		n--
+	}
+	return l.baseIndex + uint64(n)
+}
+
 // Damaged reports whether the log has lost entries that it had acknowledged. It stays true across
 // restarts until a call to Healed has been flushed.
 func (l *Log) Damaged() bool { return l.damaged }

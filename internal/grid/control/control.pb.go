@@ -2037,8 +2037,9 @@ func (x *DiskCredit) GetCompaction() int64 {
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"` // after that entry
-	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`  // it has caught up, and has a state
+	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`     // after that entry
+	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"` // the index that it has applied, or that up to which its log is on disk if that is lower
+	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`      // it has caught up, and has a state
 	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
 	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
 	Copying       []*Progress            `protobuf:"bytes,6,rep,name=copying,proto3" json:"copying,omitempty"`
@@ -2105,6 +2106,13 @@ func (x *Standing) GetApplied() uint64 {
 func (x *Standing) GetTrace() uint64 {
 	if x != nil {
 		return x.Trace
+	}
+	return 0
+}
+
+func (x *Standing) GetDurable() uint64 {
+	if x != nil {
+		return x.Durable
 	}
 	return 0
 }
@@ -3693,10 +3701,11 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x97\x05\n" +
+	"compaction\"\xb1\x05\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
-	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x14\n" +
+	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
+	"\adurable\x18\x12 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05sound\x18\x03 \x01(\bR\x05sound\x12\x1a\n" +
 	"\bcompiled\x18\x04 \x03(\fR\bcompiled\x12\x16\n" +
 	"\x06copied\x18\x05 \x03(\x04R\x06copied\x124\n" +
