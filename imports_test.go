@@ -22,11 +22,11 @@ var floors = []string{
 	"stream sandbox store wal world",
 	"timeline",
 	"grid limits diskspace",
-	"wire api sdk model",
+	"wire api sdk model admission",
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world.
-var pure = strings.Fields("host registry machine stream consensus transfer replica router balance health timeline stall")
+var pure = strings.Fields("admission host registry machine stream consensus transfer replica router balance health timeline stall")
 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 

@@ -1,6 +1,10 @@
 package grid
 
-import "meridian/internal/wire"
+import (
+	"time"
+
+	"meridian/internal/wire"
+)
 
 // A SessionID names a client's session. The gateway derives it from the session's name and the subject
 // of the token, so one client can't reach another's.
@@ -20,6 +24,7 @@ type ClientCall struct {
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent Time
+	Deadline  Time // the wall time after which it is rejected instead of begun, or 0
 	Method    []byte
 	Body      []byte
 }
@@ -38,7 +43,7 @@ func (c *ClientCall) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(b, c.Gateway), c.Attempt)
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
-	b = wire.Uint(b, c.FirstSent)
+	b = wire.Uint(wire.Uint(b, c.FirstSent), c.Deadline)
 	return append(wire.Bytes(b, c.Method), c.Body...)
 }
 
@@ -51,7 +56,7 @@ func (c *ClientCall) Decode(b []byte) error {
 	c.To, c.Epoch, c.Gateway = ServiceID(r.Uint()), Epoch(r.Uint()), uint16(r.Uint())
 	c.Attempt = AttemptID(r.Uint())
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
-	c.Number, c.Received, c.FirstSent = r.Uint(), r.Uint(), Time(r.Uint())
+	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
 	c.Method, c.Body = r.Bytes(), r.Rest()
 	return r.Err()
 }
@@ -84,6 +89,13 @@ const (
 	BadStamp
 )
 
+// Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put
+// off, or the call is waiting for a lower number. It names the attempt, which stays open.
+const Taken Status = 14
+
+// ReasonDeadline is the reason in the reject of a call that has not begun by its deadline.
+const ReasonDeadline = "the call's deadline had passed when its turn came"
+
 // An Answer is what a group tells a gateway about a ClientCall. It may come late, or twice: a new leader
 // answers again for the entries that it has still to apply.
 type Answer struct {
@@ -93,7 +105,9 @@ type Answer struct {
 	Status  Status
 	Attempt AttemptID // the one that is turned away; 0 in an outcome, which speaks for all
 	Route   Route     // where the call ran, or for Moved where to go
-	Body    []byte
+	// Wait is about how long a further call from a client would wait for the service, to the millisecond.
+	Wait time.Duration
+	Body []byte
 }
 
 // Append encodes a.
@@ -101,7 +115,7 @@ func (a *Answer) Append(b []byte) []byte {
 	b = wire.Uint(b, a.Service)
 	b = wire.Fixed(wire.Fixed(b, a.Session[0]), a.Session[1])
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Number), a.Status), a.Attempt)
-	b = wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch)
+	b = wire.Uint(wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch), a.Wait.Milliseconds())
 	return wire.Bytes(b, a.Body)
 }
 
@@ -110,5 +124,5 @@ func (a *Answer) Read(r *wire.Reader) {
 	a.Service, a.Session = ServiceID(r.Uint()), SessionID{r.Fixed(), r.Fixed()}
 	a.Number, a.Status, a.Attempt = r.Uint(), Status(r.Uint()), AttemptID(r.Uint())
 	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
-	a.Body = r.Bytes()
+	a.Wait, a.Body = time.Duration(min(r.Uint(), uint64(MaxSpan.Milliseconds())))*time.Millisecond, r.Bytes()
 }

@@ -18,15 +18,16 @@ const (
 
 // A Message goes from one service to another.
 type Message struct {
-	Kind   Kind
-	To     ServiceID
-	Epoch  Epoch // of the route to To that the last group to handle the message knew
-	From   ServiceID
-	Number uint64 // the caller numbers all its calls in one sequence, from 1
-	After  uint64 // of a call: the caller's previous call to To if that had no outcome yet, else 0
-	Status Status // of an outcome
-	Method []byte // of a call
-	Body   []byte
+	Kind     Kind
+	To       ServiceID
+	Epoch    Epoch // of the route to To that the last group to handle the message knew
+	From     ServiceID
+	Number   uint64 // the caller numbers all its calls in one sequence, from 1
+	After    uint64 // of a call: the caller's previous call to To if that had no outcome yet, else 0
+	Deadline Time   // of a call: the wall time after which it is rejected instead of begun, or 0
+	Status   Status // of an outcome
+	Method   []byte // of a call
+	Body     []byte
 }
 
 func appendHeader(b []byte, kind Kind, to ServiceID, epoch Epoch) []byte {
@@ -55,7 +56,7 @@ func (m *Message) Append(b []byte) []byte {
 		if m.After != 0 {
 			distance = m.Number - m.After
 		}
-		b = wire.Bytes(wire.Uint(b, distance), m.Method)
+		b = wire.Bytes(wire.Uint(wire.Uint(b, distance), m.Deadline), m.Method)
 	case KindOutcome:
 		b = wire.Uint(b, m.Status)
 	}
@@ -71,7 +72,7 @@ func (m *Message) Decode(b []byte) error {
 		if distance := r.Uint(); distance != 0 {
 			m.After = m.Number - distance
 		}
-		m.Method = r.Bytes()
+		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())
 	case KindMayForget, KindForget, KindInquiry:

@@ -195,6 +195,7 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 		r.answered(c, outcome.Rejected, a)
 	case grid.NoReply:
 		r.answered(c, outcome.NoReply, a)
+	case grid.Taken:
 	default:
 		if c.closeAttempt(a.Attempt) {
 			r.turnedAway(c, a)
