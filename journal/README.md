@@ -18,6 +18,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 ## Moves
 
 - [who-holds-the-copy](who-holds-the-copy.md): how a move could leave a group with no state, and the one index that prevents it.
+- [damaged-copies](damaged-copies.md): erasing one damaged copy, and not the whole state.
 - [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.

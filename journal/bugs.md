@@ -20,6 +20,9 @@ because what a seed does changes with the code.
 | a review, then a story | A replica that only fetched a state counted as restarted. With three bad disks that made a majority, so the rule for power cuts applied, and a paused replica's committed entries were lost. | One that has counted since its process started is still believed in elections and fences. | `TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut` |
 | a review | Only a stream's backlog held large replies back. A service that called itself could fill its mailbox with gigabytes, on every replica and again at each replay. | A large reply also needs room in the mailbox of a caller in the same group. | `internal/host`: `TestLargeRepliesDoNotPileUpInAMailbox` |
 | a review | A move could commit to a group that was being sent only its own rows. A service that had called a newer one would then have stopped all of that group's replicas for good. | The rows that it missed go first. | `internal/registry`: `TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService` |
+| a review | A flipped bit in an arriving copy made a replica set its whole state aside. On all replicas at once, it ended the group. | A copy has tables of its own, and is erased alone. | `TestACopyThatIsDamagedOnAllReplicasCostsNothingElse` |
+| a review | Verification read only a copy's pairs, and only once. Damage to a filter, or during a pause, was found after the commit. | Every block is checked, and again while the copy waits. | the same, and `store`: `TestDamageToACopyCostsOnlyThatCopy` |
+| a review | A damaged state was deleted at the first page of its replacement, and gave way to that unfinished replacement if it was damaged too. | It goes when the replacement is whole, or lacks room. | `TestADamagedStateIsKeptUntilItsReplacementIsWhole` |
 | a review | A damaged state, kept in case it is the last copy, was deleted as soon as the catch-up began. | It goes when a peer serves the first page. | `TestADamagedStateIsKeptUntilAPeerServesAnother` |
 | a review | A question that came upon a bad block was answered as if the store were empty. | It gets an error. | `internal/machine`: `TestAStoreThatHasFailedGivesNoAnswer` |
 | a review | Each call held in a freeze kept its whole log entry in memory. | Held calls are copied. | none: it changes no answer |

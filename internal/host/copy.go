@@ -25,6 +25,8 @@ type localCopy struct {
 	batches   [][]byte
 	heldBytes int64
 	saved     int
+
+	remembered bool // only its record says that it is verified, and TakeClaims has yet to tell of it
 }
 
 type copyState uint8
@@ -84,7 +86,7 @@ func (h *Host) openCopy(a *arrival) bool {
 		a.service.applyChanges(pairs)
 	}
 	if progress.Verified {
-		c.state, c.batches = copyVerified, nil
+		c.state, c.batches, c.remembered = copyVerified, nil, true
 	}
 	return true
 }
@@ -116,14 +118,19 @@ type Claim struct {
 	Space   store.SpaceID
 	Changes [][]byte // oldest first; the disk may have the first of them already
 	Sum     store.Sum
+	// Remembered says that the copy was verified before the machine was loaded, so the claim needs no answer.
+	Remembered bool
 }
 
 // TakeClaims returns, once, the claim about each copy that the changes have caught up with.
 func (h *Host) TakeClaims() (claims []Claim) {
 	for move, a := range h.arrivals {
 		if c := &a.copy; c.state == copyUnverified && a.following() && (a.through >= c.newest || a.stage == sealed) {
-			claims = append(claims, Claim{move, a.service.space, c.batches, a.service.sum})
+			claims = append(claims, Claim{move, a.service.space, c.batches, a.service.sum, false})
 			c.state, c.batches, c.saved = copyVerifying, nil, 0
+		} else if c.remembered {
+			claims = append(claims, Claim{move, a.service.space, nil, a.service.sum, true})
+			c.remembered = false
 		}
 	}
 	slices.SortFunc(claims, func(a, b Claim) int { return cmp.Compare(a.Move, b.Move) })
@@ -140,6 +147,12 @@ func (h *Host) Verified(move grid.MoveID, matches bool) {
 		h.env.Note("wrong digest")
 		a.copy.state = copyWrong
 	}
+}
+
+// HoldsVerified reports whether a move's copy has been verified, and is waiting for the commit.
+func (h *Host) HoldsVerified(move grid.MoveID) bool {
+	a := h.arrivals[move]
+	return a != nil && a.following() && a.copy.state == copyVerified
 }
 
 // An Awaited copy is one that an entry needs, and that this replica doesn't have yet.

@@ -82,6 +82,10 @@ type Transfer struct {
 	// LongVerifyStepBytes is the most to which a step is lengthened for that. Other work waits for a step, and the
 	// move for all of them, so it must be more than the smallest pages.
 	LongVerifyStepBytes Bytes `default:"1MiB" draw:"1KiB.."`
+	// RereadInterval is the least time between two readings of a verified copy whose move has yet to commit.
+	RereadInterval Duration `default:"500ms" draw:"10ms.."`
+	// RereadPause is how many times as long as a reading the time until the next is, if that is more.
+	RereadPause Count `default:"4" draw:"1.."`
 	// RememberVerifiedBytes is the size above which it is recorded on disk that a copy has been verified. A
 	// smaller one is read again after a restart.
 	RememberVerifiedBytes DiskBytes `default:"16MiB" draw:"1B.."`

@@ -2,8 +2,9 @@ package replica
 
 import (
 	"slices"
+	"time"
 
-	"meridian/internal/grid"
+	"meridian/internal/host"
 	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/transfer"
@@ -49,20 +50,48 @@ func (a *applier) verifyCopies() {
 	if h == nil {
 		return
 	}
-	claims := h.TakeClaims()
+	var claims []host.Claim
+	for _, claim := range h.TakeClaims() {
+		if claim.Remembered {
+			a.reread(h, claim, 0)
+		} else {
+			claims = append(claims, claim)
+		}
+	}
 	if len(claims) == 0 {
 		return
 	}
-	verified := func(move grid.MoveID, matches bool) {
+	verified := func(claim host.Claim, matches bool) {
 		a.lane.Do(func() {
 			if a.host == h {
 				a.r.cfg.Event("copy read back")
-				h.Verified(move, matches)
+				h.Verified(claim.Move, matches)
+				a.reread(h, claim, a.r.cfg.Limits.Transfer.RereadInterval.Get())
 				a.copyChanged()
 			}
 		})
 	}
 	a.pin(func(snapshot *store.Snapshot) { a.r.verifier.Verify(snapshot, claims, verified) })
+}
+
+// reread has a verified copy read again after a pause, and so on for as long as it waits for its commit. Usually that
+// comes first. But a move that is paused may wait for days, and damage that is found only after the commit costs the
+// replica its whole state.
+func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
+	r := a.r
+	claim.Changes = nil
+	a.lane.After(pause, func() {
+		if a.host != h || !h.HoldsVerified(claim.Move) {
+			return
+		}
+		began := r.world.Elapsed()
+		a.pin(func(snapshot *store.Snapshot) {
+			r.verifier.Reread(snapshot, claim, func() {
+				l, took := &r.cfg.Limits.Transfer, r.world.Elapsed()-began
+				a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*took))
+			})
+		})
+	})
 }
 
 // waitsForCopy holds back an entry that takes over a service of which this replica has no verified copy.

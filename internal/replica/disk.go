@@ -24,7 +24,7 @@ const maxIntakeBytes = 32 << 20
 const (
 	logDir     = "log"
 	stateDir   = "state"
-	damagedDir = "state.damaged" // set aside until a peer serves its state, in case it is the last copy
+	damagedDir = "state.damaged" // set aside until another state has replaced it, in case it is the last copy
 	damageMark = "damage-found"
 )
 
@@ -144,10 +144,14 @@ func (r *Replica) removeDamageMark() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// setStateAside keeps a state that was set aside before, since the present one is then only the start of its replacement.
 func (r *Replica) setStateAside() error {
 	fs := r.cfg.FS
-	r.discardDamaged()
-	if _, err := fs.Stat(r.cfg.path(stateDir)); err == nil {
+	if _, err := fs.Stat(r.cfg.path(damagedDir)); err == nil {
+		if err := fs.RemoveAll(r.cfg.path(stateDir)); err != nil {
+			return err
+		}
+	} else if _, err := fs.Stat(r.cfg.path(stateDir)); err == nil {
 		if err := fs.Rename(r.cfg.path(stateDir), r.cfg.path(damagedDir)); err != nil {
 			return err
 		}

@@ -124,7 +124,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
-		NeedImage: r.needImage, Replacing: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
+		NeedImage: r.needImage, NeedSpace: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
 	}
 	r.verifier = &transfer.Verifier{
 		Store: r.store, Lane: w.NewLane("verify", world.Bulk), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
@@ -336,7 +336,12 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	fresh := max(atLeast, r.node.Commit())
 	r.space.Hold(r.space.Usage().Low())
 	r.node.Distrust()
-	r.reopenState("catch-up done", func(done func()) { r.puller.Restore(atLeast, fresh, done) })
+	r.reopenState("catch-up done", func(done func()) {
+		r.puller.Restore(atLeast, fresh, func() {
+			r.discardDamaged()
+			done()
+		})
+	})
 }
 
 // reopenState stops the machine while the store is changed beneath it: see applier.reopen.

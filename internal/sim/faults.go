@@ -51,6 +51,7 @@ func allFaults() []fault {
 		{"full disks", (*simulation).fillDisks},
 		{"diverged replica", (*simulation).diverge},
 		{"grid power cut", (*simulation).cutPowerOfGrid},
+		{"damaged copies", (*simulation).damageCopies},
 		{"gateway killed", (*simulation).killGateway},
 		{"catch-up's sender killed", (*simulation).killSender},
 	}...)

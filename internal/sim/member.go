@@ -42,6 +42,7 @@ type member struct {
 	excused  bool // a fault gives this life cause to stop
 	stray    stray
 
+	everSpoiled  bool // so damage may still be found anywhere in its state
 	reserveTaken bool // by a fault, so that even the log may find the disk full
 }
 
@@ -82,6 +83,7 @@ func (m *member) start() {
 	}
 	m.s.say("%v starts", m.id)
 	m.stop.Store(nil)
+	m.everSpoiled = m.everSpoiled || m.spoiled
 	life := m.s.NewLife(m.id, &m.hardware)
 	r, err := replica.Open(m.config(), life)
 	if err != nil {
@@ -199,6 +201,9 @@ func (m *member) event(name string) {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
 		m.admitted = m.admitted || name == "admitted"
+		if name == "damaged state set aside" && !m.everSpoiled {
+			m.s.fail("replica %v has given up its whole state, though at most a copy in it was damaged", m.id)
+		}
 		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])
 	}

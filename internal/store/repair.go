@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -50,16 +51,20 @@ func (s *Store) damagedCopies(log *slog.Logger) (damaged []SpaceID, err error) {
 	return damaged, nil
 }
 
-// checkCopy reads the tables that hold a copy. It leaves out those that only reach across it.
 func (s *Store) checkCopy(sp SpaceID) error {
 	keys := spaceRange(sp)
 	runs, err := s.listRuns(keys) // which fails if a table is missing
 	if err != nil {
 		return err
 	}
+	return s.checkTables(s.fs, runs, keys, keys)
+}
+
+// checkTables reads every block of the tables that lie within a copy, and whose first key is among starts.
+func (s *Store) checkTables(fsys vfs.FS, runs []run, within, starts pebble.KeyRange) error {
 	for _, r := range runs {
-		if bytes.Compare(keys.Start, r.keys.Start) <= 0 && bytes.Compare(r.keys.End, keys.End) <= 0 {
-			if err := s.checkTable(r.path); err != nil {
+		if contains(starts, r.keys.Start) && bytes.Compare(r.keys.End, within.End) <= 0 {
+			if err := s.checkTable(fsys, r.path); err != nil {
 				return fmt.Errorf("%s: %w", r.path, err)
 			}
 		}
@@ -67,8 +72,8 @@ func (s *Store) checkCopy(sp SpaceID) error {
 	return nil
 }
 
-func (s *Store) checkTable(path string) error {
-	reader, err := openTable(s.fs, path, s.readOptions)
+func (s *Store) checkTable(fsys vfs.FS, path string) error {
+	reader, err := openTable(fsys, path, s.readOptions)
 	if err != nil {
 		return err
 	}

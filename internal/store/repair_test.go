@@ -78,12 +78,16 @@ var readers = []func(*Store){
 			s.Get(arriving, fmt.Append(nil, n))
 		}
 	},
-	func(s *Store) {
-		if snapshot, err := s.Pin(); err == nil {
-			_, _, _ = snapshot.Sum(arriving, nil, 1<<30, nil)
-		}
-	},
 	readEverything,
+	readBack,
+}
+
+// readBack reads the copy as its verification does.
+func readBack(s *Store) {
+	snapshot, err := s.Pin()
+	for from, first := []byte(nil), true; err == nil && (first || from != nil); first = false {
+		_, from, err = snapshot.Sum(arriving, from, 4<<10, nil)
+	}
 }
 
 func contentsOf(t *testing.T, s *Store) contents {
@@ -167,14 +171,18 @@ func TestDamageToACopyCostsOnlyThatCopy(t *testing.T) {
 				fs := whole.CrashClone(vfs.CrashCloneCfg{})
 				damage(fs)
 				tried++
-				if err := use(fs, readers[rng.IntN(len(readers))]); errors.Is(err, ErrDamaged) {
-					noticed++
-				} else if err != nil {
-					t.Fatalf("%s: %v", what, err)
-				} else {
-					return // it is in a block that this reader has no use for
+				found := use(fs, readers[rng.IntN(len(readers))])
+				if found == nil { // that reader has no use for the block, but a verification must miss nothing
+					found = use(fs, readBack)
 				}
-				if erased, err := repair(fs); err != nil || !slices.Equal(erased, []SpaceID{arriving}) {
+				erased, err := repair(fs)
+				if found == nil && err == nil && len(erased) == 0 {
+					return // the bit is in a footer's padding
+				}
+				if noticed++; !errors.Is(found, ErrDamaged) {
+					t.Fatalf("%s: reading gave %v", what, found)
+				}
+				if err != nil || !slices.Equal(erased, []SpaceID{arriving}) {
 					t.Fatalf("%s: erased %v: %v", what, erased, err)
 				}
 				expectOnlyTheCopyGone(t, fs, before, what)
@@ -194,7 +202,7 @@ func TestDamageToACopyCostsOnlyThatCopy(t *testing.T) {
 					})
 				}
 			}
-			if t.Logf("%d files, %d faults, %d noticed", len(files), tried, noticed); noticed <= tried/2 {
+			if t.Logf("%d files, %d faults, %d noticed", len(files), tried, noticed); noticed < tried*3/4 {
 				t.Fatal("too few were noticed")
 			}
 		})

@@ -189,6 +189,9 @@ func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) b
 
 // Sum adds up about maxBytes of a space's pairs, from a key on, except those whose keys are in a set. Next is
 // where to go on, or nil at the end.
+//
+// It also checks all blocks of the space's own tables that start among those pairs. Damage to a copy must be found while
+// it can still be fetched again, also in the filters and the old records, which a scan doesn't read.
 func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]Sum) (sum Sum, next []byte, err error) {
 	err = p.scan(sp, from, func(key, value []byte) bool {
 		if sum.Keys > 0 && sum.Bytes >= int64(maxBytes) {
@@ -200,7 +203,21 @@ func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]
 		}
 		return true
 	})
-	return sum, next, err
+	if err != nil {
+		return sum, next, err
+	}
+	s, starts := p.store, spaceRange(sp)
+	if from != nil {
+		starts.Start = appendDataKey(nil, sp, from)
+	}
+	if next != nil {
+		starts.End = appendDataKey(nil, sp, next)
+	}
+	return sum, next, p.read(func(*pebble.Iterator) {
+		if err := s.checkTables(fuse{s.pebbleFS, s}, p.runs, spaceRange(sp), starts); err != nil {
+			s.fail(fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
+	})
 }
 
 // Get returns a copy of a key's value as of the snapshot.

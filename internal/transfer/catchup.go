@@ -113,7 +113,6 @@ func (p *Puller) openCatchUp(l *pull, got page) bool {
 
 func (p *Puller) openImage(l *pull, image store.ImageID) bool {
 	l.close()
-	p.Replacing()
 	intake, err := p.Store.Restore(image)
 	if err != nil {
 		p.Failed(err)

@@ -42,8 +42,8 @@ type Puller struct {
 	NeedImage func(needed bool)
 	// Cached says that a page may have been added to a cache.
 	Cached func()
-	// Replacing says that a peer is serving its store, so whatever is left of ours may make room.
-	Replacing func()
+	// NeedSpace says that a peer is serving its store and the disk is too full for it, so whatever is left of ours must go.
+	NeedSpace func()
 	Failed    func(error)
 	Event     func(name string)
 
@@ -363,6 +363,7 @@ func (p *Puller) awaitSpace(l *pull) {
 		l.dueAt += min(4*(now-l.turnedAt), p.Limits.ImageLease.Get())
 		l.turnedAt = l.dueAt
 		l.dropImage()
+		p.NeedSpace()
 	} else if progress, err := p.Store.Arrived(l.Space); err != nil {
 		p.Failed(err)
 	} else {

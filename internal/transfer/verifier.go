@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"meridian/internal/grid"
 	"meridian/internal/host"
 	"meridian/internal/limits"
 	"meridian/internal/store"
@@ -29,7 +28,7 @@ func (v *Verifier) BytesRead() int64 { return v.read.Load() }
 // Verify checks claims against a snapshot of the disk, smallest first, and then closes
 // the snapshot. It may be called from any lane, and calls done on its own. If the store fails or is replaced
 // meanwhile, done is not called.
-func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done func(move grid.MoveID, matches bool)) {
+func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done func(claim host.Claim, matches bool)) {
 	slices.SortStableFunc(claims, func(a, b host.Claim) int { return cmp.Compare(a.Sum.Bytes, b.Sum.Bytes) })
 	var total store.Sum
 	var from []byte
@@ -43,7 +42,7 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 		sum, next, err := snapshot.Sum(claim.Space, from, v.stepBytes(claim), changed)
 		v.read.Add(sum.Bytes)
 		if total, from = total.Plus(sum), next; err == nil && next == nil {
-			done(claim.Move, total == claim.Sum)
+			done(claim, total == claim.Sum)
 			if total == claim.Sum && v.Limits.RememberVerifiedBytes.Exceeded(total.Bytes) {
 				_ = v.Store.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
 			}
@@ -56,6 +55,23 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 		v.Lane.Do(step)
 	}
 	v.Lane.Do(step)
+}
+
+// Reread reads a verified copy again, so that the store fails if it has been damaged since, and then closes the snapshot.
+// Like Verify, it calls done only if the store is unharmed.
+func (v *Verifier) Reread(snapshot *store.Snapshot, claim host.Claim, done func()) {
+	var step func(from []byte)
+	step = func(from []byte) {
+		v.Lane.Do(func() {
+			_, next, err := snapshot.Sum(claim.Space, from, v.stepBytes(claim), nil)
+			if err == nil && next != nil {
+				step(next)
+			} else if snapshot.Close(); err == nil {
+				done()
+			}
+		})
+	}
+	step(nil)
 }
 
 // stepBytes lengthens the steps if they would be too many, since each waits for its turn on the lane.

@@ -169,7 +169,7 @@ func (d *Disk) Rot() {
 
 func (d *Disk) spoilTables(spoil func(table []byte)) {
 	for _, name := range list(d.files, stateDir) {
-		if !strings.HasSuffix(name, ".sst") {
+		if !isTable(name) {
 			continue
 		}
 		if table := read(d.files, name); len(table) > 0 {
@@ -178,6 +178,8 @@ func (d *Disk) spoilTables(spoil func(table []byte)) {
 		}
 	}
 }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // LogBytes returns the size of the log's files.
 func (d *Disk) LogBytes() (total int64) {

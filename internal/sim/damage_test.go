@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/limits"
+	"meridian/internal/registry/request"
+	"meridian/internal/replica"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/witness"
+)
+
+func (s *simulation) setPaused(id uint64, paused bool) {
+	done := false
+	steer := &apiv1.SteerRequest{Ids: []uint64{id}, Paused: &paused}
+	s.command(&request.Command{Kind: &request.Command_Steer{Steer: steer}}, nil, func(error) { done = true })
+	s.await(patience, func() string { return unless(done, "a move has not been steered") })
+}
+
+// holds each start a move to group 1, and keep it in one phase before its commit until release is called.
+var holds = map[string]func(s *simulation, mover *service) (id uint64, release func()){
+	"copying": func(s *simulation, mover *service) (uint64, func()) {
+		id := s.startMove(mover, 1)
+		s.await(patience, func() string {
+			lacks := func(m *member) bool { return !m.disk.HasCopy(id) }
+			return unless(!slices.ContainsFunc(s.groups[1].members, lacks), "a replica has nothing of the copy")
+		})
+		s.setPaused(id, true)
+		s.expect(!slices.Contains(s.watch.moves[id].phases, phaseCopied), "the copy is complete")
+		return id, func() { s.setPaused(id, false) }
+	},
+	"following": func(s *simulation, mover *service) (id uint64, release func()) {
+		s.watch.promptly = phaseCopied
+		s.when(phaseCopied, func(*sighting) { release = s.cutLinks(0, 1) })
+		id = s.startMove(mover, 1)
+		s.await(patience, func() string { return unless(release != nil, "the link is not cut") })
+		return id, release
+	},
+	"checked and paused": func(s *simulation, mover *service) (uint64, func()) {
+		var mend func()
+		s.watch.promptly = phaseFollowing
+		s.when(phaseFollowing, func(*sighting) { mend = s.cutLinks(1, 0) })
+		id := s.startMove(mover, 1)
+		s.await(patience, func() string { return unless(mend != nil, "the link is not cut") })
+		s.setPaused(id, true)
+		s.pass(100 * time.Millisecond)
+		mend()
+		s.awaitPhase(id, phaseChecked)
+		return id, func() { s.setPaused(id, false) }
+	},
+	"frozen": func(s *simulation, mover *service) (uint64, func()) { return s.freeze(mover, 1) },
+}
+
+// harms each damage a replica's copy where it isn't found at once.
+var harms = map[string]func(m *member, id uint64){
+	"while running": func(m *member, id uint64) { m.disk.DamageCopy(id, simdisk.Middle) },
+	"while down": func(m *member, id uint64) {
+		m.kill()
+		m.disk.DamageCopy(id, simdisk.Middle)
+		m.s.After(0, m.start)
+	},
+}
+
+func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
+	for phase, hold := range holds {
+		for when, harm := range harms {
+			for how, roundsAbove := range map[string]int64{"in one round": 32 << 20, "in rounds": 256 << 10} {
+				shape := calm(2, 7)
+				shape.limits = func(l *limits.Set) {
+					l.Move.RoundsAboveBytes.Set(roundsAbove)
+					l.Transfer.RememberVerifiedBytes.Set(1)
+				}
+				shape.tuning = func() replica.Tuning {
+					t := smallTuning()
+					t.PageBytes, t.CopyBytesPerSecond, t.CheckpointAge = 1<<10, 1<<20, time.Second
+					return t
+				}
+				t.Run(phase+", "+when+", "+how, func(t *testing.T) {
+					story(t, shape, func(s *simulation) { s.outliveDamagedCopies(hold, harm, phase != "checked and paused") })
+				})
+			}
+		}
+	}
+}
+
+func (s *simulation) outliveDamagedCopies(hold func(*simulation, *service) (uint64, func()), harm func(*member, uint64), done bool) {
+	services := s.deployOn(0, 1, 1)
+	mover, g := services[0], s.groups[1]
+	s.fill(mover, 600<<10)
+	s.fill(services[1], 100<<10)
+	s.awaitCalls()
+	for _, c := range services {
+		defer s.keepCalling(c, 50*time.Millisecond, witness.Task{Keys: 50, Writes: 2})()
+	}
+
+	id, release := hold(s, mover)
+	s.pass(1200 * time.Millisecond) // for a checkpoint, with the copy's changes beside those of its neighbours
+	for _, m := range g.members {
+		m.excused = true
+		harm(m, id)
+	}
+	s.pass(time.Second)
+	release()
+
+	owner, erasures := grid.GroupID(1), len(g.members)
+	if done {
+		s.expectDone(id)
+	} else {
+		// Once the source may freeze, the move is aborted as soon as a majority has found the damage.
+		owner, erasures = 0, grid.Majority(len(g.members))
+		s.expectAborted(id)
+	}
+	s.await(patience, s.unreadyReplicas)
+	s.expect(s.outcomeOf(s.ask(mover, witness.Task{})).route.Owner == owner, "the service isn't on group %v", owner)
+	erased, rebuilt := s.reached["event: damaged copy erased"], s.reached["event: catch-up begun"]
+	s.expect(erased >= erasures && rebuilt == 0, "%d copies were erased, and %d states rebuilt", erased, rebuilt)
+	for _, c := range services[1:] {
+		s.expect(s.longestWait(c, 0) < 5*time.Second, "a call to a neighbour waited %v", s.longestWait(c, 0))
+	}
+}
+
+// The peer that has served the first page may be the only one with a state, and may not live to serve the last.
+func TestADamagedStateIsKeptUntilItsReplacementIsWhole(t *testing.T) {
+	const stateBytes, token = 2 << 20, "/the-first"
+	story(t, catchUpShape(1, 3, 48<<10), func(s *simulation) {
+		big := s.deployOn(0)[0]
+		s.fill(big, stateBytes)
+		s.awaitCalls()
+		defer s.keepCalling(big, 50*time.Millisecond, witness.Task{Keys: 1000, Writes: 2, ValueBytes: 100})()
+		s.pass(3 * time.Second) // for the logs to be cut
+		m := s.follower(s.groups[0])
+		kept := func() bool {
+			_, err := m.disk.Mount().Stat(simdisk.Dir + "/state.damaged" + token)
+			return err == nil
+		}
+		create := func(name string) {
+			file, err := m.disk.Mount().Create(simdisk.Dir+name, "")
+			s.expect(err == nil && file.Close() == nil, "creating %s: %v", name, err)
+		}
+		s.spoil(m, func() { create("/state" + token); create("/damage-found") })()
+		s.senderAfter(m, stateBytes/3)
+		s.expect(kept(), "the damaged state is gone, and its replacement is unfinished")
+		s.spoil(m, func() { create("/damage-found") })()
+		s.senderAfter(m, stateBytes/3)
+		s.expect(kept(), "an unfinished replacement has taken the place of the damaged state")
+		s.await(patience, s.unreadyReplicas)
+		s.expect(!kept(), "the damaged state outlasts the repair")
+	})
+}

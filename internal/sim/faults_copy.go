@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"meridian/internal/sim/simdisk"
+)
+
+// damageCopies damages the copy of a service that is moving into a group. If there is none, it waits for the next move
+// that has one. This is no bad disk, so any number of replicas may suffer it.
+func (s *simulation) damageCopies(m *member) func() {
+	for _, id := range slices.Sorted(maps.Keys(s.watch.moves)) {
+		if move := s.watch.moves[id]; move.destination == m.id.Group {
+			if undo := s.damageCopiesOf(move); undo != nil {
+				return undo
+			}
+		}
+	}
+	phase := pick(s.Rand, phaseNear, phaseMirroring, phaseCopied, phaseFollowing, phaseChecked, phaseFrozen, phasePrepared, phaseAborted)
+	s.watch.ambushes = append(s.watch.ambushes, &ambush{phase, func(move *sighting) bool {
+		if !s.hostile {
+			return true
+		}
+		undo := s.damageCopiesOf(move)
+		if undo != nil {
+			s.repairAfter(s.faultLength(), undo)
+		}
+		return undo != nil
+	}})
+	return func() {}
+}
+
+// damageCopiesOf kills one, some or all of the replicas that have a copy of an uncommitted move, and damages that.
+func (s *simulation) damageCopiesOf(move *sighting) (undo func()) {
+	g := s.group(move.destination)
+	// A replica that isn't ready may be in the middle of a catch-up, which any damage makes it begin again.
+	victims := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool {
+		return !m.running() || m.lost() || !m.replica.Health().Ready || !m.disk.HasCopy(move.move)
+	})
+	if len(victims) == 0 || slices.Contains(move.phases, phaseCommitted) {
+		return nil
+	}
+	s.Rand.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	if victims = victims[:pick(s.Rand, 1, 1+s.Rand.IntN(len(victims)), len(victims), len(victims))]; !g.tolerates(victims, false) {
+		return nil
+	}
+	for _, m := range victims {
+		m.kill()
+		m.disk.DamageCopy(move.move, simdisk.Footer)
+		s.say("%v: its copy of move %d is damaged", m.id, move.move)
+	}
+	if s.count("copies damaged"); len(victims) == len(g.members) {
+		s.count("copies damaged on all replicas, " + move.phases[len(move.phases)-1])
+	}
+	return func() { s.restart(victims) }
+}

@@ -1,0 +1,63 @@
+# Damaged copies
+
+## The problem
+
+One bit was flipped in an arriving copy on all seven replicas of a destination. Each found a bad checksum, set its whole state aside, and waited
+for a peer that had one. The group's own services never answered again, although their data was sound and the moving service was safe at its source.
+
+The state machine [fetches a missing copy again](who-holds-the-copy.md). So the store has to turn a damaged copy into a missing one.
+
+## Options
+
+They were compared by argument, and only the last was built.
+
+| | why not |
+|---|---|
+| A second Pebble for arriving copies | The takeover would have to move tables between two stores, in one step with a checkpoint, and a catch-up would need both. |
+| Carry on after the error, and erase the copy in place | Errors come from compactions, iterators and the manifest's code, and Pebble doesn't promise to be usable after them. Stopping and opening again is one path for all, and is tested already. |
+| Cut the copy out of the tables that it shares, and read through the rest | Pebble reads a table to cut it, so a bad index stops that. A bad block at the border holds a neighbour's pairs too. |
+| **Tables of its own, erased when the store is next opened** | Chosen. Pebble drops a table that lies wholly inside an erased range without opening it, even if the file is missing. |
+
+Three writers had to learn to end a table at a copy's borders: checkpoints, restores, and compactions (by Pebble's `SpanPolicyFunc`).
+
+**Which spaces are copies?** Those with the record of an intake, which the checkpoint after the takeover deletes. But the record is among the bytes
+that may be damaged, and a list in the checkpoint would lack the copies begun since. So each copy also has an empty file, which has no bits to flip.
+It is removed before the checkpoint that owns the space, so a crash errs toward calling a copy owned.
+
+**Which copy is damaged?** The error often doesn't say, and the process may die before it could be written down. So the repair checks all blocks of all
+copies. If none is damaged, the state is set aside as before. The rest of the store isn't read, since no table is shared; damage there is found again
+when it is used. The mark that says "damage found" is removed before anything is erased: otherwise a crash would leave a mark that no copy explains.
+
+## Finding it in time
+
+Damage that is found after the takeover costs the state, and the first version left three ways for that to happen.
+
+- **Verification read only pairs.** Filters, and records that newer ones had replaced, were first read by a call or a compaction. It now checks every block.
+  For 560 MB in the page cache that took 0.25 to 0.28 s, and the whole verification 0.68 to 0.81 s (four runs, on a busy machine). That is half as
+  much again as before, and 4% of the time that the copy takes at 80 MB/s.
+- **A verified copy can wait for days,** if its move is paused. It is now read again for as long as it waits, using at most a fifth of one lane's time.
+- **A restart trusted the record that says "verified".** It still does, and starts a reading at once.
+
+Reading the copy once more at the takeover would leave a smaller gap, but would stop the whole group for 1.3 s a gigabyte. And a bit that flips just after that reading
+is no different from one that flips just before it. So the gap stays, and [the guarantees](../docs/guarantees.md) name it.
+
+A service of 48 KiB or less arrives through the log, is usually in no checkpoint before its takeover, and can't be fetched. It is left in the shared tables.
+Tables of its own would cost each checkpoint two more files and three more flushes for each such move under way.
+
+A copy whose move is aborted is now cut out at once, whatever its size. Left for a compaction, its damage would have been found when it was no longer a copy.
+
+## The state that is set aside
+
+`state.damaged` is kept in case it is the last copy of something, for a person to salvage. It was deleted in two cases where it might have been: when a peer served
+the first page of its replacement, and when that unfinished replacement was damaged in turn and took its name. Now it goes when a whole state has arrived in its place,
+or when a peer is serving one that doesn't fit on the disk beside it.
+
+## Results
+
+- In the store, 1,172 faults in the 13 files of a copy: flipped bits, and files cut short or missing. 1,024 were found, and each cost only the copy. The other
+  148 change nothing that Pebble reads; those that were looked at are in the padding of a footer.
+- On real processes, with 61 MiB and a bit flipped on all seven replicas two thirds of the way through the copy: all seven erased it, none took a peer's state,
+  and the move was done 11 s after it was resumed, at 8 MiB/s. The longest call to a neighbour took 0.41 s, with the command's own start. That is one run.
+- In the simulation, 16 stories damage all seven copies, in four phases. Without the repeated reading 5 of them fail, and without a checkpoint's separate tables 8.
+- 2,000 seeds from 9,200,000 passed. They damaged copies 200 times, 60 of them on all replicas of the destination. The random fault flips a bit in each table's
+  footer, which is found when the store opens. When other damage is found depends on Pebble's goroutines, and a seed would not replay.
