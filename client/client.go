@@ -150,6 +150,11 @@ func (c *Client) Call(ctx context.Context, address, method string, body []byte) 
 	return c.session.Call(ctx, address, method, body)
 }
 
+// CallBy is Session.CallBy on a session that belongs to the client.
+func (c *Client) CallBy(ctx context.Context, deadline time.Time, address, method string, body []byte) (Reply, error) {
+	return c.session.CallBy(ctx, deadline, address, method, body)
+}
+
 // Close ends every call that is under way with an error, and waits for their callbacks. It must not be
 // called from one.
 func (c *Client) Close() error {

@@ -52,7 +52,8 @@ type call struct {
 	payload    []byte // the method and then the body
 	methodLen  int
 	done       func(Reply, error) // nil once the caller has been told
-	deadline   time.Duration
+	deadline   time.Duration      // when the caller stops waiting
+	beginBy    uint64             // the caller's deadline for its beginning, in milliseconds since 1970; 0 is none
 
 	number    uint64
 	firstSent int64         // in milliseconds since 1970
@@ -177,7 +178,7 @@ func (l *link) send(c *call) {
 	l.write(&pipeline.Call{
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
-		FirstSent: uint64(c.firstSent), Timeout: uint64(timeout.Milliseconds()),
+		FirstSent: uint64(c.firstSent), Timeout: uint64(timeout.Milliseconds()), Deadline: c.beginBy,
 	})
 }
 

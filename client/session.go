@@ -36,11 +36,17 @@ func (c *Client) NewSession() *Session {
 // Call runs a method of a service, and waits for the reply. Any error is an *Error. If ctx ends first, a
 // call that has been sent is not taken back: it keeps its place in the order, and its outcome is unknown.
 func (s *Session) Call(ctx context.Context, address, method string, body []byte) (Reply, error) {
+	return s.CallBy(ctx, time.Time{}, address, method, body)
+}
+
+// CallBy is Call with a deadline; the zero time is none. A call that has not begun by then, on the grid's clock, is
+// rejected when its turn comes. One that has begun is not cut short, so the outcome may come after the deadline.
+func (s *Session) CallBy(ctx context.Context, deadline time.Time, address, method string, body []byte) (Reply, error) {
 	if err := ctx.Err(); err != nil {
 		return Reply{}, &Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: err.Error(), Retryable: true, cause: err}
 	}
 	ended := make(chan ending, 1)
-	l, c := s.start(address, method, body, func(reply Reply, err error) { ended <- ending{reply: reply, err: err} })
+	l, c := s.start(deadline, address, method, body, func(reply Reply, err error) { ended <- ending{reply: reply, err: err} })
 	select {
 	case e := <-ended:
 		return e.reply, e.err
@@ -57,10 +63,15 @@ func (s *Session) Call(ctx context.Context, address, method string, body []byte)
 // Timeout and perhaps before it returns. Callbacks hold up other calls' outcomes, so they must be quick. They
 // may call Go, may run side by side, and come in no promised order.
 func (s *Session) Go(address, method string, body []byte, done func(Reply, error)) {
-	s.start(address, method, body, done)
+	s.start(time.Time{}, address, method, body, done)
 }
 
-func (s *Session) start(address, method string, body []byte, done func(Reply, error)) (*link, *call) {
+// GoBy is Go with a deadline, as in CallBy.
+func (s *Session) GoBy(deadline time.Time, address, method string, body []byte, done func(Reply, error)) {
+	s.start(deadline, address, method, body, done)
+}
+
+func (s *Session) start(deadline time.Time, address, method string, body []byte, done func(Reply, error)) (*link, *call) {
 	if code, detail := pipeline.CheckTarget([]byte(address), []byte(method), len(body)); detail != "" {
 		done(Reply{}, newError(code, detail))
 		return nil, nil
@@ -72,6 +83,10 @@ func (s *Session) start(address, method string, body []byte, done func(Reply, er
 	}
 	payload := append(append(make([]byte, 0, len(method)+len(body)), method...), body...)
 	c := &call{payload: payload, methodLen: len(method), done: done, deadline: time.Since(client.epoch) + client.cfg.Timeout}
+	if !deadline.IsZero() {
+		// It is rounded up, so that no call is rejected before its deadline.
+		c.beginBy = uint64(max(1, deadline.Add(time.Millisecond-1).UnixMilli()))
+	}
 	l := client.links[maphash.String(s.seed, address)%uint64(len(client.links))]
 	l.add(flowKey{s, address}, c)
 	return l, c

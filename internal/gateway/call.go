@@ -59,6 +59,7 @@ func routed(c *pipeline.Call, session grid.SessionID) router.Call {
 	return router.Call{
 		Address: c.Address, Method: c.Method, Body: c.Body, Timeout: timeout,
 		Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
+		Deadline: grid.Time(min(c.Deadline, pipeline.MaxStamp)) * grid.Time(time.Millisecond),
 	}
 }
 
@@ -182,6 +183,9 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 	}
 	if !parseNumber(header.Get("Meridian-Timeout"), &c.Timeout) {
 		return c, identified, &denial{outcome.Malformed, "Meridian-Timeout is a number of milliseconds"}
+	}
+	if !parseNumber(header.Get("Meridian-Deadline"), &c.Deadline) {
+		return c, identified, &denial{outcome.Malformed, "Meridian-Deadline is a time in milliseconds since 1970"}
 	}
 	return c, identified, nil
 }

@@ -24,7 +24,7 @@ const (
 	// Path is where a gateway takes the upgrade.
 	Path = "/v1/pipeline"
 	// Protocol is the value of the Upgrade header. Its number is the version of all that follows.
-	Protocol = "meridian-pipeline/1"
+	Protocol = "meridian-pipeline/2"
 	// Heartbeat is the longest that a gateway stays silent.
 	Heartbeat = 500 * time.Millisecond
 
@@ -57,6 +57,7 @@ type Call struct {
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent uint64 // in milliseconds since 1970
 	Timeout   uint64 // in milliseconds; 0 is the gateway's default
+	Deadline  uint64 // in milliseconds since 1970: if it has not begun by then, it gets a reject; 0 is none
 	Body      []byte
 }
 
@@ -64,14 +65,14 @@ type Call struct {
 func (c *Call) Append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Uint(b, c.Tag), c.Address), c.Method), c.Session)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Number), c.Received), c.FirstSent), c.Timeout)
-	return wire.Bytes(b, c.Body)
+	return wire.Bytes(wire.Uint(b, c.Deadline), c.Body)
 }
 
 // Read takes the next Call from r.
 func (c *Call) Read(r *wire.Reader) {
 	c.Tag, c.Address, c.Method, c.Session = r.Uint(), r.Bytes(), r.Bytes(), r.Bytes()
 	c.Number, c.Received, c.FirstSent, c.Timeout = r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	c.Body = r.Bytes()
+	c.Deadline, c.Body = r.Uint(), r.Bytes()
 	if c.Tag>>TagBits != 0 {
 		r.Fail()
 	}

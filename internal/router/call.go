@@ -20,6 +20,7 @@ type Call struct {
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number
 	FirstSent grid.Time
+	Deadline  grid.Time // the wall time after which it is rejected instead of begun, or 0
 	Timeout   time.Duration
 	Tag       uint64 // comes back in the Outcome
 }
@@ -65,6 +66,7 @@ type call struct {
 	number    uint64
 	received  uint64
 	firstSent grid.Time
+	deadline  grid.Time
 	payload   []byte // the method and then the body; a copy, so that a slow call pins no one's batch
 	methodLen int
 	waiters   []waiter
@@ -107,7 +109,7 @@ func (r *Router) newCall(f *flow, in *Call) *call {
 	} else {
 		c = new(call)
 	}
-	c.flow, c.number, c.received, c.firstSent = f, in.Number, in.Received, in.FirstSent
+	c.flow, c.number, c.received, c.firstSent, c.deadline = f, in.Number, in.Received, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
 	c.arrived, c.sentAt = r.now, r.now
@@ -133,10 +135,10 @@ func (r *Router) send(c *call) {
 	attempt := grid.ClientCall{
 		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c),
 		Session: c.session, Number: c.number, Received: c.received, FirstSent: c.firstSent,
-		Method: c.payload[:c.methodLen],
+		Deadline: c.deadline, Method: c.payload[:c.methodLen],
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
-	var buffer [96 + grid.MaxMethodBytes]byte
+	var buffer [112 + grid.MaxMethodBytes]byte
 	head, body := attempt.Append(buffer[:0]), c.payload[c.methodLen:]
 	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
 	if r.limits.FrameBytes.Reached(len(g.frame)) {
