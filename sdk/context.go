@@ -70,8 +70,21 @@ func (c *Context) Send(address, method string, body []byte) error {
 	return c.host.Call(address, method, body, "", nil)
 }
 
+// CallBy is Call with a deadline, in Unix nanoseconds as Now gives them. If the
+// deadline has passed when the call's turn comes, the call doesn't run, and its
+// outcome is a reject for which PastDeadline is true. A call that has begun is
+// not stopped. A deadline of 0 is none.
+func (c *Context) CallBy(deadline int64, address, method string, body []byte, onOutcome string, context []byte) error {
+	return c.host.CallBy(deadline, address, method, body, onOutcome, context)
+}
+
+// SendBy is CallBy for a caller that ignores the outcome.
+func (c *Context) SendBy(deadline int64, address, method string, body []byte) error {
+	return c.host.CallBy(deadline, address, method, body, "", nil)
+}
+
 // Defer leaves the current call unanswered, for a later handler to ReplyTo.
-// If none does before the call's deadline, the caller's outcome is NoReply.
+// If none does within two minutes, the caller's outcome is NoReply.
 // Only a call's handler may defer, and only once.
 func (c *Context) Defer() Ticket { return Ticket(c.host.Defer()) }
 

@@ -142,6 +142,10 @@ func (host) Call(address, method string, body []byte, onOutcome string, context 
 	return refusals[hostCall(address, method, text(body), onOutcome, text(context))]
 }
 
+func (host) CallBy(deadline int64, address, method string, body []byte, onOutcome string, context []byte) error {
+	return refusals[hostCallBy(address, method, text(body), onOutcome, text(context), deadline)]
+}
+
 func (host) ReplyTo(ticket uint64, body []byte) error {
 	return refusals[hostReplyTo(ticket, text(body))]
 }
@@ -203,6 +207,10 @@ func hostNext(from, end string, to unsafe.Pointer, room uint32) int32
 //go:wasmimport meridian1 call
 //go:noescape
 func hostCall(address, method, body, onOutcome, context string) uint32
+
+//go:wasmimport meridian1 call_by
+//go:noescape
+func hostCallBy(address, method, body, onOutcome, context string, deadline int64) uint32
 
 //go:wasmimport meridian1 defer
 func hostDefer() uint64

@@ -22,6 +22,7 @@ type Host interface {
 	Delete(key string)
 	Next(from, to string) (key string, value []byte, ok bool)
 	Call(address, method string, body []byte, onOutcome string, context []byte) error
+	CallBy(deadline int64, address, method string, body []byte, onOutcome string, context []byte) error
 	Defer() uint64
 	ReplyTo(ticket uint64, body []byte) error
 	SetTimer(name string, at int64, method string, body []byte)

@@ -42,13 +42,19 @@ type Outcome struct {
 	Context []byte // what was passed to Call
 }
 
+// ReasonDeadline is the reason in the reject of a call that had not begun by its deadline.
+const ReasonDeadline = "the call's deadline had passed when its turn came"
+
+// PastDeadline reports whether the call was rejected with ReasonDeadline.
+func (o Outcome) PastDeadline() bool { return o.Status == Rejected && string(o.Body) == ReasonDeadline }
+
 // Status tells the outcomes apart.
 type Status uint8
 
 const (
 	Replied  Status = iota // the call ran, and replied
 	Rejected               // the call had no effect, and never will
-	NoReply                // the call ran, and gave no reply before its deadline
+	NoReply                // the call ran, and gave no reply in the time that a reply may be deferred
 	// Lost is given only when an operator retires a dead group, and the outcome was lost with it. The call may
 	// have run or been rejected, and will not run from now on.
 	Lost

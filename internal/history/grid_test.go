@@ -181,7 +181,7 @@ func (h *rigHost) Next(from, to []byte) (key, value []byte, ok bool) {
 	return key, value, ok
 }
 
-func (h *rigHost) Call(address, method, body, onOutcome, context []byte) error {
+func (h *rigHost) Call(address, method, body, onOutcome, context []byte, _ int64) error {
 	call := sandbox.Message{Self: string(address), Caller: h.letter.Self, Method: bytes.Clone(method), Body: bytes.Clone(body)}
 	outcome := sandbox.Message{Kind: sandbox.KindOutcome, Self: call.Caller, Caller: call.Self, Method: bytes.Clone(onOutcome), Context: bytes.Clone(context)}
 	h.queue = append(h.queue, &letter{call, func(status sandbox.Status, body []byte) {

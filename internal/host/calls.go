@@ -26,7 +26,7 @@ func (a earlyKey) compare(b earlyKey) int {
 
 // hasRoom is asked when a handler makes a call, with what the handler has sent before it. Once a call is
 // accepted nothing on its way may push back, because two groups that did so could wait for each other.
-func (w *crew) hasRoom(s *service, to grid.ServiceID, sent tally) bool {
+func (w *crew) hasRoom(s *service, to grid.ServiceID, sent tally, deadline grid.Time) bool {
 	c, _ := s.callees.get(calleeID(to))
 	r := &w.host.rows[to]
 	total := s.pending.len() + sent.calls
@@ -48,11 +48,12 @@ func (w *crew) stalled(group grid.GroupID) bool {
 }
 
 // call sends a call whose handler has succeeded.
-func (w *crew) call(s *service, p pendingCall, method, body []byte) {
+func (w *crew) call(s *service, staged *stagedCall) {
+	p := staged.pendingCall
 	s.lastCall++
 	w.observeCall(s)
 	c, _ := s.callees.get(calleeID(p.callee))
-	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Method: method, Body: body}
+	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Deadline: staged.deadline, Method: staged.method, Body: staged.body}
 	c.last = s.lastCall
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
@@ -118,8 +119,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
-	used, _ := w.run(s, call, &asker{service: m.From, number: m.Number})
-	return used
+	return w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
 }
 
 func (s *service) keepEarly(key earlyKey, message []byte) {

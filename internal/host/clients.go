@@ -118,8 +118,7 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 		}
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
-	used, _ := w.run(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number})
-	return used
+	return w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number}, c.Deadline)
 }
 
 // mayHold reports whether a call may wait for one with a lower number. Such calls get less than half of each

@@ -31,6 +31,16 @@ func (s *service) updateTimes() {
 	s.unsaved = true
 }
 
+// wallDeadline turns a deadline in the service's calendar into one in wall time that is as far off. The callee may
+// have another calendar, or be on another group. Zero stands for no deadline in both.
+func (s *service) wallDeadline(at int64) grid.Time {
+	if at == 0 {
+		return 0
+	}
+	ahead := s.calendar - s.crew.env.Wall()
+	return max(grid.Time(at), ahead+1) - ahead
+}
+
 // resumeClock has a service that has just arrived go on from the time at which it was sealed.
 func (s *service) resumeClock() { s.shift, s.unsaved = s.clock.Sub(s.crew.env.Now), true }
 

@@ -59,6 +59,7 @@ type undo struct {
 
 type stagedCall struct {
 	pendingCall
+	deadline     grid.Time // in wall time, or 0
 	method, body []byte
 }
 
@@ -71,6 +72,19 @@ type stagedTimer struct {
 	name timerName
 	timer
 	cancel bool
+}
+
+// runCall begins a call whose turn has come, or rejects it if its deadline has passed. Either way the call has its
+// one outcome, so the calls that follow it go on in order.
+func (w *crew) runCall(s *service, m sandbox.Message, from *asker, deadline grid.Time) int64 {
+	if deadline != 0 && deadline < w.env.Wall() {
+		w.env.Note("past its deadline")
+		w.rejects++
+		w.conclude(s, from, grid.Rejected, []byte(grid.ReasonDeadline))
+		return 0
+	}
+	used, _ := w.run(s, m, from)
+	return used
 }
 
 // run runs one handler, gives a call its outcome, and returns the fuel used. An error is the handler's.
@@ -140,7 +154,7 @@ func (t *handler) commit() {
 		}
 	}
 	for i := range t.calls {
-		w.call(s, t.calls[i].pendingCall, t.calls[i].method, t.calls[i].body)
+		w.call(s, &t.calls[i])
 	}
 	for _, staged := range t.timers {
 		if staged.cancel {
@@ -266,15 +280,15 @@ func (t *handler) Next(from, to []byte) (key, value []byte, ok bool) {
 	return key, value, ok
 }
 
-func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
-	w := t.service.crew
+func (t *handler) Call(address, method, body, onOutcome, context []byte, by int64) error {
+	w, deadline := t.service.crew, t.service.wallDeadline(by)
 	to, known := w.host.ids[string(address)]
 	switch {
 	case !known:
 		return sandbox.ErrUnknownAddress
 	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(len(onOutcome)+len(context)):
 		return sandbox.ErrTooLarge
-	case t.full(len(t.calls), body) || !w.hasRoom(t.service, to, t.sent):
+	case t.full(len(t.calls), body) || !w.hasRoom(t.service, to, t.sent, deadline):
 		w.env.Note("no room for a call")
 		return sandbox.ErrNoRoom
 	}
@@ -283,7 +297,7 @@ func (t *handler) Call(address, method, body, onOutcome, context []byte) error {
 		p.handler, p.note = int32(len(onOutcome)), slices.Concat(onOutcome, context)
 	}
 	t.sent = tally{t.sent.calls + 1, t.sent.bytes + int(p.bytes)}
-	t.calls = append(t.calls, stagedCall{p, t.keep(method), t.keep(body)})
+	t.calls = append(t.calls, stagedCall{p, deadline, t.keep(method), t.keep(body)})
 	return nil
 }
 

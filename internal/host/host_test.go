@@ -92,11 +92,11 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 	}
 	switch string(m.Method) {
 	case "trap":
-		_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil)
+		_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil, 0)
 		return 1, sandbox.ErrTrap
 	case "flood":
 		for range 200 {
-			_ = h.Call([]byte(m.Self), []byte("large"), nil, nil, nil)
+			_ = h.Call([]byte(m.Self), []byte("large"), nil, nil, nil, 0)
 		}
 	case "arm":
 		_ = h.SetTimer([]byte("first"), m.Now+1, []byte("disarm"), []byte("a longer value"))
@@ -104,10 +104,10 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 	case "disarm":
 		_ = h.CancelTimer([]byte("second"))
 	case "relay":
-		_ = h.Call([]byte("a"), []byte("set"), []byte(m.Self), nil, nil)
+		_ = h.Call([]byte("a"), []byte("set"), []byte(m.Self), nil, nil, 0)
 	case "ask":
 		for range 200 {
-			_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil)
+			_ = h.Call([]byte("far"), []byte("set"), nil, nil, nil, 0)
 		}
 	case "large":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(make([]byte, grid.MaxBodyBytes))

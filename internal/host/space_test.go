@@ -40,7 +40,7 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 			return h.Put(m.Context, value)
 		}
 		for i := 0; i < calls && string(m.Method) == "ask"; i++ {
-			if err := h.Call([]byte(m.Self), []byte("nothing"), nil, []byte("store"), fmt.Append(nil, i)); err != nil {
+			if err := h.Call([]byte(m.Self), []byte("nothing"), nil, []byte("store"), fmt.Append(nil, i), 0); err != nil {
 				return err
 			}
 		}

@@ -104,7 +104,7 @@ func (t *handler) appendEffects(b []byte, used int64) []byte {
 	for i := range t.calls {
 		c := &t.calls[i]
 		b = wire.Bytes(wire.Uint(wire.Uint(append(b, opCall), c.callee), int(c.bytes)), c.note)
-		b = wire.Bytes(wire.Bytes(wire.Uint(b, int(c.handler)), c.method), c.body)
+		b = wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, int(c.handler)), c.deadline), c.method), c.body)
 	}
 	for _, r := range t.replies {
 		b = wire.Bytes(wire.Uint(append(b, opReplyTo), r.ticket), r.body)
@@ -131,7 +131,7 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 			t.readWrite(r, op)
 		case opCall:
 			p := pendingCall{callee: grid.ServiceID(r.Uint()), bytes: int32(r.Uint()), note: slices.Clone(r.Bytes()), handler: int32(r.Uint())}
-			t.calls = append(t.calls, stagedCall{p, r.Bytes(), r.Bytes()})
+			t.calls = append(t.calls, stagedCall{p, grid.Time(r.Uint()), r.Bytes(), r.Bytes()})
 			if !t.service.crew.host.knows(p.callee) || p.handler < 0 || int(p.handler) > len(p.note) {
 				r.Fail()
 			}

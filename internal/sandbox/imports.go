@@ -15,6 +15,7 @@ var serviceImports = map[string]hostFunc{
 	"delete":       {"ii:", (*instance).delete},
 	"next":         {"iiiiii:i", (*instance).next},
 	"call":         {"iiiiiiiiii:i", (*instance).call},
+	"call_by":      {"iiiiiiiiiiI:i", (*instance).callBy},
 	"defer":        {":I", (*instance).deferReply},
 	"reply_to":     {"Iii:i", (*instance).replyTo},
 	"set_timer":    {"iiIiiii:", (*instance).setTimer},
@@ -179,7 +180,10 @@ func (p *instance) next(args []uint64) {
 	args[0] = uint64(size)
 }
 
-func (p *instance) call(args []uint64) {
+func (p *instance) call(args []uint64)   { p.makeCall(args, 0) }
+func (p *instance) callBy(args []uint64) { p.makeCall(args, int64(args[10])) }
+
+func (p *instance) makeCall(args []uint64, deadline int64) {
 	address, method, body := p.input(args), p.input(args[2:]), p.input(args[4:])
 	onOutcome, context := p.input(args[6:]), p.input(args[8:])
 	if max(len(address), len(method), len(onOutcome)) > MaxName || len(body) > MaxBody || len(context) > MaxContext {
@@ -187,7 +191,7 @@ func (p *instance) call(args []uint64) {
 		return
 	}
 	h := p.use(priceEffect, len(address)+len(method)+len(body)+len(onOutcome)+len(context))
-	args[0] = p.codeOf(h.Call(address, method, body, onOutcome, context))
+	args[0] = p.codeOf(h.Call(address, method, body, onOutcome, context, deadline))
 }
 
 func (p *instance) deferReply(args []uint64) {

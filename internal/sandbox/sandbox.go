@@ -59,8 +59,9 @@ type Host interface {
 	// Next returns the first entry with a key in [from, to). An empty to is no end.
 	Next(from, to []byte) (key, value []byte, ok bool)
 	// Call may refuse with ErrUnknownAddress, ErrNoRoom or ErrTooLarge.
-	// An empty onOutcome means that the outcome is ignored.
-	Call(address, method, body, onOutcome, context []byte) error
+	// An empty onOutcome means that the outcome is ignored. The deadline is
+	// on the clock of Message.Now, or 0 for none.
+	Call(address, method, body, onOutcome, context []byte, deadline int64) error
 	// Reply answers the current call. Run uses it once, last, for a call whose
 	// handler has not deferred. Only a call's handler can defer, and only once.
 	Reply(body []byte) error

@@ -51,7 +51,7 @@ func (blankHost) Put(_, _ []byte) error                         { return nil }
 func (blankHost) Reply([]byte) error                            { return nil }
 func (blankHost) Next(_, _ []byte) (_, _ []byte, ok bool)       { return nil, nil, false }
 func (blankHost) Delete([]byte) error                           { return errors.ErrUnsupported }
-func (blankHost) Call(_, _, _, _, _ []byte) error               { return errors.ErrUnsupported }
+func (blankHost) Call(_, _, _, _, _ []byte, _ int64) error      { return errors.ErrUnsupported }
 func (blankHost) Defer() (uint64, error)                        { return 0, errors.ErrUnsupported }
 func (blankHost) ReplyTo(uint64, []byte) error                  { return errors.ErrUnsupported }
 func (blankHost) SetTimer(_ []byte, _ int64, _, _ []byte) error { return errors.ErrUnsupported }

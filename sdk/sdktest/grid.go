@@ -22,6 +22,9 @@ type Grid struct {
 	ReplyDeadline time.Duration
 	// MaxUnanswered bounds each service's unanswered calls. Lower it to see sdk.ErrNoRoom.
 	MaxUnanswered int
+	// Delay is how far the clock moves while a call between services is on its way. Raise it to see deadlines pass.
+	// Timers that fall due meanwhile fire at the next Advance.
+	Delay time.Duration
 	// Failures are the errors of outcome and timer handlers, which have no caller to tell.
 	Failures []error
 
@@ -144,7 +147,7 @@ func (g *Grid) Start(address, method, body string) *Pending {
 	return p
 }
 
-// Run delivers calls and outcomes until there are none. The clock stands still.
+// Run delivers calls and outcomes until there are none. The clock stands still, but for Delay.
 func (g *Grid) Run() {
 	for steps := 0; len(g.queue) > 0; steps++ {
 		if steps == maxSteps {

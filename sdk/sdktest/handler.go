@@ -131,6 +131,10 @@ func (h *handling) Next(from, to string) (key string, value []byte, ok bool) {
 }
 
 func (h *handling) Call(address, method string, body []byte, onOutcome string, context []byte) error {
+	return h.CallBy(0, address, method, body, onOutcome, context)
+}
+
+func (h *handling) CallBy(deadline int64, address, method string, body []byte, onOutcome string, context []byte) error {
 	g, caller, callee := h.grid, h.service, h.grid.services[address]
 	switch {
 	case max(len(address), len(method), len(onOutcome)) > maxName || len(body) > maxBody || len(context) > maxContext:
@@ -148,7 +152,13 @@ func (h *handling) Call(address, method string, body []byte, onOutcome string, c
 			g.runOutcome(caller, address, onOutcome, sdk.Outcome{Status: status, Body: reply, Context: context})
 		}
 	}
-	h.outgoing = append(h.outgoing, func() { g.runCall(callee, caller.address, method, body, answer) })
+	h.outgoing = append(h.outgoing, func() {
+		if g.now += int64(g.Delay); deadline != 0 && deadline < g.now {
+			g.queue = append(g.queue, func() { answer(sdk.Rejected, []byte(sdk.ReasonDeadline)) })
+			return
+		}
+		g.runCall(callee, caller.address, method, body, answer)
+	})
 	return nil
 }
 

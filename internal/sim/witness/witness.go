@@ -255,7 +255,7 @@ func (r *run) callOn(t *Task, n note) (accepted bool) {
 			Ending: [...]Ending{Reject, AfterCalls, AfterCalls, AfterTimer, LargeReply, 15: Reply}[r.random.Uint64()%16],
 		}
 		n.number, n.owed = next.Number, t.Ending == AfterCalls && i == t.Fan-1
-		err := r.host.Call([]byte(t.Path[0]), []byte(Method), next.Encode(), []byte("heard"), n.encode())
+		err := r.host.Call([]byte(t.Path[0]), []byte(Method), next.Encode(), []byte("heard"), n.encode(), 0)
 		if accepted = err == nil; accepted {
 			r.head.calls++
 			r.open(t, sandbox.KindOutcome, next.Number)
