@@ -98,6 +98,22 @@ func during(due time.Duration, from, to float64) bool {
 	return from <= due.Seconds() && due.Seconds() < to
 }
 
+func TestSeriesTellWhenCallsFellDueFromWhenAnswersCame(t *testing.T) {
+	s := reportOf(t, func(callee string, due time.Duration) time.Duration {
+		if callee == "stayer" && due >= 29*time.Second {
+			return 2 * time.Second
+		}
+		return 0
+	}).Series
+	stayer := s.Traffic[1]
+	if !slices.Equal(s.Answered[28:], []int64{820, 820}) || !slices.Equal(s.AnsweredCame[28:], []int64{820, 420, 0, 400}) ||
+		!slices.Equal(stayer.AnsweredCame[28:], []int64{400, 0, 0, 400}) || len(s.Traffic[0].RejectedCame) != 32 {
+		t.Errorf("%+v", s)
+	}
+	near(t, "the stayer's last p99", &stayer.P99[29], 2*time.Second)
+	near(t, "the mover's last p99", &s.Traffic[0].P99[29], 0)
+}
+
 func TestFigures(t *testing.T) {
 	r := reportOf(t, func(callee string, due time.Duration) time.Duration {
 		switch {
@@ -243,7 +259,7 @@ grid.groups = 2
 services = [{name = "mover", count = 1}]`)
 	part := &Part{
 		Format: partFormat, Workload: plan.Fingerprint(), Share: &workload.Whole, Moves: scriptedMoves()[:1],
-		History: &history.Digest{Services: make([]history.Account, 1)}, Seconds: []Second{{Waits: Histogram{Buckets: map[uint16]int64{9: 1}}}},
+		History: &history.Digest{Services: make([]history.Account, 1)}, Blocks: []BlockSeconds{{Due: []Second{{Waits: Histogram{Buckets: map[uint16]int64{9: 1}}}}}},
 	}
 	path := filepath.Join(f.TempDir(), "part")
 	if err := part.Write(path); err != nil {

@@ -114,8 +114,7 @@ func (p *Part) add(other *Part) {
 	p.Offered, p.Probed, p.Last = p.Offered+other.Offered, p.Probed+other.Probed, max(p.Last, other.Last)
 	p.Used = GeneratorUsage{p.Used.CPU + other.Used.CPU, p.Used.GCPauses + other.Used.GCPauses}
 	p.Lateness.merge(other.Lateness)
-	p.Seconds = mergeEach(p.Seconds, other.Seconds, (*Second).merge)
-	p.Blocks = mergeEach(p.Blocks, other.Blocks, (*Second).merge)
+	p.Blocks = mergeEach(p.Blocks, other.Blocks, (*BlockSeconds).merge)
 	for id, stall := range other.Stalls {
 		if stall > p.Stalls[id] {
 			p.Stalls[id], p.StallCalls[id] = stall, other.StallCalls[id]
@@ -168,15 +167,15 @@ func perCall(cpu time.Duration, calls int64) float64 {
 }
 
 func (r *Report) addCalls(plan *workload.Plan, total *Part) {
-	var all Second
-	for i, s := range total.Seconds {
-		if all.merge(s); time.Duration(i)*time.Second < plan.Duration.D() {
-			r.Series.Answered = append(r.Series.Answered, s.Waits.count())
-			r.Series.P50 = append(r.Series.P50, Millis(s.Waits.quantile(0.5)))
-			r.Series.P99 = append(r.Series.P99, Millis(s.Waits.p99()))
-			r.Series.Max = append(r.Series.Max, Millis(s.Waits.Max))
-		}
+	var seconds BlockSeconds
+	for _, b := range total.Blocks {
+		seconds.merge(b)
 	}
+	r.Series.CallSeries = callSeries(plan, seconds, total.Last)
+	for _, b := range total.Blocks {
+		r.Series.Traffic = append(r.Series.Traffic, callSeries(plan, b, total.Last))
+	}
+	all := seconds.total()
 	waits := &all.Waits
 	r.Calls = Calls{
 		Offered: total.Offered, Answered: waits.count(), Rejected: all.Rejected, Unknown: all.Unknown,
@@ -188,9 +187,23 @@ func (r *Report) addCalls(plan *workload.Plan, total *Part) {
 	}
 }
 
-func (r *Report) addTraffic(blocks []Second) {
+// callSeries lists the seconds of the traffic, and for the outcomes also those until the last one came.
+func callSeries(plan *workload.Plan, b BlockSeconds, last time.Duration) (c CallSeries) {
+	seconds := int((plan.Duration.D() + time.Second - 1) / time.Second)
+	for _, s := range mergeEach(make([]Second, seconds), b.Due, (*Second).merge)[:seconds] {
+		c.Answered, c.Max = append(c.Answered, s.Waits.count()), append(c.Max, Millis(s.Waits.Max))
+		c.P50, c.P99 = append(c.P50, Millis(s.Waits.quantile(0.5))), append(c.P99, Millis(s.Waits.p99()))
+	}
+	for _, o := range mergeEach(make([]Outcomes, max(seconds, int(last/time.Second)+1)), b.Came, (*Outcomes).merge) {
+		c.AnsweredCame, c.RejectedCame = append(c.AnsweredCame, o.Answered), append(c.RejectedCame, o.Rejected)
+	}
+	return c
+}
+
+func (r *Report) addTraffic(blocks []BlockSeconds) {
 	r.Traffic = make([]Block, len(blocks))
-	for i, b := range blocks {
+	for i := range blocks {
+		b := blocks[i].total()
 		answered := b.Waits.count()
 		r.Traffic[i] = Block{Offered: answered + b.Rejected + b.Unknown, Answered: answered, Rejected: b.Rejected}
 		if t := &r.Traffic[i]; answered > 0 {

@@ -35,9 +35,8 @@ type Part struct {
 	History   *history.Digest `json:"history,omitempty"`
 	Offered   int64           `json:"offered"`
 	Probed    int64           `json:"probed"`
-	Seconds   []Second        `json:"seconds"`
-	Blocks    []Second        `json:"blocks"` // by block of traffic
-	Last      time.Duration   `json:"last"`   // when the last outcome came
+	Blocks    []BlockSeconds  `json:"blocks"`
+	Last      time.Duration   `json:"last"` // when the last outcome came
 	Lateness  Histogram       `json:"lateness"`
 	Used      GeneratorUsage  `json:"used"`
 	Rounds    float64         `json:"rounds_per_second,omitempty"`
@@ -56,7 +55,7 @@ type Part struct {
 	Nodes []NodeUsage `json:"nodes,omitempty"` // a meter's
 }
 
-const partFormat = 1
+const partFormat = 2
 
 // Bystanders are the waits of the bursts that touch no moving service.
 type Bystanders struct{ Before, During Histogram }
@@ -74,7 +73,7 @@ func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 	p := &Part{
 		Format: partFormat, Workload: g.Plan.Fingerprint(), Start: t.start, Share: &g.Share,
 		Control: g.ControlOf != nil, Autopilot: g.Autopilot, History: t.checker.Digest(),
-		Offered: t.offered.Load(), Probed: t.probed.Load(), Seconds: t.recorder.seconds, Blocks: t.recorder.blocks, Last: t.recorder.last,
+		Offered: t.offered.Load(), Probed: t.probed.Load(), Blocks: t.recorder.blocks, Last: t.recorder.last,
 		Lateness: t.lateness, Used: used, Rounds: g.RoundsPerSecond, Sample: t.recorder.sample,
 		Stalls: map[uint64]time.Duration{}, Refused: o.refused, NotOrdered: o.notOrdered,
 	}

@@ -35,18 +35,53 @@ type recorder struct {
 	columns int
 	sample  float64 // the share of bursts that are traced
 
-	mu      sync.Mutex
-	seconds []Second
-	blocks  []Second     // by block of traffic
-	peaks   []uint32     // microseconds, by slot and then column
-	tops    []uint32     // the same by second, with a last column for all services
-	trace   [][][]uint32 // chunks, by second
-	lately  Second       // by when the outcome came, for the live view
-	last    time.Duration
-	ends    outcomeTimes
+	mu     sync.Mutex
+	blocks []BlockSeconds
+	peaks  []uint32     // microseconds, by slot and then column
+	tops   []uint32     // the same by second, with a last column for all services
+	trace  [][][]uint32 // chunks, by second
+	lately Second       // by when the outcome came, for the live view
+	last   time.Duration
+	ends   outcomeTimes
 }
 
-// A Second is what became of the calls that fell due in one second, or of those of one block of traffic.
+// BlockSeconds is what became of the calls of one block of traffic, second by second.
+type BlockSeconds struct {
+	Due  []Second   `json:"due"`  // by when the calls fell due
+	Came []Outcomes `json:"came"` // by when their outcomes came, until the last
+}
+
+func (b *BlockSeconds) add(due, now time.Duration, t history.Tally) {
+	b.Due[due/time.Second].add(now-due, t)
+	for len(b.Came) <= int(now/time.Second) {
+		b.Came = append(b.Came, Outcomes{})
+	}
+	b.Came[now/time.Second].merge(Outcomes{int64(t.Answered), int64(t.Rejected)})
+}
+
+func (b *BlockSeconds) merge(other BlockSeconds) {
+	b.Due, b.Came = mergeEach(b.Due, other.Due, (*Second).merge), mergeEach(b.Came, other.Came, (*Outcomes).merge)
+}
+
+func (b *BlockSeconds) total() (all Second) {
+	for _, s := range b.Due {
+		all.merge(s)
+	}
+	return all
+}
+
+// Outcomes counts those that came in one second.
+type Outcomes struct {
+	Answered int64 `json:"answered,omitempty"`
+	Rejected int64 `json:"rejected,omitempty"`
+}
+
+func (o *Outcomes) merge(other Outcomes) {
+	o.Answered += other.Answered
+	o.Rejected += other.Rejected
+}
+
+// A Second is what became of the calls that fell due in one second, or in several.
 type Second struct {
 	Waits    Histogram `json:"waits"` // of those that were answered
 	Rejected int64     `json:"rejected,omitempty"`
@@ -67,7 +102,10 @@ func (s *Second) merge(other Second) {
 
 func newRecorder(plan *workload.Plan, share workload.Share, anyMayMove bool) *recorder {
 	seconds := int(plan.Duration.D()/time.Second) + 1
-	r := &recorder{seconds: make([]Second, seconds), blocks: make([]Second, len(plan.Traffic)), trace: make([][][]uint32, seconds)}
+	r := &recorder{blocks: make([]BlockSeconds, len(plan.Traffic)), trace: make([][][]uint32, seconds)}
+	for i := range r.blocks {
+		r.blocks[i].Due = make([]Second, seconds)
+	}
 	for _, s := range plan.Services {
 		if anyMayMove || slices.ContainsFunc(plan.Moves, func(m workload.Moves) bool { return m.Class == s.Class }) {
 			r.column = append(r.column, int32(r.columns))
@@ -119,8 +157,7 @@ func (r *recorder) record(f *history.Flight, now, late time.Duration, t history.
 		r.addTrace(f, micros, late, notSampled)
 		return
 	}
-	r.seconds[f.Due/time.Second].add(wait, t)
-	r.blocks[f.Block].add(wait, t)
+	r.blocks[f.Block].add(f.Due, now, t)
 	r.lately.add(wait, t)
 	r.last = max(r.last, now)
 	if raiseTop(r.columns); float64(f.ID>>11)/(1<<53) < r.sample {

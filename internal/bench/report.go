@@ -124,12 +124,22 @@ type OrderReport struct {
 	BystandersDuring Millis  `json:"bystander_p99_during_ms"`
 }
 
-// Series has an entry for each second. A call belongs to the second in which it fell due.
-type Series struct {
+// A CallSeries has an entry for each second.
+type CallSeries struct {
+	// In these a call belongs to the second in which it fell due.
 	Answered []int64  `json:"answered"`
 	P50      []Millis `json:"p50_ms"`
 	P99      []Millis `json:"p99_ms"`
 	Max      []Millis `json:"max_ms"`
+	// In these it belongs to the second in which its outcome came. They go on until the last outcome.
+	AnsweredCame []int64 `json:"answered_came"`
+	RejectedCame []int64 `json:"rejected_came"`
+}
+
+// Series is the run second by second.
+type Series struct {
+	CallSeries
+	Traffic []CallSeries `json:"traffic"` // in the order of the workload's file
 	// The waits that relief is judged by.
 	StayersFrom Seconds  `json:"stayers_from_s"`
 	StayersCalm Millis   `json:"stayers_calm_p99_ms"`

@@ -119,9 +119,14 @@ func (t *traffic) probe(service int, due time.Duration) {
 }
 
 func (t *traffic) send(session *client.Session, f *flight) {
+	var deadline time.Time
+	if f.By = 0; f.Deadline > 0 {
+		deadline = t.start.Add(f.Due + f.Deadline) // also for a drive call: if that is too late, so are its calls
+		f.By = deadline.UnixNano()
+	}
 	method, body := t.checker.Send(&f.Flight)
 	f.late = t.now() - f.Due
-	session.Go(t.plan.Services[f.Door()].Address, method, body, f.land)
+	session.GoBy(deadline, t.plan.Services[f.Door()].Address, method, body, f.land)
 }
 
 func (t *traffic) land(f *flight, reply client.Reply, err error) {

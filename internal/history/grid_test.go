@@ -39,6 +39,7 @@ type rig struct {
 	tickets []func(sandbox.Status, []byte)
 	// tamper sees each call between services first, and reports whether it has dealt with it.
 	tamper func(*letter) bool
+	by     int64 // the deadline of every burst
 }
 
 type letter struct {
@@ -112,7 +113,7 @@ func (r *rig) play(generators int, beforeAudit func()) *Digest {
 		more = false
 		for i, c := range checkers {
 			if f := new(Flight); sources[i].Next(&f.Burst) {
-				more, flying[f] = true, c
+				more, flying[f], f.By = true, c, r.by
 				method, body := c.Send(f)
 				r.post(f.Door(), method, body, func(_ sandbox.Status, reply []byte) {
 					c.Replied(f, reply)
@@ -181,7 +182,10 @@ func (h *rigHost) Next(from, to []byte) (key, value []byte, ok bool) {
 	return key, value, ok
 }
 
-func (h *rigHost) Call(address, method, body, onOutcome, context []byte, _ int64) error {
+func (h *rigHost) Call(address, method, body, onOutcome, context []byte, deadline int64) error {
+	if deadline != h.by {
+		h.t.Errorf("a call has the deadline %d, and should have %d", deadline, h.by)
+	}
 	call := sandbox.Message{Self: string(address), Caller: h.letter.Self, Method: bytes.Clone(method), Body: bytes.Clone(body)}
 	outcome := sandbox.Message{Kind: sandbox.KindOutcome, Self: call.Caller, Caller: call.Self, Method: bytes.Clone(onOutcome), Context: bytes.Clone(context)}
 	h.queue = append(h.queue, &letter{call, func(status sandbox.Status, body []byte) {

@@ -22,6 +22,7 @@ import (
 	"strings"
 	"sync"
 
+	"meridian/internal/grid"
 	"meridian/internal/witness"
 	"meridian/internal/workload"
 )
@@ -52,7 +53,8 @@ func NewChecker(plan *workload.Plan, share workload.Share, roundsPerSecond float
 // A Flight is a burst from when it is sent until it has its outcome. It may then be used again.
 type Flight struct {
 	workload.Burst
-	Probe bool // it is sent beside a client's other calls, in no order with them
+	Probe bool  // it is sent beside a client's other calls, in no order with them
+	By    int64 // the deadline of all its calls, in Unix nanoseconds, or 0
 
 	calls                     []call
 	body, request, step, room []byte
@@ -91,7 +93,10 @@ func (c *Checker) encode(f *Flight, first int) {
 		f.request = request.Append(f.request[:0])
 		f.room = witness.Pad(f.room, f.request, planned.Payload)
 		f.calls[i] = call{sum: witness.Sum(f.room)}
-		f.step = witness.AppendStep(f.step[:0], c.plan.Services[planned.Callee].Address, planned.Payload, f.request)
+		if f.step = f.step[:0]; f.By != 0 {
+			f.step = witness.AppendDeadline(f.step, f.By)
+		}
+		f.step = witness.AppendStep(f.step, c.plan.Services[planned.Callee].Address, planned.Payload, f.request)
 	}
 }
 
@@ -174,6 +179,9 @@ func (c *Checker) reject(f *Flight, from, to int, reason string) {
 	}
 	if strings.Contains(reason, witness.Damaged) {
 		c.violate(NotWhole, "%s rejected a call: %s", c.name(f.Calls[from].Callee), reason)
+	}
+	if f.By == 0 && strings.Contains(reason, grid.ReasonDeadline) {
+		c.violate(Wrong, "a call to %s had no deadline, and was rejected for it", c.name(f.Calls[from].Callee))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/witness"
 	"meridian/internal/workload"
@@ -71,6 +72,23 @@ func TestHonestRejectPasses(t *testing.T) {
 			t.Error(d.Violations.Lines(), d.Rejects)
 		}
 	})
+}
+
+func TestOnlyACallWithADeadlineMayBeRejectedForIt(t *testing.T) {
+	for _, by := range []int64{0, 1 << 60} {
+		r := newRig(t, mixedPlan(t))
+		r.by, r.tamper = by, func(l *letter) bool {
+			late := r.random.IntN(10) == 0
+			if late {
+				l.answer(sandbox.Rejected, []byte(grid.ReasonDeadline))
+			}
+			return late
+		}
+		d := r.play(1, nil)
+		if lines := d.Violations.Lines(); (len(lines) > 0) != (by == 0) || d.Rejects[grid.ReasonDeadline] == 0 {
+			t.Error(by, lines, d.Rejects)
+		}
+	}
 }
 
 func ignored(sandbox.Status, []byte) {}

@@ -45,6 +45,11 @@ func AppendStep(b []byte, address string, size int, request []byte) []byte {
 	return appendBytes(binary.AppendUvarint(b, uint64(size)), request)
 }
 
+// AppendDeadline gives the step that follows it a deadline, in Unix nanoseconds. It starts like a step with no address.
+func AppendDeadline(b []byte, deadline int64) []byte {
+	return appendWords(append(b, 0), uint64(deadline))
+}
+
 // Pad returns the body for an encoded Request. It uses buffer if that is large enough.
 func Pad(buffer, request []byte, size int) []byte {
 	body := sized(buffer, max(size, len(request)))

@@ -103,13 +103,17 @@ func compute(x, rounds uint64) {
 
 // step makes the next call that r names.
 func step(c *sdk.Context, r *Reader, onOutcome string, context []byte) error {
-	address, size, request := r.bytes(), r.uint(), r.bytes()
+	address, deadline := r.bytes(), int64(0)
+	if len(address) == 0 {
+		deadline, address = int64(r.word()), r.bytes()
+	}
+	size, request := r.uint(), r.bytes()
 	if r.Bad || len(address) == 0 || len(request) < 8 {
 		r.fail()
 		return errMalformed
 	}
 	body := Pad(scratch.bulk[:], request, int(size))
-	return c.Call(unsafe.String(&address[0], len(address)), MethodCall, body, onOutcome, context)
+	return c.CallBy(deadline, unsafe.String(&address[0], len(address)), MethodCall, body, onOutcome, context)
 }
 
 // relay answers a call whose step has ended. The context is its ticket and its receipt.

@@ -10,15 +10,16 @@ import (
 // A Burst is what a generator sends in one go: a client's call, or a drive call that makes a service
 // call others.
 type Burst struct {
-	ID     uint64 // differs from that of every other burst
-	Due    time.Duration
-	Block  int // its place among the workload's blocks of traffic; 0 for a probe
-	Caller int // a service, or Client
-	Depth  int
-	Work   time.Duration // in each call
-	Write  bool          // each call rewrites its keys; otherwise it reads its one key
-	Calls  []Call        // each first call, followed by the Depth-1 that it leads to
-	keys   []uint32
+	ID       uint64 // differs from that of every other burst
+	Due      time.Duration
+	Block    int // its place among the workload's blocks of traffic; 0 for a probe
+	Caller   int // a service, or Client
+	Depth    int
+	Work     time.Duration // in each call
+	Deadline time.Duration // how long after Due its calls may still begin, or 0 for any time
+	Write    bool          // each call rewrites its keys; otherwise it reads its one key
+	Calls    []Call        // each first call, followed by the Depth-1 that it leads to
+	keys     []uint32
 }
 
 // A Call is one call of a Burst.
@@ -146,7 +147,7 @@ func (f *flow) head(number int64) head {
 func (f *flow) fill(b *Burst, h head, share Share) {
 	keysEach, r := max(f.Writes, 1), &h.rest
 	*b = Burst{
-		ID: h.id, Due: h.due, Caller: h.door, Depth: f.Depth, Work: f.Work.D(), Write: f.Writes > 0,
+		ID: h.id, Due: h.due, Caller: h.door, Depth: f.Depth, Work: f.Work.D(), Deadline: f.Deadline.D(), Write: f.Writes > 0,
 		Calls: b.Calls[:0], keys: slices.Grow(b.keys[:0], f.Burst*f.Depth*keysEach),
 	}
 	for i := range f.Burst * f.Depth {

@@ -45,19 +45,20 @@ type Class struct {
 
 // Traffic is a steady flow of calls from one class, or from outside, to another.
 type Traffic struct {
-	From    string   `toml:"from"`
-	To      string   `toml:"to"`
-	Rate    float64  `toml:"rate"`
-	Skew    float64  `toml:"skew"`
-	Peers   int      `toml:"peers"`
-	Payload Sizes    `toml:"payload"`
-	Writes  int      `toml:"writes"`
-	KeySkew float64  `toml:"key_skew"`
-	Work    Duration `toml:"work"`
-	Depth   int      `toml:"depth"`
-	Burst   int      `toml:"burst"`
-	At      Duration `toml:"at"`
-	For     Duration `toml:"for"`
+	From     string   `toml:"from"`
+	To       string   `toml:"to"`
+	Rate     float64  `toml:"rate"`
+	Skew     float64  `toml:"skew"`
+	Peers    int      `toml:"peers"`
+	Payload  Sizes    `toml:"payload"`
+	Writes   int      `toml:"writes"`
+	KeySkew  float64  `toml:"key_skew"`
+	Work     Duration `toml:"work"`
+	Deadline Duration `toml:"deadline" json:",omitempty"` // 0 is none
+	Depth    int      `toml:"depth"`
+	Burst    int      `toml:"burst"`
+	At       Duration `toml:"at"`
+	For      Duration `toml:"for"`
 }
 
 // A Schedule says when something happens, once or again and again.

@@ -42,8 +42,8 @@ func TestDrawsWhatBenchWrites(t *testing.T) {
 	second := bench.Seconds(time.Second)
 	r := bench.Report{
 		Verdict: "fail",
-		Series:  bench.Series{P99: []bench.Millis{ms(4), 0, ms(90)}},
-		Control: &bench.Control{Series: bench.Series{P99: []bench.Millis{ms(4), ms(5), ms(4)}}},
+		Series:  bench.Series{CallSeries: bench.CallSeries{P99: []bench.Millis{ms(4), 0, ms(90)}}},
+		Control: &bench.Control{Series: bench.Series{CallSeries: bench.CallSeries{P99: []bench.Millis{ms(4), ms(5), ms(4)}}}},
 		Orders:  []bench.OrderReport{{At: second, Took: second}},
 		Moves:   bench.Moves{Each: []bench.Move{{Bytes: 4096, Committed: &second, Stall: new(ms(20)), Control: new(ms(6))}, {Bytes: 1}}},
 	}
