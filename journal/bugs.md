@@ -79,3 +79,7 @@ because what a seed does changes with the code.
 | 1 seed in 21,000, with drawn limits | A copy was verified in steps of one page, however small, and each step waited for its lane. | Steps are lengthened if there would be over 1,024. | `TestACopyOfManySmallPagesIsVerifiedInFewSteps` |
 | a review | A replay that began while the log was being read could ask for a copy, but no frame was delivered until the log was open. After 5 s the replica gave up a good copy. | Nothing is fetched until the log is open. | `TestNoCopyIsGivenUpBeforeTheLogIsOpen` |
 | a review | Replicas that lacked an arriving service's copy counted toward commits, and dropped their states at the takeover. So did a holder that fell behind the log. One lost disk, or cut links alone, could leave a group with no state. | No log is cut beyond what a majority has applied, no newer state is given up, and the source keeps its copy until then. | `TestAMoveSurvivesOneLostDiskWhileOtherHoldersLag`, `TestCutsAloneDoNotLeaveAGroupWithoutAState` |
+| a user, on full disks | A replica that could not write a checkpoint took no more entries, and kept its state after the group had shrunk. With three such, one restart stopped a group of seven. | It erases its state once that is older than the stable index. [full-disks.md](full-disks.md#a-replica-that-stayed-full) has this and eight more causes. | `TestAFullMinorityDoesNotKeepARestartedPeerOut`, `TestAStarvedReplicaOfAQuietGroupErasesItsState`, `e2e/fulldisk` |
+| a user, on full disks | A wiped replica could not make its folders or its store, and exited or stopped again and again. | It waits, and `status` says why. | `e2e/fulldisk`: `TestAWipedReplicaOnAFullDiskWaitsAndSaysWhy` |
+| a test on a busy machine | A restart in the middle of a catch-up gave the old state's space away, and doubled the reserve. | The space is held until the replica has caught up. | `diskspace`: `TestHeldSpaceOutlastsARestartAndCanBeWritten` |
+| a test on a busy machine | One full replica and a moment's silence of another had calls rejected. | The leader waits up to 5 s for the silent one. | `TestAShortSilenceBesideAFullReplicaHasNoCallRejected` |

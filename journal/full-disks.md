@@ -56,10 +56,52 @@ still right. An outcome whose handler fails for lack of space is parked with its
 - **Deleting a service wrote its saved outcomes again,** up to 256 MiB, in the very checkpoint that was to free it. I found that by reading.
   If they don't fit, the large ones now expire.
 
+## A replica that stayed full
+
+**The problem.** A user wrote 1 MiB a call to seven disks of 8 GiB until that was refused, and went on retrying. Three replicas reached
+0 bytes. They kept their 7 GB after the service had been deleted, and the restart of a healthy replica then stopped the group. Also,
+`TestAGroupOutlivesAnotherProgramFillingItsDisks` failed in 2 runs of 53 on a busy machine.
+
+**How I found the causes.** On an idle machine the user's steps did no harm, at 512 MiB or at 8 GiB. It takes a replica that lags, which
+a busy machine supplies. With three replicas paused for 3 s each, six of seven disks of 2 GiB reached 0 bytes, one replica stopped itself,
+and three still held 750 MiB a minute after the deletion. With five runs at once on four cores, the test failed 8 times in 25. I sampled the sizes
+of each replica's reserve, log and state four times a second, and found these causes:
+
+| cause | fix |
+|---|---|
+| A deletion frees space only through a later checkpoint. A replica whose checkpoint was refused soon took no more entries, so it neither heard of the deletion nor helped to admit a restarted peer | It erases its state |
+| A replica that was fetching a state never cut its log, which took the space that the state needed | The same |
+| Its peers pinned an image for it. Their compactions then freed nothing, and still took three quarters of the reserve. The images stayed for 40 s | Such a compaction stops well above the reserve. On a low disk an idle image goes after 5 s |
+| The space of a replaced state was held in the reserve, so the disk did not count as low, so no write drew on the reserve. Every write failed, at 0 bytes free | Held space is spent first |
+| A restart gave that space away, and took the larger folder for a reserve of twice the size. That was the replica with 4 MiB free for good | The hold lasts until the replica has caught up |
+| The other program took the space that was on its way from the reserve to a file, 1 MiB at a time: 27 and 50 MiB of 64 in two runs. That was the large reply that could not be saved | It goes in steps of 32 KiB, and what a write leaves over is taken back at once |
+| The group's credit was that of the middle replica by room to grow, which can be the fullest by room to read. A leader with a full log then thought itself no fuller than the rest, and led on for ever | Each figure is a majority's by itself |
+| A new leader, or one that had missed a follower for 300 ms, counted a full replica into its majority, and calls were rejected | It makes no entries for up to 5 s instead |
+| The log's entries that were not yet flushed, and its spare segments, could take the space that is kept for the manifest | Both are counted |
+
+I found the last three rows by reading the code, the first two of them to explain a failure. A story shows the second.
+
+**Options for the replica that can't write.**
+
+| | |
+|---|---|
+| cut the refused checkpoint again, so that it includes the deletion | It still needs space for the other services' changes, and a replica that takes no entries never sees the deletion. Not tried |
+| erase the state only once the group has shrunk | Until then three full replicas and one restart stop the group, and it can't commit the deletion. Not tried |
+| **erase it as soon as it is older than the stable index, and fetch when a state fits** | chosen. The log goes on meanwhile |
+
+A quiet group never leaves such a replica behind, because it applies entries in memory. So the leader tells it to stop, and makes one more
+entry. The leader also tells it the size of the services. That is a lower bound, so it never keeps a replica waiting that has room. The size
+of the leader's tables would, since those hold garbage.
+
+**A wrong guess.** After a catch-up had run out of space I first ended its pause if the group had shrunk since the failure. But the deletion often
+comes before the failure, as the image is older, and healing took 20 s. The group's size is now compared with the largest since the catch-up began.
+
 ## What is left
 
 - Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in
-  the end take it all. Below a sixteenth of the reserve a replica waits for its operator.
+  the end take it all. A replica that then has too little to open its store waits for its operator. So does a majority that can't write a
+  checkpoint, since none of its states may be erased.
+- Under a flood of large calls, a catch-up on a nearly full disk may fail again and again, because the log that it must replay doesn't fit beside the state.
 - A compaction that is larger than the reserve can't run once another program has taken the rest. Reads leave records, which then pile up
   until clients are refused. Deleting and moving still work.
 - On a file system that copies on write, allocated space is no promise. Only tmpfs and ext4 were tried.

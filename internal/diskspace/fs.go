@@ -1,10 +1,6 @@
 package diskspace
 
-import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "github.com/cockroachdb/pebble/v2/vfs"
 
 // maxGrantBytes is the most that a file is granted ahead of its end.
 const maxGrantBytes = 1 << 20
@@ -60,7 +56,7 @@ type rankedFile struct {
 
 func (f *rankedFile) Write(p []byte) (written int, err error) {
 	if lacking := f.size + int64(len(p)) - f.granted; lacking > 0 {
-		if err := f.grant(max(lacking, blockBytes, min(f.size/8, maxGrantBytes))); err != nil {
+		if err := f.grant(wholeBlocks(max(lacking, min(f.size/8, maxGrantBytes)))); err != nil {
 			return 0, err
 		}
 	}
@@ -77,6 +73,8 @@ func (f *rankedFile) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
+func wholeBlocks(bytes int64) int64 { return (bytes + blockBytes - 1) &^ (blockBytes - 1) }
+
 func (f *rankedFile) grant(bytes int64) error {
 	usage := f.space.look()
 	if f.rank != Essential && usage.Spare(f.rank) < bytes {
@@ -84,12 +82,8 @@ func (f *rankedFile) grant(bytes int64) error {
 			return ErrNoSpace
 		}
 	}
-	if usage.Low() {
-		// Any other error means that the file system can't allocate ahead, or will come again with the write.
-		err := f.space.Write(bytes, func() error { return f.File.Preallocate(f.granted, bytes) })
-		if errors.Is(err, ErrNoSpace) {
-			return err
-		}
+	if err := f.space.extend(f.File, f.granted, bytes); err != nil {
+		return err
 	}
 	f.granted += bytes
 	return nil

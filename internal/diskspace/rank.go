@@ -21,6 +21,9 @@ const (
 	Growth Rank = 32
 	// KeptLog is the log behind the checkpoint, which spares a lagging replica a copy of the whole state.
 	KeptLog Rank = 24
+	// PinnedCompaction is a compaction's output while an image of the store is pinned. It frees nothing until the
+	// image is let go.
+	PinnedCompaction Rank = 24
 	// Write is any other change that doesn't make a service smaller, since an overwritten value stays on the disk
 	// until it is compacted; and a call to a service, whose outcome may bring such a change.
 	Write Rank = 16
@@ -56,10 +59,13 @@ func (u Usage) Spare(r Rank) int64 {
 	if r >= Write {
 		// These ranks also leave whatever the next compaction needs beyond its part of the reserve. Otherwise they
 		// could fill the disk with tables that there is never space to compact.
-		spare -= max(0, u.Compaction-u.share(Write-Compaction))
+		spare -= max(0, u.Compaction-u.CompactionShare())
 	}
 	return spare
 }
+
+// CompactionShare returns the part of the reserve that a compaction may count on.
+func (u Usage) CompactionShare() int64 { return u.share(Write - Compaction) }
 
 func (u Usage) share(r Rank) int64 { return u.Reserve / 16 * int64(r) }
 

@@ -19,6 +19,9 @@ const (
 	blockBytes   = 4 << 10
 	// refillBytes are added to the ballast at a time, so that no write waits long for the lock.
 	refillBytes = 16 << 20
+	// stepBytes go from the ballast to a file at a time. They are free in between, and another program may take them.
+	// What it gets of each MiB is in proportion to the step.
+	stepBytes = 32 << 10
 )
 
 // A Ballast holds disk space, and nothing else.
@@ -65,9 +68,7 @@ func New(fs vfs.FS, dir string, maxReserve int64, ballast Ballast) *Space {
 	if ballast == nil {
 		s.ballast = noBallast{}
 	}
-	if disk, err := fs.GetDiskUsage(dir); err == nil { // it may have shrunk since the ballast was made
-		s.reserve = min(s.ballast.Size(), int64(disk.TotalBytes/(reserveShare/2)))
-	}
+	s.holding.Store(s.look().Reserve < s.ballast.Size()) // the last life may have been replacing its state
 	s.Measure()
 	return s
 }
@@ -87,9 +88,12 @@ func (s *Space) FreeBytes() int64 { return s.last.Load().free }
 // ExpectCompaction sets Usage.Compaction, from the next measurement on.
 func (s *Space) ExpectCompaction(bytes int64) { s.compaction.Store(bytes) }
 
-// Hold says whether the space of all removed files is to be kept, even beyond the reserve. It is for a replica that
-// replaces its state, and will need that space again.
-func (s *Space) Hold(hold bool) { s.holding.Store(hold) }
+// Hold keeps the space of all removed files, even beyond the reserve, until Release. It is for a replica that
+// replaces its state, and will need that space again. New files take that space before any other.
+func (s *Space) Hold() { s.holding.Store(true) }
+
+// Release ends a hold, including the one that New begins if the ballast is larger than the reserve.
+func (s *Space) Release() { s.holding.Store(false) }
 
 // Measure looks at the disk, after it has put whatever has become free back into the reserve.
 func (s *Space) Measure() Usage {
@@ -112,6 +116,10 @@ func (s *Space) Idle() {
 func (s *Space) refill() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.refillLocked()
+}
+
+func (s *Space) refillLocked() bool {
 	m, held := s.measure(), s.ballast.Size()
 	step := min(m.Reserve-held, m.free, refillBytes) &^ (blockBytes - 1)
 	return (step > 0 || step < 0 && !s.holding.Load()) && s.ballast.Resize(max(0, held+step)) == nil
@@ -148,14 +156,58 @@ func (s *Space) Write(bytes int64, write func() error) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.measure()
-	for release := bytes + blockBytes; errors.Is(err, syscall.ENOSPC) && s.ballast.Size() > 0; release *= 2 {
+	defer s.refillLocked() // with whatever the write did not need
+	for release := max(bytes, blockBytes); errors.Is(err, syscall.ENOSPC) && s.ballast.Size() > 0; release *= 2 {
 		if err := s.ballast.Resize(max(0, s.ballast.Size()-release) &^ (blockBytes - 1)); err != nil {
 			return err
 		}
 		err = write()
 	}
 	return noSpace(err)
+}
+
+// An Allocator is a file that can be given space ahead of its writes.
+type Allocator interface {
+	Preallocate(offset, bytes int64) error
+}
+
+// Allocate gives a part of a file its space, if that may have to come from the ballast. It fails only with
+// ErrNoSpace. Any other error means that the file system can't allocate ahead, or will come again with the write.
+func (s *Space) Allocate(file Allocator, offset, bytes int64) error {
+	tight := s.holding.Load() || s.Usage().Low()
+	if !tight || !errors.Is(file.Preallocate(offset, bytes), syscall.ENOSPC) {
+		return nil
+	}
+	for end := offset + bytes; offset < end; offset += stepBytes {
+		step := min(end-offset, stepBytes)
+		if err := s.Write(step, func() error { return file.Preallocate(offset, step) }); errors.Is(err, ErrNoSpace) {
+			return err
+		}
+	}
+	return nil
+}
+
+// extend is Allocate for a part that has no space yet. It uses what is held beyond the reserve before what is free,
+// or a replica that replaces its state would fill the disk for its neighbours.
+func (s *Space) extend(file Allocator, offset, bytes int64) error {
+	end := offset + bytes
+	for ; offset < end && s.holding.Load() && s.spendHeld(min(end-offset, stepBytes)); offset += stepBytes {
+		if err := s.Allocate(file, offset, min(end-offset, stepBytes)); err != nil {
+			return err
+		}
+	}
+	if offset >= end {
+		return nil
+	}
+	return s.Allocate(file, offset, end-offset)
+}
+
+// spendHeld frees this much of what the ballast holds beyond the reserve, and reports whether it held any.
+func (s *Space) spendHeld(bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size, reserve := s.ballast.Size(), s.Usage().Reserve
+	return size > reserve && s.ballast.Resize(max(size-bytes, reserve)) == nil
 }
 
 // adopt keeps a file's space for the reserve, if that lacks any. Were it freed first, another program might take it.

@@ -40,6 +40,14 @@ func readDiskCredit(r *wire.Reader) diskCredit {
 // Written returns the total against which a replica states its control.DiskCredit.
 func (h *Host) Written() int64 { return h.disk.written }
 
+// StoredBytes returns the size of the services that run here.
+func (h *Host) StoredBytes() (bytes int64) {
+	for s := range h.services {
+		bytes += s.size()
+	}
+	return bytes
+}
+
 // diskAllows reports whether the disks have space for a rank, after what this crew has written in its round.
 func (w *crew) diskAllows(rank diskspace.Rank) bool {
 	return w.host.disk.usage().Spare(rank) >= w.written

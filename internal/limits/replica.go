@@ -102,6 +102,10 @@ type Replica struct {
 	ReserveBytes DiskBytes `default:"512MiB" draw:"1MiB.."`
 	// SpaceRetry is how long a checkpoint, or a spare segment of the log, waits after it was refused disk space.
 	SpaceRetry Duration `default:"250ms" draw:"10ms..1s"`
+	// SpacePatience is how long a replica that is short of disk space waits for trouble to pass by itself: before it
+	// gives up its state, before it unpins an image that nobody is reading, and as a leader before it has writes
+	// rejected for the sake of a full replica, because one with space has gone silent.
+	SpacePatience Duration `default:"5s" draw:"2s.."`
 
 	// Sending streams.
 

@@ -114,11 +114,17 @@ func (n *Node) FillDisk(leave int64) error {
 	})
 }
 
-// UnfillDisk gives back all that FillDisk has taken.
+// RefuseFiles has a bounded disk refuse new files and folders. Most file systems do when they are full, but on a
+// tmpfs they take no space.
+func (n *Node) RefuseFiles() error {
+	return n.withVolume(func(*volume) error { return limitFiles(n.data, 0) })
+}
+
+// UnfillDisk gives back all that FillDisk has taken, and ends RefuseFiles.
 func (n *Node) UnfillDisk() error {
 	return n.withVolume(func(v *volume) error {
 		_, err := v.filler.Seek(0, 0)
-		return errors.Join(err, v.filler.Truncate(0))
+		return errors.Join(err, v.filler.Truncate(0), limitFiles(n.data, 1<<20))
 	})
 }
 

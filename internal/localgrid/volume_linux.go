@@ -72,4 +72,13 @@ func resizeVolume(dir string, bytes int64) error {
 	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("size=%d", bytes))
 }
 
+// limitFiles lets a volume have so many more files and folders than it has now.
+func limitFiles(dir string, more uint64) error {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return err
+	}
+	return unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprintf("nr_inodes=%d", stat.Files-stat.Ffree+more))
+}
+
 func unmountVolume(dir string) error { return unix.Unmount(dir, unix.MNT_DETACH) }

@@ -13,4 +13,5 @@ func CanBoundDisks() bool { return false }
 func mountVolume(string, int64) error  { return errors.ErrUnsupported }
 func bindFolder(string, string) error  { return errors.ErrUnsupported }
 func resizeVolume(string, int64) error { return errors.ErrUnsupported }
+func limitFiles(string, uint64) error  { return errors.ErrUnsupported }
 func unmountVolume(string) error       { return nil }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -41,6 +42,7 @@ type node struct {
 	clock      process.Clock
 	flushDelay atomic.Int64         // a time.Duration, from the fault switch
 	life       atomic.Pointer[life] // nil between lives
+	lacksSpace atomic.Bool          // see whenSpace
 }
 
 // A life is a world, and what it delivers to.
@@ -51,13 +53,19 @@ type life struct {
 
 // Run runs the node of a folder until ctx ends, and then stops it cleanly. The configuration is the
 // folder's, with whatever the caller has overridden.
-func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) error {
+func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) (err error) {
 	// Whoever sees the lock may signal at once.
 	cuts := make(chan os.Signal, 1)
 	signal.Notify(cuts, syscall.SIGUSR1)
 	defer signal.Stop(cuts)
-	lock, err := folder.Lock()
-	if err != nil {
+	n := &node{folder: folder, config: config, log: log.With("node", config.ID().String())}
+	defer func() {
+		if errors.Is(err, errStoppedWaiting) {
+			err = nil
+		}
+	}()
+	var lock io.Closer
+	if err := n.whenSpace(ctx, func() (err error) { lock, err = folder.Lock(); return err }); err != nil {
 		return err
 	}
 	defer lock.Close()
@@ -69,7 +77,6 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	defer background.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	n := &node{folder: folder, config: config, log: log.With("node", config.ID().String())}
 	if err := n.connect(cancel); err != nil {
 		return err
 	}
@@ -149,6 +156,8 @@ func (n *node) Receive(from grid.NodeID, frame []byte) {
 	}
 	if l := n.life.Load(); l != nil && !l.world.Congested() {
 		l.node.Receive(from, frame)
+	} else if n.lacksSpace.Load() {
+		n.answerWithoutSpace(from, frame)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,10 @@ type keeper struct {
 }
 
 func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
-	data, err := lockData(n.folder.Path(n.config.Data))
+	k := &keeper{node: n}
+	k.waiting.Store(new("its disk to open"))
+	var data *os.File
+	err := n.whenSpace(ctx, func() (err error) { data, err = lockData(n.folder.Path(n.config.Data)); return err })
 	if err != nil {
 		return err
 	}
@@ -43,16 +47,6 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 	if err := spendPermit(n.folder, data.Name()); err != nil {
 		return err
 	}
-
-	k := &keeper{node: n}
-	if !sharesDisk(n.config, data.Name()) {
-		ballast, err := process.OpenBallast(filepath.Join(data.Name(), reserveDir))
-		if err != nil {
-			return fmt.Errorf("opening the disk's reserve: %w", err)
-		}
-		k.ballast = ballast
-	}
-	k.waiting.Store(new("its disk to open"))
 	listener, err := listen("health and metrics", n.config.Admin)
 	if err != nil {
 		return err
@@ -61,6 +55,15 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 	go server.Serve(listener)
 	defer server.Close()
 
+	if !sharesDisk(n.config, data.Name()) {
+		err := n.whenSpace(ctx, func() (err error) {
+			k.ballast, err = process.OpenBallast(filepath.Join(data.Name(), reserveDir))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("opening the disk's reserve: %w", err)
+		}
+	}
 	if err := k.awaitAdmission(ctx); err != nil {
 		return err
 	}
@@ -83,7 +86,7 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 		}
 		if len(accepted) >= needed {
 			k.log.Info("accepted as a replacement", "by", len(accepted))
-			return topology.WriteFile(proof, nil)
+			return k.whenSpace(ctx, func() error { return topology.WriteFile(proof, nil) })
 		}
 		k.waiting.Store(new(fmt.Sprintf("%d replicas of its group to accept it as a replacement; %d have", needed, len(accepted))))
 		if !process.Sleep(ctx, admissionPoll) {
@@ -121,12 +124,22 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		default:
 		}
 	}
-	w := process.New(k.transport, &k.clock)
-	w.Timeline, config.Timeline = k.timeline, k.timeline
-	w.SyncDelay = &k.flushDelay
-	r, err := replica.Open(config, w)
+	config.Timeline = k.timeline
+	var w *process.World
+	var r *replica.Replica
+	err = k.whenSpace(ctx, func() (err error) {
+		w = process.New(k.transport, &k.clock)
+		w.Timeline, w.SyncDelay = k.timeline, &k.flushDelay
+		if r, err = replica.Open(config, w); err != nil {
+			w.Stop()
+			select {
+			case <-stopped: // the store may have reported the same failure
+			default:
+			}
+		}
+		return err
+	})
 	if err != nil {
-		w.Stop()
 		return err
 	}
 	k.life.Store(&life{w, r})
@@ -157,6 +170,9 @@ func (k *keeper) handOver(r *replica.Replica) {
 func (k *keeper) health() *control.Health {
 	if r := k.open.Load(); r != nil {
 		return r.Health()
+	}
+	if k.lacksSpace.Load() {
+		return healthWithoutSpace()
 	}
 	return &control.Health{Role: "recovering", WaitingFor: *k.waiting.Load()}
 }

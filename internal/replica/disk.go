@@ -64,6 +64,9 @@ func (r *Replica) openState() (err error) {
 		return err
 	}
 	r.space = diskspace.New(r.cfg.FS, r.cfg.Dir, r.limits.ReserveBytes.Use(), r.cfg.Ballast)
+	if _, err := r.cfg.FS.Stat(r.cfg.path(logDir)); err != nil && !r.space.Usage().Allows(diskspace.Checkpoint) {
+		return diskspace.ErrNoSpace // it has nothing to free, and would only stop at its first writes
+	}
 	if _, err = r.cfg.FS.Stat(r.cfg.path(damageMark)); err == nil {
 		err = store.ErrDamaged
 	} else {

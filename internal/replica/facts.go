@@ -42,6 +42,7 @@ func (r *Replica) stand() {
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: min(r.state.applied, r.log.Flushed()),
+		Starved: r.disk.starvedLong,
 	}
 	for _, c := range r.state.copies {
 		if c.Near {
@@ -78,6 +79,8 @@ func (r *Replica) onStanding(from int, content []byte) {
 	case proto.Unmarshal(content, s) != nil:
 	case s.Diverged:
 		r.onDiverged(s.Applied)
+	case s.SpaceAdvice != nil:
+		r.onSpaceAdvice(from, s.SpaceAdvice)
 	case s.Reach != nil:
 		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s.Answered)
 	case r.leader != nil:
@@ -103,13 +106,12 @@ type facts struct {
 
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 
-	news            *control.Facts // for the next entry
-	agreed          map[chore]agreement
-	reported        map[grid.MoveID]int64
-	reportedAt      time.Duration
-	verifiedBytes   int64               // by all replicas, at the last report
-	credit          *control.DiskCredit // the last that was logged
-	available       int64               // on a majority's disks
+	news          *control.Facts // for the next entry
+	agreed        map[chore]agreement
+	reported      map[grid.MoveID]int64
+	reportedAt    time.Duration
+	verifiedBytes int64 // by all replicas, at the last report
+	credits
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
 }
@@ -131,7 +133,7 @@ func newFacts(r *Replica) facts {
 	n := r.cfg.Replicas
 	return facts{
 		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{},
-		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(),
+		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r),
 	}
 }
 
@@ -145,6 +147,7 @@ func (f *facts) take(from int, s *control.Standing) {
 	f.standings[from] = s
 	f.takeClocks(from, s)
 	f.review()
+	f.adviseOnSpace(from, s)
 	f.audit(from, s)
 }
 

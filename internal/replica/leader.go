@@ -167,7 +167,7 @@ func (l *leader) propose() bool {
 		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
 	l.recordProgress(last, commit)
-	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull() {
+	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull() || l.facts.creditInDoubt {
 		return false
 	}
 	at, due := l.due(now, last)

@@ -93,6 +93,7 @@ type state struct {
 	inquiry    inquiry
 
 	imageRequest uint64 // see control.Standing
+	erased       bool   // it is restoring, but waits for disk space before it fetches anything
 }
 
 // Open starts a replica from whatever its disk holds, which may be nothing. A log that can't be opened is reported
@@ -124,7 +125,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
-		NeedImage: r.needImage, NeedSpace: r.discardDamaged, Failed: r.fail, Event: cfg.Event,
+		NeedImage: r.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
 	}
 	r.verifier = &transfer.Verifier{
 		Store: r.store, Lane: w.NewLane("verify", world.Bulk), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
@@ -301,6 +302,9 @@ func (r *Replica) feed() {
 		r.restore(s.applied+1, "it had missed the copy of a service that has moved in")
 		return
 	}
+	if r.disk.starvedLong && r.spaceAdvice().GetFallBehind() {
+		return
+	}
 	// Nobody waits for a follower to apply, so it gathers entries: waking its lane, with cold caches, costs
 	// more than a small entry does. It takes them when a transcript comes, or at its next tick.
 	hurry := r.leader != nil || !r.known.Known || r.node.Hurried() || !r.node.Trusted()
@@ -334,8 +338,7 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
 	// that is half fetched is worth finishing.
 	fresh := max(atLeast, r.node.Commit())
-	r.space.Hold(r.space.Usage().Low())
-	r.node.Distrust()
+	r.leaveState()
 	r.reopenState("catch-up done", func(done func()) {
 		r.puller.Restore(atLeast, fresh, func() {
 			r.discardDamaged()
@@ -370,7 +373,6 @@ func (r *Replica) onProgress(p progress) {
 		return
 	}
 	if s.restoring {
-		r.space.Hold(false)
 		s.restoring, s.fed, s.since, r.restoredAt = false, p.applied, p.applied, r.world.Elapsed()
 	}
 	term, _ := r.log.Term(p.applied)
@@ -421,6 +423,7 @@ func (r *Replica) noteFitness() {
 		return
 	}
 	r.cfg.Log.Info("caught up", "index", r.state.applied)
+	r.space.Release()
 	r.chore.Do(r.discardDamaged)
 	r.stand()
 	r.publishHealth()
@@ -467,7 +470,7 @@ func (r *Replica) tick() {
 // truncateLog cuts the log behind the checkpoint and the stable index, but keeps what a lagging replica needs, within reason.
 func (r *Replica) truncateLog() {
 	spare := max(r.node.Floor(), r.log.IndexKeeping(r.keptLogBytes())-1)
-	r.log.Truncate(min(r.state.checkpoint, r.node.Commit(), r.node.Stable(), spare))
+	r.log.Truncate(min(r.logCovered(), r.node.Commit(), spare))
 }
 
 // HandOver gives up leadership for a planned stop, and calls done when it has, or has tried long enough.

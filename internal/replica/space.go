@@ -4,22 +4,23 @@ import (
 	"math"
 
 	"meridian/internal/diskspace"
-	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
 
 // What a replica does about its disk's space. Package diskspace has the ranks.
 //
 // Each replica works out a credit: the total of the services' writes at which its disk would be full. The leader
-// logs the credit of a majority, and the state machine holds the services to it. A minority that has less
-// falls behind and waits, without stopping and without holding up its group.
+// logs the credit of a majority (credit.go), and the state machine holds the services to it. A minority that has less
+// falls behind without holding up its group, and then frees its own disk (erase.go).
 
 // diskState belongs to the control lane.
 type diskState struct {
-	measuring bool
-	credit    *control.DiskCredit // nil while there is no state machine
-	reported  *control.DiskCredit // the last that the leader was told
-	starved   bool                // a checkpoint is waiting for space
+	measuring   bool
+	credit      *control.DiskCredit // nil while there is no state machine
+	reported    *control.DiskCredit // the last that the leader was told
+	storedBytes int64               // by the group's services
+	starved     bool                // a checkpoint is waiting for space
+	erasure
 }
 
 // measureDisk renews the credit. It counts the writes first and the space second, so that a checkpoint which
@@ -32,7 +33,10 @@ func (r *Replica) measureDisk() {
 	a := r.applier
 	a.lane.Do(func() {
 		written, unsaved, known := a.countWrites()
-		starved := a.starved
+		starved, stored := a.starved, int64(0)
+		if a.host != nil && a.leader != nil {
+			stored = a.host.StoredBytes()
+		}
 		r.chore.Do(func() {
 			next, borrowed := r.store.CompactionSpace()
 			r.space.ExpectCompaction(next)
@@ -43,7 +47,7 @@ func (r *Replica) measureDisk() {
 				credit = &control.DiskCredit{Limit: written + available, Available: available, Reserve: usage.Reserve, Compaction: usage.Compaction}
 			}
 			r.control.Do(func() {
-				r.disk.measuring, r.disk.credit, r.disk.starved = false, credit, starved
+				r.disk.measuring, r.disk.credit, r.disk.starved, r.disk.storedBytes = false, credit, starved, stored
 				r.onDiskMeasured(usage)
 			})
 		})
@@ -69,8 +73,12 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 }
 
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
+	r.reviewErasure(usage)
 	r.truncateLog()
 	if usage.Low() {
+		r.server.Lane.Do(func() { r.server.UnpinIdle(&r.limits.SpacePatience) })
+	}
+	if usage.Low() || r.state.erased {
 		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
 	} else {
 		r.log.KeepSpareBytes(math.MaxInt64)
@@ -105,65 +113,48 @@ func growthLimit(c *control.DiskCredit) int64 {
 	return c.Limit - c.Available + usageOf(c).Spare(diskspace.Growth)
 }
 
-// logBacklog returns the size of the entries that are committed and in no checkpoint.
+// logCovered returns the index up to which neither this replica nor its group needs the log to rebuild a state.
+func (r *Replica) logCovered() uint64 {
+	if r.state.erased {
+		return r.node.Stable()
+	}
+	return min(r.state.checkpoint, r.node.Stable())
+}
+
+// logBacklog returns the size of the entries that are committed, and that the log must keep for now.
 func (r *Replica) logBacklog() int64 {
-	return r.log.Bytes(r.state.checkpoint) - r.log.Bytes(r.node.Commit())
+	return r.log.Bytes(r.logCovered()) - r.log.Bytes(r.node.Commit())
 }
 
 // logFull reports whether new entries must wait for a checkpoint, which needs the space that they would take.
 // Entries that aren't committed don't count as a backlog: it may take a further entry to commit them. The space that
-// even a checkpoint must leave is for the entries that were already on their way, and for votes.
+// even a checkpoint must leave is for the last entries that were taken, for votes, and for the store's manifest.
 func (r *Replica) logFull() bool {
 	usage := r.space.Usage()
+	usage.Available -= r.log.Bytes(r.log.Flushed())
 	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.logBacklog() > usage.Batch()
 }
 
 // keptLogBytes returns how long the log may be for the sake of replicas that lag.
 func (r *Replica) keptLogBytes() int64 {
+	if r.state.erased {
+		return 0
+	}
 	usage := r.space.Usage()
 	base, _ := r.log.Base()
 	return min(r.cfg.KeepLogBytes, max(r.log.Bytes(base)+usage.Spare(diskspace.KeptLog), usage.Batch()))
 }
 
+// SpaceRemedy is what an operator can do for a replica that waits for disk space.
+const SpaceRemedy = "free or add space on its machine, or replace it"
+
 // diskWait says what an operator should know of this replica's disk, if anything.
 func (r *Replica) diskWait() string {
-	const advice = "free or add space on its machine, or replace it"
 	switch usage := r.space.Usage(); {
-	case r.disk.starved || !usage.Allows(diskspace.Checkpoint) || r.state.restoring && usage.Spare(diskspace.CatchUp) < usage.Batch():
-		return "disk space, without which it can't keep up: " + advice
+	case r.disk.starved || !usage.Allows(diskspace.Checkpoint) || r.state.erased:
+		return "disk space, without which it can't keep up: " + SpaceRemedy
 	case r.disk.credit != nil && !usageOf(r.disk.credit).Allows(diskspace.Growth):
-		return "disk space, of which it has too little for services to grow: " + advice
+		return "disk space, of which it has too little for services to grow: " + SpaceRemedy
 	}
 	return ""
-}
-
-// reviewCredit logs the highest credit that a majority of the replicas give. Only live ones count, since it
-// takes a majority of those to commit.
-func (f *facts) reviewCredit() {
-	const none = math.MinInt64
-	limitOf := func(i int, s *control.Standing) int64 {
-		if s.GetDisk() == nil || !f.r.node.Live(i) {
-			return none
-		}
-		return growthLimit(s.Disk)
-	}
-	limit, ok := ofMajority(f, limitOf)
-	if !ok || limit == none {
-		return
-	}
-	for i, s := range f.standings {
-		if limitOf(i, s) != limit {
-			continue
-		}
-		if f.available = s.Disk.Available; differs(s.Disk, f.credit) && f.r.cfg.Self.Group != grid.Registry {
-			f.credit, f.note().Disk = s.Disk, s.Disk
-		}
-		return
-	}
-}
-
-// short reports whether a replica's disk is so much fuller than a majority's that it will soon fall behind.
-func (f *facts) short(index int) bool {
-	own := f.standings[index].GetDisk()
-	return own != nil && !usageOf(own).Allows(diskspace.LogBacklog) && f.available > 2*max(own.Available, own.Reserve/16)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
@@ -65,6 +66,65 @@ func TestAReplicaWithAFullDiskGivesWayAndCatchesUpLater(t *testing.T) {
 		s.pass(5 * time.Second)
 		stop()
 		s.expect(strings.Contains(full.replica.Health().WaitingFor, "disk space"), "it doesn't say why it waits: %v", full)
+		full.disk.SetFree(simdisk.Capacity)
+	})
+}
+
+// A replica that has restarted is admitted only once a majority of the others hold a new entry.
+func TestAFullMinorityDoesNotKeepARestartedPeerOut(t *testing.T) {
+	story(t, cramped(1, 7), func(s *simulation) {
+		hog := s.deployOn(0)[0]
+		full, healthy := s.groups[0].members[:3], s.groups[0].members[3]
+		for _, m := range full {
+			m.fill(0, 32)
+		}
+		s.hoard(hog, 40)
+		stop := s.keepCalling(hog, 2*time.Millisecond, witness.Task{})
+		s.expectEvent("entries refused for lack of disk space")
+		s.pass(time.Second)
+		stop()
+		healthy.kill()
+		healthy.start()
+		s.awaitReady(healthy)
+		s.hoard(hog, 1)
+		for _, m := range full {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
+
+// The replica has applied every entry, but only in memory, and no call comes that would leave it behind.
+func TestAStarvedReplicaOfAQuietGroupErasesItsState(t *testing.T) {
+	story(t, cramped(1, 3), func(s *simulation) {
+		hog := s.deployOn(0)[0]
+		full := s.groups[0].members[(s.groups[0].leader().id.Index+1)%3]
+		s.hoard(hog, 1)
+		full.fill(0, 3)
+		s.hoard(hog, 1)
+		s.expectEvent("checkpoint waited for disk space")
+		s.expectEvent("state erased for lack of disk space")
+		full.disk.SetFree(simdisk.Capacity)
+	})
+}
+
+func TestAShortSilenceBesideAFullReplicaHasNoCallRejected(t *testing.T) {
+	story(t, cramped(1, 3), func(s *simulation) {
+		hog := s.deployOn(0)[0]
+		leader := s.groups[0].leader().id.Index
+		full, silent := s.groups[0].members[(leader+1)%3], s.groups[0].members[(leader+2)%3]
+		full.fill(0, 32)
+		s.pass(2 * time.Second)
+		mend := s.sever(func(a, b grid.NodeID) bool { return a == silent.id || b == silent.id })
+		s.pass(time.Second)
+		call := s.ask(hog, hoard)
+		s.pass(time.Second)
+		mend()
+		s.expect(!strings.Contains(string(s.outcomeOf(call).body), "disk"), "the call was rejected")
+
+		silent.kill() // after a long silence the full replica is needed, and its credit holds
+		s.pass(10 * time.Second)
+		s.expect(strings.Contains(string(s.outcomeOf(s.ask(hog, hoard)).body), "disk"), "a call has grown a service on a full majority")
+		silent.start()
 		full.disk.SetFree(simdisk.Capacity)
 	})
 }

@@ -139,6 +139,15 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 	return in, nil
 }
 
+// Erase frees the whole store, which is then as it is after the start of a restore that can't be resumed.
+func (s *Store) Erase() error {
+	in, err := s.Restore(ImageID{})
+	if err == nil {
+		in.Close()
+	}
+	return err
+}
+
 // Restoring returns the id of the unfinished restore, if there is one. Any lane may ask.
 func (s *Store) Restoring() (id ImageID, ok bool) {
 	if id := s.restore.Load(); id != nil {

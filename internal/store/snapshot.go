@@ -14,7 +14,7 @@ import (
 // ReadPage returns a space's pairs from a key on, as of the last checkpoint or intake: about
 // maxBytes of them, and at least one.
 func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
-	snapshot, err := s.pin(dataRange(sp, from))
+	snapshot, err := s.pin(dataRange(sp, from), false)
 	if err != nil {
 		return Page{}, err
 	}
@@ -29,16 +29,17 @@ type Snapshot struct {
 	index      uint64
 	stateBytes uint64
 	runs       []run // the tables that iter pins, newest first
+	lasting    bool  // it is for more than one page, so compactions must reckon with it
 
 	mu   sync.Mutex
 	iter *pebble.Iterator // nil once closed
 }
 
 // Pin takes a snapshot. Closing or restoring the store closes it.
-func (s *Store) Pin() (*Snapshot, error) { return s.pin(wholeRange) }
+func (s *Store) Pin() (*Snapshot, error) { return s.pin(wholeRange, true) }
 
 // pin takes a snapshot whose spaces will be read only within a range.
-func (s *Store) pin(keys pebble.KeyRange) (*Snapshot, error) {
+func (s *Store) pin(keys pebble.KeyRange, lasting bool) (*Snapshot, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (s *Store) pin(keys pebble.KeyRange) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Snapshot{store: s, iter: it, runs: runs}
+	p := &Snapshot{store: s, iter: it, runs: runs, lasting: lasting}
 	if it.SeekPrefixGE(savedKey) {
 		p.index, p.stateBytes, err = decodeSaved(it.Value())
 	} else {
@@ -62,7 +63,9 @@ func (s *Store) pin(keys pebble.KeyRange) (*Snapshot, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.snapshots[p] = struct{}{}
+	if s.snapshots[p] = struct{}{}; lasting {
+		s.compactions.images.Add(1)
+	}
 	return p, nil
 }
 
@@ -252,7 +255,9 @@ func (p *Snapshot) Close() {
 	p.iter = nil
 	p.store.mu.Lock()
 	defer p.store.mu.Unlock()
-	delete(p.store.snapshots, p)
+	if delete(p.store.snapshots, p); p.lasting {
+		p.store.compactions.images.Add(-1)
+	}
 }
 
 func contains(r pebble.KeyRange, key []byte) bool {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +33,7 @@ func (s *Store) rankOf(category vfs.DiskWriteCategory) diskspace.Rank {
 	case category == CategoryCheckpoint:
 		return diskspace.Checkpoint
 	case category == categoryCompaction:
-		return diskspace.Compaction
+		return s.compactions.rank()
 	case category == CategoryIntake && restoring:
 		return diskspace.CatchUp
 	case category == CategoryIntake:
@@ -118,13 +119,21 @@ func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
 // slot, until there is clearly more space than was too little, or until some of the store has been dropped.
 // It also keeps the slot while compactions are postponed.
 type compactionGate struct {
-	space *diskspace.Space // nil if compactions have no rank
+	space  *diskspace.Space // nil if compactions have no rank
+	images atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
 
 	mu        sync.Mutex
 	borrowed  int64  // written by the running compaction
 	needed    int64  // spare space that the next one waits for, or 0
 	postponed bool   // see Store.mayPostponeCompactions
 	release   func() // gives up the slot, while the gate keeps it
+}
+
+func (g *compactionGate) rank() diskspace.Rank {
+	if g.images.Load() > 0 {
+		return diskspace.PinnedCompaction
+	}
+	return diskspace.Compaction
 }
 
 // keep reports whether the next compaction must wait. If so, release is called when it no longer must.
@@ -150,7 +159,7 @@ func (g *compactionGate) retry(anew bool) {
 	g.mu.Lock()
 	release := g.release
 	g.postponed = g.postponed && (g.space == nil || !g.space.Usage().Low())
-	if release == nil || g.postponed || !anew && g.needed > 0 && g.space.Usage().Spare(diskspace.Compaction) < g.needed {
+	if release == nil || g.postponed || !anew && g.needed > 0 && g.space.Usage().Spare(g.rank()) < g.needed {
 		g.mu.Unlock()
 		return
 	}

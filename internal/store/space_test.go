@@ -82,6 +82,19 @@ func image(t *testing.T, s *Store) pageSource {
 func TestACompactionWaitsForSpace(t *testing.T) {
 	s, allow := openRanked(t)
 	allow(diskspace.Checkpoint)
+	expectCompactionWaits(t, s, func() { allow(diskspace.Growth) })
+}
+
+func TestACompactionLeavesTheReserveAloneWhileAnImageIsPinned(t *testing.T) {
+	s, allow := openRanked(t)
+	allow(diskspace.Write)
+	snapshot, err := s.Pin()
+	must(t, err)
+	expectCompactionWaits(t, s, snapshot.Close)
+}
+
+// expectCompactionWaits writes until a compaction is refused, and holds that it runs after relieve has been called.
+func expectCompactionWaits(t *testing.T, s *Store, relieve func()) {
 	refused := func() bool {
 		s.compactions.mu.Lock()
 		defer s.compactions.mu.Unlock()
@@ -92,7 +105,7 @@ func TestACompactionWaitsForSpace(t *testing.T) {
 		checkpoint(t, s, index)
 	}
 	waiting := s.db.Metrics().Levels[0].Sublevels
-	allow(diskspace.Growth)
+	relieve()
 	for s.db.Metrics().Levels[0].Sublevels >= waiting {
 		s.RetryCompactions()
 		must(t, s.Err())

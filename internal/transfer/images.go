@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/limits"
 	"meridian/internal/store"
 )
 
@@ -20,6 +21,7 @@ type image struct {
 	id        store.ImageID
 	identical []store.SpaceID // in order
 	used      bool            // someone has read it or renewed its lease
+	exported  bool            // its reader is an operator's export, which may be slow
 	renewedAt time.Duration
 }
 
@@ -91,6 +93,7 @@ func (s *Server) pinConfirmed(atLeast uint64) (m *image, v verdict) {
 			return nil, v
 		}
 	}
+	s.renew(m)
 	if s.waiting = m.id.Pin; m.id.Index > s.confirmed.Load() {
 		return nil, soon
 	}
@@ -188,6 +191,7 @@ func (s *Server) Image(pin uint64) *store.Snapshot {
 		return nil
 	}
 	s.renew(m)
+	m.exported = true
 	return m.Snapshot
 }
 
@@ -208,6 +212,16 @@ func (s *Server) expireLater(m *image) {
 			s.expireLater(m)
 		}
 	})
+}
+
+// UnpinIdle ends the leases of the catch-ups' images that nobody has asked for lately, on Lane. It is for a disk
+// that is low on space, where an image keeps what has been deleted since.
+func (s *Server) UnpinIdle(idle *limits.Duration) {
+	for _, m := range slices.Clone(s.images) {
+		if !m.exported && idle.Reached(s.World.Elapsed()-m.renewedAt) {
+			s.unpin(m)
+		}
+	}
 }
 
 func (s *Server) unpin(m *image) {

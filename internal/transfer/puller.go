@@ -42,7 +42,7 @@ type Puller struct {
 	NeedImage func(needed bool)
 	// Cached says that a page may have been added to a cache.
 	Cached func()
-	// NeedSpace says that a peer is serving its store and the disk is too full for it, so whatever is left of ours must go.
+	// NeedSpace says that a catch-up has ended unfinished: a peer is serving its store, but the disk is too full for it.
 	NeedSpace func()
 	Failed    func(error)
 	Event     func(name string)
@@ -352,17 +352,13 @@ func (p *Puller) abandon(l *pull, err error) {
 	}
 }
 
-// awaitSpace takes up a copy later that the disk had no space for. If a majority lacks the space for a move, the
-// state machine has it aborted meanwhile.
+// awaitSpace takes up a move's copy later that the disk had no space for. If a majority lacks the space, the state
+// machine has the move aborted meanwhile. A catch-up ends instead.
 func (p *Puller) awaitSpace(l *pull) {
 	p.Event("copy waited for disk space")
-	now := p.World.Elapsed()
-	l.abandoned, l.Unavailable, l.dueAt = false, l.needed, now+p.Limits.SpaceInterval.Use()
+	l.abandoned, l.Unavailable, l.dueAt = false, l.needed, p.World.Elapsed()+p.Limits.SpaceInterval.Use()
 	if l.Copy.Move == 0 {
-		// The peer must not keep its image for us. Each try copies all that fits, so a long one means a long pause.
-		l.dueAt += min(4*(now-l.turnedAt), p.Limits.ImageLease.Get())
-		l.turnedAt = l.dueAt
-		l.dropImage()
+		p.pulls = nil
 		p.NeedSpace()
 	} else if progress, err := p.Store.Arrived(l.Space); err != nil {
 		p.Failed(err)

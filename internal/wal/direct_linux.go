@@ -32,6 +32,13 @@ func openDirect(path string) (file, error) {
 	return directFile{f, info.Size()}, nil
 }
 
+func (f directFile) Preallocate(offset, bytes int64) error {
+	if offset+bytes <= f.size {
+		return nil
+	}
+	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, bytes)
+}
+
 func (f directFile) writeDurably(p []byte, offset int64) error {
 	// A write that lengthens the file is never asynchronous.
 	if q := theQueue(); q != nil && offset+int64(len(p)) <= f.size && q.mu.TryLock() {

@@ -112,6 +112,9 @@ func (d *disk) writeDurably(f file, p []byte, offset int64) error {
 	if d.space == nil {
 		return f.writeDurably(p, offset)
 	}
+	if err := d.space.Allocate(f, offset, int64(len(p))); err != nil {
+		return err
+	}
 	return d.space.Write(int64(len(p)), func() error { return f.writeDurably(p, offset) })
 }
 
@@ -194,6 +197,9 @@ func (d *disk) prepare() error {
 	d.mu.Unlock()
 	if ready {
 		return nil
+	}
+	if d.space != nil && d.space.Usage().Spare(diskspace.LogBacklog) < d.segmentBytes {
+		return diskspace.ErrNoSpace // a spare only saves time, so it must not take what a checkpoint may need
 	}
 	name, err := d.create(d.segmentBytes)
 	if err != nil {

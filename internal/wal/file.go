@@ -14,6 +14,7 @@ import (
 type file interface {
 	io.ReaderAt
 	io.Closer
+	Preallocate(offset, bytes int64) error
 	writeDurably(p []byte, offset int64) error
 }
 

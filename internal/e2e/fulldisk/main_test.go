@@ -30,7 +30,11 @@ var (
 	replicas = flag.Int("replicas", 3, "in each group")
 )
 
-const callers = 8
+const (
+	callers = 8
+	// healTime is how long a group may take to heal by itself, once it has the space to.
+	healTime = 30 * time.Second
+)
 
 // patience only keeps a broken test from hanging.
 func patience() time.Duration { return 2*time.Minute + time.Duration(*diskMiB)*time.Second/32 }
@@ -250,6 +254,32 @@ func (f fixture) awaitFree(group grid.GroupID, mib int64) {
 		}
 		return true
 	})
+}
+
+// awaitHealed waits until every replica is ready and none waits for anything, which must take at most healTime.
+func (f fixture) awaitHealed() {
+	f.Helper()
+	began := time.Now()
+	f.await("the grid had healed", func() bool { return f.waiting() == "" })
+	if took := time.Since(began); took > healTime {
+		f.Errorf("healing took %v", took)
+	}
+}
+
+// awaitReady waits until replicas have caught up, which must take at most healTime.
+func (f fixture) awaitReady(replicas ...*localgrid.Node) {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), healTime)
+	defer cancel()
+	for _, n := range replicas {
+		f.must(n.WaitReady(ctx))
+	}
+}
+
+func (f fixture) restart(n *localgrid.Node) {
+	f.Helper()
+	f.must(n.Kill(), n.Restart())
+	f.awaitReady(n)
 }
 
 func (f fixture) delete(address string) {

@@ -174,7 +174,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -2061,7 +2061,11 @@ type Standing struct {
 	Reach    *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
 	Answered bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"` // and that was an answer, so the link works both ways
 	// While it waits for a peer's image: a random number, which is new each time that its catch-up begins.
-	ImageRequest  uint64 `protobuf:"fixed64,60,opt,name=image_request,json=imageRequest,proto3" json:"image_request,omitempty"`
+	ImageRequest uint64 `protobuf:"fixed64,60,opt,name=image_request,json=imageRequest,proto3" json:"image_request,omitempty"`
+	// It has been unable to write for some time, for lack of disk space.
+	Starved bool `protobuf:"varint,36,opt,name=starved,proto3" json:"starved,omitempty"`
+	// From the leader instead, to a replica that is starved or has no state.
+	SpaceAdvice   *SpaceAdvice `protobuf:"bytes,37,opt,name=space_advice,json=spaceAdvice,proto3" json:"space_advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2250,6 +2254,75 @@ func (x *Standing) GetImageRequest() uint64 {
 	return 0
 }
 
+func (x *Standing) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
+func (x *Standing) GetSpaceAdvice() *SpaceAdvice {
+	if x != nil {
+		return x.SpaceAdvice
+	}
+	return nil
+}
+
+// A SpaceAdvice is what a replica with a full disk needs to know of its group.
+type SpaceAdvice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the group's services, which is the least that a peer's state takes on a disk.
+	StateBytes int64 `protobuf:"varint,1,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// A majority has space, so the receiver should apply no more entries, and give up its state when it may.
+	FallBehind    bool `protobuf:"varint,2,opt,name=fall_behind,json=fallBehind,proto3" json:"fall_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpaceAdvice) Reset() {
+	*x = SpaceAdvice{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpaceAdvice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpaceAdvice) ProtoMessage() {}
+
+func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
+func (*SpaceAdvice) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SpaceAdvice) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *SpaceAdvice) GetFallBehind() bool {
+	if x != nil {
+		return x.FallBehind
+	}
+	return false
+}
+
 // A Question is answered by one replica from what it has, outside the log.
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2271,7 +2344,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2356,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2369,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2438,7 +2511,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2523,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2536,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2504,7 +2577,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2589,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2602,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2556,7 +2629,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2641,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2654,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2609,7 +2682,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2694,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2707,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2670,7 +2743,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2755,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2768,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2735,7 +2808,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2820,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2833,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetError() string {
@@ -2837,7 +2910,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2922,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2935,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Health) GetRole() string {
@@ -2995,7 +3068,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3080,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3093,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3047,7 +3120,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3132,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3145,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3101,7 +3174,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3186,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3199,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3182,7 +3255,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3267,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3280,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3329,7 +3402,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3414,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3427,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3406,7 +3479,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3491,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3504,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3489,7 +3562,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3574,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3587,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -3701,7 +3774,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xb1\x05\n" +
+	"compaction\"\x8d\x06\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -3729,8 +3802,15 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"flushNanos\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
 	"\banswered\x18\r \x01(\bR\banswered\x12#\n" +
-	"\rimage_request\x18< \x01(\x06R\fimageRequestB\b\n" +
-	"\x06_reachJ\x04\b\a\x10\b\"\x89\x03\n" +
+	"\rimage_request\x18< \x01(\x06R\fimageRequest\x12\x18\n" +
+	"\astarved\x18$ \x01(\bR\astarved\x12@\n" +
+	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdviceB\b\n" +
+	"\x06_reachJ\x04\b\a\x10\b\"O\n" +
+	"\vSpaceAdvice\x12\x1f\n" +
+	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
+	"stateBytes\x12\x1f\n" +
+	"\vfall_behind\x18\x02 \x01(\bR\n" +
+	"fallBehind\"\x89\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -3864,7 +3944,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -3893,21 +3973,22 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Facts)(nil),             // 24: meridian.control.Facts
 	(*DiskCredit)(nil),        // 25: meridian.control.DiskCredit
 	(*Standing)(nil),          // 26: meridian.control.Standing
-	(*Question)(nil),          // 27: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 28: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 29: meridian.control.Timeline
-	(*Addresses)(nil),         // 30: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 31: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 32: meridian.control.ExportQuestion
-	(*Report)(nil),            // 33: meridian.control.Report
-	(*Health)(nil),            // 34: meridian.control.Health
-	(*Clock)(nil),             // 35: meridian.control.Clock
-	(*GatewayClock)(nil),      // 36: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 37: meridian.control.Backlog
-	(*Load)(nil),              // 38: meridian.control.Load
-	(*BlockedService)(nil),    // 39: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 40: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 41: meridian.control.ExportPage
+	(*SpaceAdvice)(nil),       // 27: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 28: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 29: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 30: meridian.control.Timeline
+	(*Addresses)(nil),         // 31: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 32: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 33: meridian.control.ExportQuestion
+	(*Report)(nil),            // 34: meridian.control.Report
+	(*Health)(nil),            // 35: meridian.control.Health
+	(*Clock)(nil),             // 36: meridian.control.Clock
+	(*GatewayClock)(nil),      // 37: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 38: meridian.control.Backlog
+	(*Load)(nil),              // 39: meridian.control.Load
+	(*BlockedService)(nil),    // 40: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 41: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 42: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -3938,28 +4019,29 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	25, // 25: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
 	23, // 26: meridian.control.Standing.copying:type_name -> meridian.control.Progress
 	25, // 27: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	30, // 28: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	31, // 29: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	32, // 30: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	28, // 31: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	35, // 32: meridian.control.Question.clock:type_name -> meridian.control.Clock
-	4,  // 33: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	34, // 34: meridian.control.Report.health:type_name -> meridian.control.Health
-	38, // 35: meridian.control.Report.load:type_name -> meridian.control.Load
-	41, // 36: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	29, // 37: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	37, // 38: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	35, // 39: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	36, // 40: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	35, // 41: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	40, // 42: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	39, // 43: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	2,  // 44: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	27, // 28: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	31, // 29: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	32, // 30: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	33, // 31: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	29, // 32: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	36, // 33: meridian.control.Question.clock:type_name -> meridian.control.Clock
+	4,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	35, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
+	39, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
+	42, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	30, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	38, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	36, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	37, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	36, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	41, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	40, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	2,  // 45: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -3989,7 +4071,7 @@ func file_internal_grid_control_control_proto_init() {
 	}
 	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{}
 	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4004,7 +4086,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,9 +88,9 @@ var mutants = []mutant{
 		"r.size != 0 {",
 	}}},
 	{"cut-the-log-ahead-of-the-checkpoint", []edit{{
-		"internal/replica/replica.go",
-		"min(r.state.checkpoint, r.node.Commit(), r.node.Stable(), spare)",
-		"min(r.state.applied, r.node.Commit(), r.node.Stable(), spare)",
+		"internal/replica/space.go",
+		"min(r.state.checkpoint, r.node.Stable())",
+		"min(r.state.applied, r.node.Stable())",
 	}}},
 	{"scribe-speaks-alone", []edit{{
 		"internal/replica/scribe.go",

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// credits is what a leader knows of its replicas' disks.
+type credits struct {
+	credit    *control.DiskCredit // the last that was logged
+	available int64               // on a majority's disks
+	// creditInDoubt holds all entries back. The live replicas are too full for services to grow, but a majority
+	// would not be with one that was live a moment ago, or that a new leader has yet to hear from.
+	creditInDoubt bool
+
+	lastLive []liveCredit // by replica
+}
+
+// A liveCredit is the last credit that a replica gave while it was live.
+type liveCredit struct {
+	credit *control.DiskCredit
+	at     time.Duration
+}
+
+func newCredits(r *Replica) credits {
+	unknown := &control.DiskCredit{Limit: math.MaxInt64 / 2, Available: math.MaxInt64 / 2}
+	return credits{lastLive: slices.Repeat([]liveCredit{{unknown, r.world.Elapsed()}}, r.cfg.Replicas)}
+}
+
+// reviewCredit logs the highest credit that a majority of the replicas give. Only live ones count, since it
+// takes a majority of those to commit. But a short silence should delay calls, and not have them rejected.
+func (f *facts) reviewCredit() {
+	var live, lately []*control.DiskCredit
+	now := f.r.world.Elapsed()
+	for i, s := range f.standings {
+		if s.GetDisk() != nil && f.r.node.Live(i) {
+			live, f.lastLive[i] = append(live, s.Disk), liveCredit{s.Disk, now}
+		}
+		if !f.r.limits.SpacePatience.Reached(now - f.lastLive[i].at) {
+			lately = append(lately, f.lastLive[i].credit)
+		}
+	}
+	credit, hoped := f.majorityCredit(live), f.majorityCredit(lately)
+	binds := f.r.cfg.Self.Group != grid.Registry
+	f.creditInDoubt = binds && credit != nil && !usageOf(credit).Allows(diskspace.Growth) && usageOf(hoped).Allows(diskspace.Growth)
+	if credit == nil || f.creditInDoubt {
+		return
+	}
+	if f.available = credit.Available; binds && differs(credit, f.credit) {
+		f.credit, f.note().Disk = credit, credit
+	}
+}
+
+// majorityCredit returns the highest credit that a majority of the replicas reach, or nil if too few have given one.
+// The majority that has space to grow need not be the one that has space to answer reads, since only growth and
+// other writes must leave room for a replica's next compaction.
+func (f *facts) majorityCredit(given []*control.DiskCredit) *control.DiskCredit {
+	majority := grid.Majority(len(f.standings))
+	if len(given) < majority {
+		return nil
+	}
+	by := func(limit func(*control.DiskCredit) int64) *control.DiskCredit {
+		slices.SortStableFunc(given, func(a, b *control.DiskCredit) int { return cmp.Compare(limit(b), limit(a)) })
+		return given[majority-1]
+	}
+	full, grown := by((*control.DiskCredit).GetLimit), by(growthLimit)
+	credit := &control.DiskCredit{Limit: full.Limit, Available: full.Available, Reserve: full.Reserve}
+	if less := growthLimit(credit) - growthLimit(grown); less > 0 {
+		credit.Compaction = usageOf(credit).CompactionShare() + less
+	}
+	return credit
+}
+
+// short reports whether a replica's disk is so much fuller than a majority's that it will soon fall behind.
+func (f *facts) short(index int) bool {
+	own := f.standings[index].GetDisk()
+	return own != nil && !usageOf(own).Allows(diskspace.LogBacklog) && f.available > 2*max(own.Available, own.Reserve/16)
+}
