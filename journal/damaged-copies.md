@@ -35,14 +35,15 @@ Damage that is found after the takeover costs the state, and the first version l
 - **Verification read only pairs.** Filters, and records that newer ones had replaced, were first read by a call or a compaction. It now checks every block.
   For 560 MB in the page cache that took 0.25 to 0.28 s, and the whole verification 0.68 to 0.81 s (four runs, on a busy machine). That is half as
   much again as before, and 4% of the time that the copy takes at 80 MB/s.
-- **A verified copy can wait for days,** if its move is paused. It is now read again for as long as it waits, using at most a fifth of one lane's time.
+- **A verified copy can wait for days,** if its move is paused. It is now read again for as long as it waits, using at most a fifth of one lane's time. At first that reading
+  was a whole verification, in its many small steps. A story then had two replicas miss damage that was a second old, so now it only checks the blocks, in one step.
 - **A restart trusted the record that says "verified".** It still does, and starts a reading at once.
 
-Reading the copy once more at the takeover would leave a smaller gap, but would stop the whole group for 1.3 s a gigabyte. And a bit that flips just after that reading
+Reading the copy once more at the takeover would leave a smaller gap, but would stop the whole group for 0.5 s a gigabyte. And a bit that flips just after that reading
 is no different from one that flips just before it. So the gap stays, and [the guarantees](../docs/guarantees.md) name it.
 
-A service of 48 KiB or less arrives through the log, is usually in no checkpoint before its takeover, and can't be fetched. It is left in the shared tables.
-Tables of its own would cost each checkpoint two more files and three more flushes for each such move under way.
+A service of 48 KiB or less arrives through the log, and is usually taken over before a checkpoint comes, which costs nothing here. A checkpoint that does
+come gives it a record and a table of its own, at up to three more flushes for each such move. Its source offers it like any other, in case it is damaged.
 
 A copy whose move is aborted is now cut out at once, whatever its size. Left for a compaction, its damage would have been found when it was no longer a copy.
 
@@ -58,6 +59,6 @@ or when a peer is serving one that doesn't fit on the disk beside it.
   148 change nothing that Pebble reads; those that were looked at are in the padding of a footer.
 - On real processes, with 61 MiB and a bit flipped on all seven replicas two thirds of the way through the copy: all seven erased it, none took a peer's state,
   and the move was done 11 s after it was resumed, at 8 MiB/s. The longest call to a neighbour took 0.41 s, with the command's own start. That is one run.
-- In the simulation, 16 stories damage all seven copies, in four phases. Without the repeated reading 5 of them fail, and without a checkpoint's separate tables 8.
+- In the simulation, 20 stories damage all seven copies, in four phases. Of the first 16, 5 failed without the repeated reading, and 8 without a checkpoint's separate tables.
 - 2,000 seeds from 9,200,000 passed. They damaged copies 200 times, 60 of them on all replicas of the destination. The random fault flips a bit in each table's
   footer, which is found when the store opens. When other damage is found depends on Pebble's goroutines, and a seed would not replay.

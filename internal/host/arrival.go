@@ -148,6 +148,7 @@ func (h *Host) onMirror(from grid.GroupID, m *control.Mirror) {
 	a.service.sum, a.inLog, h.choresChanged = sumOf(m.Start), m.NoCopy, true
 	if start := m.Start.GetSourceIndex(); a.inLog {
 		a.stage, a.copy = verifying, localCopy{state: copyUnverified, newest: start}
+		h.env.Store.StartCopy(a.service.space, start)
 	} else {
 		a.stage, a.through, a.copy.until = finishingCopy, start, start
 	}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"crypto/sha256"
-	"maps"
 	"slices"
 
 	"meridian/internal/grid"
@@ -40,10 +39,10 @@ type Copy struct {
 // An Offer is a space that a destination may read, as it is at index Since or any later one.
 type Offer struct {
 	Space    store.SpaceID
-	Since    uint64 // 0 if there is nothing to read
+	Since    uint64
 	Bytes    int64  // about
 	InRounds bool   // its changes are kept too
-	Mirrored uint64 // the index at which its mirror started, or 0
+	Mirrored uint64 // the index at which its mirror started; 0 before that, and if the whole service goes as Changes
 }
 
 // A Check says what this replica has of a move's copy.
@@ -64,7 +63,6 @@ func (h *Host) offers() map[grid.MoveID]Offer {
 	for move, old := range h.oldCopies {
 		offers[move] = old.offer
 	}
-	maps.DeleteFunc(offers, func(_ grid.MoveID, o Offer) bool { return o.Since == 0 })
 	return offers
 }
 

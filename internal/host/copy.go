@@ -214,12 +214,7 @@ func (h *Host) loadCopy(a *arrival, r *wire.Reader) {
 	for _, pairs := range a.copy.batches {
 		a.copy.heldBytes += int64(len(pairs))
 	}
-	switch {
-	case !a.following():
-	case a.inLog:
-		a.copy.state = copyUnverified
-		a.service.loadRecords()
-	case !h.openCopy(a) && !fetching:
+	if a.following() && !h.openCopy(a) && !fetching {
 		h.env.Note("copy lost")
 		h.fetchAnew(a)
 	}

@@ -139,7 +139,8 @@ func (h *Host) startMirror(d *departure) (records int) {
 			return true
 		})
 		d.commit(0, s.sum)
-		message.Start, message.NoCopy, d.offer = h.describe(store.Sum{}), true, Offer{}
+		message.Start, message.NoCopy = h.describe(store.Sum{}), true
+		d.offer.Since, d.offer.Mirrored = h.env.Index, 0 // only a replica whose copy is damaged will ask for it
 		records += int(s.sum.Keys)
 		h.follow(d)
 	}
@@ -365,7 +366,7 @@ func (h *Host) depart(s *service) {
 func (h *Host) onRelease(m *control.Release) {
 	if old := h.oldCopies[grid.MoveID(m.Move)]; old != nil {
 		old.freeAt = h.env.Now
-		if !m.AtOnce && old.offer.Since != 0 {
+		if !m.AtOnce && old.offer.Mirrored != 0 {
 			old.freeAt = h.env.Now.Add(h.moves.LingerTime.Use())
 		}
 	}

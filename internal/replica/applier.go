@@ -22,6 +22,7 @@ type applier struct {
 	lane       world.Lane
 	compiler   world.Lane
 	loaders    []world.Lane // made when they are first needed
+	rereader   world.Lane   // likewise
 	prefetcher prefetcher
 
 	generation int

@@ -8,6 +8,7 @@ import (
 	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/transfer"
+	"meridian/internal/world"
 )
 
 // This file joins the copies of arriving services (host/copy.go) to the lanes that fetch and verify them.
@@ -84,12 +85,19 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 		if a.host != h || !h.HoldsVerified(claim.Move) {
 			return
 		}
-		began := r.world.Elapsed()
-		a.pin(func(snapshot *store.Snapshot) {
-			r.verifier.Reread(snapshot, claim, func() {
-				l, took := &r.cfg.Limits.Transfer, r.world.Elapsed()-began
-				a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*took))
-			})
+		if a.rereader == nil {
+			a.rereader = r.world.NewLane("reread", world.Bulk)
+		}
+		a.rereader.Do(func() {
+			began := r.world.Elapsed()
+			snapshot, err := r.store.Pin()
+			if err != nil { // the store has failed, or is being replaced
+				return
+			}
+			defer snapshot.Close()
+			if l := &r.cfg.Limits.Transfer; snapshot.Check(claim.Space) == nil {
+				a.reread(h, claim, max(l.RereadInterval.Use(), time.Duration(l.RereadPause.Use())*(r.world.Elapsed()-began)))
+			}
 		})
 	})
 }

@@ -68,10 +68,13 @@ var harms = map[string]func(m *member, id uint64){
 func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
 	for phase, hold := range holds {
 		for when, harm := range harms {
-			for how, roundsAbove := range map[string]int64{"in one round": 32 << 20, "in rounds": 256 << 10} {
+			for how, bytes := range map[string]int{"through the log": 30 << 10, "in one round": 300 << 10, "in rounds": 600 << 10} {
+				if how == "through the log" && (phase == "copying" || phase == "following") {
+					continue // its copy arrives with the first of the source's writes
+				}
 				shape := calm(2, 7)
 				shape.limits = func(l *limits.Set) {
-					l.Move.RoundsAboveBytes.Set(roundsAbove)
+					l.Move.RoundsAboveBytes.Set(400 << 10)
 					l.Transfer.RememberVerifiedBytes.Set(1)
 				}
 				shape.tuning = func() replica.Tuning {
@@ -80,17 +83,17 @@ func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
 					return t
 				}
 				t.Run(phase+", "+when+", "+how, func(t *testing.T) {
-					story(t, shape, func(s *simulation) { s.outliveDamagedCopies(hold, harm, phase != "checked and paused") })
+					story(t, shape, func(s *simulation) { s.outliveDamagedCopies(bytes, hold, harm, phase == "checked and paused") })
 				})
 			}
 		}
 	}
 }
 
-func (s *simulation) outliveDamagedCopies(hold func(*simulation, *service) (uint64, func()), harm func(*member, uint64), done bool) {
+func (s *simulation) outliveDamagedCopies(bytes int, hold func(*simulation, *service) (uint64, func()), harm func(*member, uint64), mayAbort bool) {
 	services := s.deployOn(0, 1, 1)
 	mover, g := services[0], s.groups[1]
-	s.fill(mover, 600<<10)
+	s.fill(mover, bytes)
 	s.fill(services[1], 100<<10)
 	s.awaitCalls()
 	for _, c := range services {
@@ -107,12 +110,10 @@ func (s *simulation) outliveDamagedCopies(hold func(*simulation, *service) (uint
 	release()
 
 	owner, erasures := grid.GroupID(1), len(g.members)
-	if done {
-		s.expectDone(id)
-	} else {
-		// Once the source may freeze, the move is aborted as soon as a majority has found the damage.
+	if m := s.endOf(id); m.Phase == apiv1.Phase_PHASE_ABORTED {
+		// Once the source may freeze, the move is aborted if a majority is seen to lack the copy at one time.
+		s.expect(mayAbort, "the move was aborted: %s", m.AbortReason)
 		owner, erasures = 0, grid.Majority(len(g.members))
-		s.expectAborted(id)
 	}
 	s.await(patience, s.unreadyReplicas)
 	s.expect(s.outcomeOf(s.ask(mover, witness.Task{})).route.Owner == owner, "the service isn't on group %v", owner)

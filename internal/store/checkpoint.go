@@ -26,6 +26,7 @@ type Checkpoint struct {
 	state   [][]byte
 	drops   []SpaceID
 	owns    []SpaceID
+	started map[SpaceID]uint64
 	tracked []Tracked
 	parts   []frozenPart
 	written bool
@@ -46,12 +47,12 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	if s.running != nil {
 		panic("store: a checkpoint is already running")
 	}
-	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, tracked: s.tracked}
+	s.running = &Checkpoint{store: s, era: s.era, index: index, state: state, drops: s.drops, owns: s.owns, started: s.started, tracked: s.tracked}
 	for _, in := range s.parts {
 		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
 		clear(in.misses)
 	}
-	s.drops, s.owns = nil, nil
+	s.drops, s.owns, s.started = nil, nil, nil
 	return s.running
 }
 
@@ -109,6 +110,11 @@ func (c *Checkpoint) write() error {
 	if err != nil {
 		return err
 	}
+	for _, sp := range slices.Sorted(maps.Keys(c.started)) {
+		if err := s.listCopy(sp, CategoryCheckpoint); err != nil {
+			return err
+		}
+	}
 	own := map[SpaceID]*table{}
 	for _, sp := range c.spaces(dropped) {
 		shared := tables[len(tables)-1]
@@ -141,9 +147,9 @@ func (c *Checkpoint) write() error {
 	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped))
 }
 
-// spaces returns, in order, the dropped spaces that are given and the others that have changed or become owned.
+// spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.
 func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
-	spaces := slices.Clone(c.owns)
+	spaces := slices.AppendSeq(slices.Clone(c.owns), maps.Keys(c.started))
 	for _, in := range c.parts {
 		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
 	}
@@ -222,6 +228,8 @@ type sortItem struct {
 func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
 	if _, owned := slices.BinarySearch(c.owns, sp); owned {
 		t.delete(arrivalKey(sp))
+	} else if index, started := c.started[sp]; started {
+		t.set(arrivalKey(sp), encodeProgress(ImageID{}, Progress{Since: index, Newest: index, Done: true}))
 	}
 	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp] != 0 })
 	if i < 0 {

@@ -136,11 +136,21 @@ func (s *Store) eraseLeftoverCopies() error {
 	return nil
 }
 
+// StartCopy says, on the machine lane, that an empty space is a copy which the machine will fill by itself, with the
+// source's writes from an index on. If it is still a copy at the next checkpoint, that gives it the record of an intake.
+func (s *Store) StartCopy(sp SpaceID, index uint64) {
+	if s.started == nil {
+		s.started = map[SpaceID]uint64{}
+	}
+	s.started[sp] = index
+}
+
 // Own says, on the machine lane, that a space is no longer a copy that can be fetched again. It takes no more
 // pages, and the next checkpoint deletes the record of its intake.
 func (s *Store) Own(sp SpaceID) {
 	s.owns = append(s.owns, sp)
 	s.owned.add(sp)
+	delete(s.started, sp)
 }
 
 // Discard erases a copy, its pairs and its record in one durable step, so that a new [Intake] can fill the space.

@@ -21,9 +21,10 @@ type machine struct {
 	room         *room
 	parts        []*part // the common ones, and then the adopted ones: see warm.go
 	adopted      map[SpaceID]*part
-	sparedBefore int64     // by parts that have been released
-	drops        []SpaceID // since the last cut
-	owns         []SpaceID // since the last cut
+	sparedBefore int64              // by parts that have been released
+	drops        []SpaceID          // since the last cut
+	owns         []SpaceID          // since the last cut
+	started      map[SpaceID]uint64 // since the last cut: see StartCopy
 	tracked      []Tracked
 	running      *Checkpoint
 }
@@ -135,6 +136,7 @@ func (s *Store) Warm(sp SpaceID, page []byte) {
 func (s *Store) Drop(sp SpaceID) {
 	s.drops = append(s.drops, sp)
 	s.dropped.add(sp)
+	delete(s.started, sp)
 	s.warm.drop(sp)
 }
 

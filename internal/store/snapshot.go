@@ -209,14 +209,22 @@ func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]
 	if err != nil {
 		return sum, next, err
 	}
-	s, starts := p.store, spaceRange(sp)
+	starts := spaceRange(sp)
 	if from != nil {
 		starts.Start = appendDataKey(nil, sp, from)
 	}
 	if next != nil {
 		starts.End = appendDataKey(nil, sp, next)
 	}
-	return sum, next, p.read(func(*pebble.Iterator) {
+	return sum, next, p.check(sp, starts)
+}
+
+// Check reads every block of a copy's tables, so that the store fails if one is damaged.
+func (p *Snapshot) Check(sp SpaceID) error { return p.check(sp, spaceRange(sp)) }
+
+func (p *Snapshot) check(sp SpaceID, starts pebble.KeyRange) error {
+	s := p.store
+	return p.read(func(*pebble.Iterator) {
 		if err := s.checkTables(fuse{s.pebbleFS, s}, p.runs, spaceRange(sp), starts); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrDamaged, err))
 		}

@@ -57,23 +57,6 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 	v.Lane.Do(step)
 }
 
-// Reread reads a verified copy again, so that the store fails if it has been damaged since, and then closes the snapshot.
-// Like Verify, it calls done only if the store is unharmed.
-func (v *Verifier) Reread(snapshot *store.Snapshot, claim host.Claim, done func()) {
-	var step func(from []byte)
-	step = func(from []byte) {
-		v.Lane.Do(func() {
-			_, next, err := snapshot.Sum(claim.Space, from, v.stepBytes(claim), nil)
-			if err == nil && next != nil {
-				step(next)
-			} else if snapshot.Close(); err == nil {
-				done()
-			}
-		})
-	}
-	step(nil)
-}
-
 // stepBytes lengthens the steps if they would be too many, since each waits for its turn on the lane.
 func (v *Verifier) stepBytes(claim host.Claim) int {
 	steps := v.Limits.VerifySteps.Clamp(int(claim.Sum.Bytes)/v.StepBytes + 1)
