@@ -56,6 +56,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.
 - [wrong-clocks](wrong-clocks.md): two times for each group, and running no call twice whatever they show.
+- [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
 - [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
 

@@ -187,6 +187,9 @@ func (m *Machine) Index() uint64 { return m.env.Index }
 // Now returns the steady time of the last entry applied.
 func (m *Machine) Now() grid.Time { return m.env.Now }
 
+// Wall returns the wall time of the last entry applied.
+func (m *Machine) Wall() grid.Time { return m.env.Wall() }
+
 // Trace returns a digest of all that the machine has ever written and sent.
 func (m *Machine) Trace() uint64 { return m.env.trace }
 

@@ -215,7 +215,7 @@ func (a *applier) chooseHands() {
 
 func (a *applier) announce() {
 	if a.r.cfg.Applied != nil {
-		a.r.cfg.Applied(a.machine.Index(), a.machine.Trace())
+		a.r.cfg.Applied(a.machine.Index(), a.machine.Trace(), a.machine.Wall())
 	}
 }
 

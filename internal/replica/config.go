@@ -39,9 +39,9 @@ type Config struct {
 
 	// Timeline, if set, records where the replica's time goes.
 	Timeline *timeline.Recorder
-	// Applied, if set, is told each entry's index and the trace after it, on which replicas must agree.
+	// Applied, if set, is told each entry's index, the trace after it, on which replicas must agree, and its wall time.
 	// It is told the same of a state that has been fetched from a peer.
-	Applied func(index, trace uint64)
+	Applied func(index, trace uint64, wall grid.Time)
 	// Event, if set, is told the name of each rare thing that happens, from any lane.
 	Event func(name string)
 }

@@ -50,7 +50,7 @@ func (r *recorder) Next(from, to []byte) (key, value []byte, ok bool) {
 	return nil, nil, false
 }
 
-func (r *recorder) Call(address, method, body, onOutcome, context []byte, deadline int64) error {
+func (r *recorder) Call(address, method, body, onOutcome, context []byte, _ int64) error {
 	r.note("call %s.%s(%s) then %s(%x)", address, method, body, onOutcome, context)
 	return r.refusal
 }

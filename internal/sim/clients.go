@@ -67,6 +67,14 @@ func (c *session) received() uint64 {
 
 // perform has a session's service do a task. The outcome goes to the audit.
 func (s *simulation) perform(from *session, task witness.Task) *call {
+	return s.performBy(0, from, task)
+}
+
+// performBy is perform with a deadline in wall time.
+func (s *simulation) performBy(deadline grid.Time, from *session, task witness.Task) *call {
+	if deadline != 0 {
+		s.deadlines.of[callID{from.name, from.numbers + 1}] = deadline
+	}
 	task.Session, task.Number = from.name, from.numbers+1
 	task.Reserve = s.shared.Host.StoredBytes.Get() < 1<<30
 	s.clients.forgot = s.clients.forgot || task.Ending == witness.Never
@@ -102,6 +110,7 @@ func (s *simulation) attempt(c *call) {
 	from.gateway.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: c.body, Timeout: timeout,
 		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
+		Deadline: s.deadlines.of[callID{from.name, c.number}],
 	}}, func(o router.Outcome) {
 		if !s.take(c, o) {
 			s.After(s.Between(20*time.Millisecond, 500*time.Millisecond), again)
@@ -126,7 +135,9 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	case code.Replied:
 		o.status = grid.Replied
 	case code.Rejected:
-		o.status = grid.Rejected
+		if o.status = grid.Rejected; string(o.body) == grid.ReasonDeadline {
+			s.checkMissed(o.callID)
+		}
 	case code.NoReply:
 		o.status = grid.NoReply
 	case code.Expired:

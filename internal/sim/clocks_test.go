@@ -31,7 +31,7 @@ func (s *simulation) resend(c *call) code.Code {
 	var said *router.Outcome
 	s.gateways[0].router.Call([]router.Call{{
 		Address: []byte(c.session.service.address), Method: []byte(c.method), Body: c.body, Timeout: patience / 2,
-		Session: c.session.id, Number: c.number, FirstSent: c.firstSent,
+		Session: c.session.id, Number: c.number, FirstSent: c.firstSent, Deadline: s.deadlines.of[callID{c.session.name, c.number}],
 	}}, func(o router.Outcome) { said = &o })
 	s.await(patience, func() string { return unless(said != nil, "a resend has no answer") })
 	return said.Code

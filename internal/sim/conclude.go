@@ -115,10 +115,11 @@ func (s *simulation) expireRecords() {
 	s.After(wait, s.expireRecords)
 }
 
-// excusable reports whether the run has given the platform this reason to reject a call.
+// excusable reports whether the run has given the platform this reason to reject a call. A reject for a deadline
+// has been judged when it came, by checkMissed.
 func (s *simulation) excusable(reason string) bool {
 	retired := s.deadGroupRetired() && strings.Contains(reason, "retired")
-	return retired || s.diskFull(reason) || s.overHostLimit(reason)
+	return retired || reason == grid.ReasonDeadline || s.diskFull(reason) || s.overHostLimit(reason)
 }
 
 func (s *simulation) deadGroupRetired() bool { return s.reached["event: dead group retired"] > 0 }

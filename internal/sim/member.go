@@ -32,6 +32,7 @@ type member struct {
 	stop    atomic.Pointer[error] // what this life has passed to Stopped
 	applied uint64
 	drafts  []draft
+	timings []timing
 
 	regain func() // undoes its loss; nil unless it is lost for good
 
@@ -58,8 +59,11 @@ func (m *member) config() replica.Config {
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
 		FS: m.disk.Mount(), Ballast: m.disk.Ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(),
-		Applied: m.checkTrace,
-		Event:   m.event,
+		Applied: func(index, trace uint64, wall grid.Time) {
+			m.checkDeadlines(wall)
+			m.checkTrace(index, trace)
+		},
+		Event: m.event,
 		Stopped: func(err error) {
 			m.stop.Store(&err)
 			m.s.stopped.Store(true)

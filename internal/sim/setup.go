@@ -27,6 +27,8 @@ type setup struct {
 	callGap, orderGap, faultGap time.Duration
 	// Chances that a client changes gateway, that it resends too soon, and that a task never replies.
 	wandering, impatience, forgetfulness float64
+	// deadlines is the chance that a client gives a call a deadline, and that a task gives its own calls one.
+	deadlines float64
 
 	faults   []fault
 	ambushes int
@@ -66,6 +68,7 @@ func drawSetup(u *simworld.Universe) setup {
 	share := pick(r, 0.1, 0.3, 1)
 	s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return !u.Chance(share) })
 	s.tuning = func() replica.Tuning { return drawTuning(u) }
+	s.deadlines = pick(r, 0, 0, 0.1, 0.5)
 	return s
 }
 

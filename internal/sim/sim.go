@@ -85,16 +85,17 @@ type simulation struct {
 	steppedAt grid.Time // the true time at which a clock was first stepped, or 0
 	diskShort bool      // a disk has been nearly full
 
-	lines   map[lineID]authorship
-	stopped atomic.Bool // some replica has asked to be stopped
-	reached map[string]int
-	err     error
+	deadlines deadlines
+	lines     map[lineID]authorship
+	stopped   atomic.Bool // some replica has asked to be stopped
+	reached   map[string]int
+	err       error
 }
 
 func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
-		lines: map[lineID]authorship{}, reached: map[string]int{},
+		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{},
 		watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
 	s.Tap = s.overhear

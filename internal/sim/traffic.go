@@ -33,7 +33,7 @@ func (s *simulation) chatter() {
 		}
 		for range pick(s.Rand, 1, 1, 1, 2, 5) {
 			if from := sessions[i]; len(from.pending) < window && s.lively {
-				s.perform(from, s.drawTask(from.service))
+				s.performBy(s.drawDeadline(), from, s.drawTask(from.service))
 			}
 		}
 		return s.lively
@@ -59,6 +59,7 @@ func (s *simulation) drawTask(to *service) witness.Task {
 		t.Path = append(t.Path, pick(r, to, pick(r, s.services...), pick(r, s.services...), pick(r, s.services...)).address)
 		t.Fan = pick(r, 1, 1, 2, 4, 12)
 	}
+	t.Within = s.drawWithin()
 	return t
 }
 

@@ -113,6 +113,26 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
+func TestACallThatComesAfterItsDeadlineIsRejected(t *testing.T) {
+	g, heard := New(), []bool{}
+	g.Delay = time.Second
+	g.Deploy("a", sdk.Service{
+		Calls: sdk.Calls{
+			"note": func(c *sdk.Context, key []byte) ([]byte, error) { c.Put(string(key), nil); return nil, nil },
+			"ask": func(c *sdk.Context, _ []byte) ([]byte, error) {
+				c.CallBy(c.Now()+int64(time.Millisecond), "a", "note", []byte("late"), "heard", nil)
+				return nil, c.CallBy(c.Now()+int64(time.Minute), "a", "note", []byte("in time"), "heard", nil)
+			},
+		},
+		Outcomes: sdk.Outcomes{"heard": func(_ *sdk.Context, o sdk.Outcome) error { heard = append(heard, o.PastDeadline()); return nil }},
+	})
+	g.Call("a", "ask", "")
+	_, late := g.Stored("a", "late")
+	if _, inTime := g.Stored("a", "in time"); late || !inTime || len(heard) != 2 || !heard[0] || heard[1] {
+		t.Errorf("the late call ran: %v; the other: %v; rejected for their deadlines: %v", late, inTime, heard)
+	}
+}
+
 func TestAScanSeesItsOwnWrites(t *testing.T) {
 	if keys, err := newGrid().Call("a", "list", ""); keys != `"""1"` || err != nil {
 		t.Errorf("got %s, %v", keys, err)

@@ -102,6 +102,21 @@ var mutants = []mutant{
 		"	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
 		"	if r.service == nil {\n		w.env.Streams.Send(r.Owner, m.Append(nil))\n		return\n	}\n	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
 	}}},
+	{"begin-a-call-after-its-deadline", []edit{{
+		"internal/host/handler.go",
+		"deadline < w.env.Wall()",
+		"deadline < w.env.Wall()-1e6",
+	}}},
+	{"judge-a-deadline-by-the-calendar", []edit{{
+		"internal/host/clock.go",
+		"	ahead := s.calendar - s.crew.env.Wall()\n",
+		"	ahead := grid.Time(0)\n",
+	}}},
+	{"reject-a-call-before-its-deadline", []edit{{
+		"internal/host/handler.go",
+		"deadline < w.env.Wall()",
+		"deadline < w.env.Wall()+1e7",
+	}}},
 	{"wall-time-never-goes-back", []edit{{
 		"internal/machine/clock.go",
 		"w.offset = grid.Time(*facts.Wall).Sub(now);",

@@ -37,6 +37,8 @@ type Task struct {
 
 	Path []string // call the first of these, which calls the next, and so on
 	Fan  int      // how many times to call the first
+	// Within gives each of those calls, and those that they lead to, a deadline this long after it is made.
+	Within time.Duration
 }
 
 // Encode returns t as the body of a call.
@@ -47,6 +49,9 @@ func (t *Task) Encode() []byte {
 	b = wire.Uint(wire.Uint(wire.Bool(b, t.Reserve), t.Fan), len(t.Path))
 	for _, address := range t.Path {
 		b = wire.Bytes(b, address)
+	}
+	if t.Within != 0 {
+		b = wire.Uint(b, t.Within)
 	}
 	return b
 }
@@ -60,6 +65,9 @@ func decodeTask(b []byte) (Task, error) {
 	}
 	for range r.Count() {
 		t.Path = append(t.Path, string(r.Bytes()))
+	}
+	if r.More() {
+		t.Within = time.Duration(r.Uint())
 	}
 	return t, r.Err()
 }

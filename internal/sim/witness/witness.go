@@ -13,9 +13,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 	"meridian/internal/wire"
 )
@@ -42,6 +44,12 @@ func Module(edition uint8) []byte { return append([]byte(magic), edition) }
 type Observer interface {
 	// Wrote is told the last line that a handler has written.
 	Wrote(service string, head Mark)
+	// Began is told that a handler has begun a call, whether or not it then succeeds.
+	Began(caller string, number uint64)
+	// Timed is told that a handler has succeeded, and has made a call with a deadline that far off.
+	Timed(caller string, number uint64, within time.Duration)
+	// Missed is told that a service has heard that its call was rejected for its deadline.
+	Missed(caller string, number uint64)
 	// Alarm is told that a service found its own state, or a message, to be wrong.
 	Alarm(service, what string)
 	// Failed is told that the platform stopped the handler of an outcome or a timer.
@@ -185,6 +193,7 @@ func (r *run) task() {
 	}
 	r.fuel += t.Work.Microseconds() * sandbox.FuelPerMicrosecond
 	debt := note{caller: t.Session + r.m.Caller, call: t.Number}
+	r.observer.Began(debt.caller, t.Number)
 	debt.mark = r.write(Line{Deed: Ran, Peer: debt.caller, Number: t.Number})
 	r.changeData(&t)
 	if t.Ending >= AfterCalls && r.err == nil {
@@ -193,6 +202,7 @@ func (r *run) task() {
 	if t.Timer > 0 || t.Ending == AfterTimer {
 		r.setTimer(&t, debt)
 	}
+	callsBefore := r.head.calls
 	sentLast := r.callOn(&t, debt)
 	switch {
 	case r.err != nil:
@@ -207,6 +217,9 @@ func (r *run) task() {
 	r.saveHead()
 	if t.Ending == Reject {
 		r.check(sandbox.Reject(AsAsked))
+	}
+	for n := callsBefore + 1; n <= r.head.calls && t.Within != 0 && r.err == nil; n++ {
+		r.observer.Timed(r.m.Self, n, t.Within)
 	}
 }
 
@@ -248,14 +261,18 @@ func (r *run) setTimer(t *Task, n note) {
 
 // callOn makes a task's calls, and reports whether the last was accepted.
 func (r *run) callOn(t *Task, n note) (accepted bool) {
+	var deadline int64
+	if t.Within != 0 {
+		deadline = r.m.Now + int64(t.Within)
+	}
 	for i := 0; i < t.Fan && len(t.Path) > 0 && r.err == nil; i++ {
 		next := Task{
-			Number: r.head.calls + 1, Path: t.Path[1:], Fan: 1,
+			Number: r.head.calls + 1, Path: t.Path[1:], Fan: 1, Within: t.Within,
 			Keys: t.Keys, Writes: min(t.Writes, 1), ValueBytes: t.ValueBytes, Reserve: t.Reserve,
 			Ending: [...]Ending{Reject, AfterCalls, AfterCalls, AfterTimer, LargeReply, 15: Reply}[r.random.Uint64()%16],
 		}
 		n.number, n.owed = next.Number, t.Ending == AfterCalls && i == t.Fan-1
-		err := r.host.Call([]byte(t.Path[0]), []byte(Method), next.Encode(), []byte("heard"), n.encode(), 0)
+		err := r.host.Call([]byte(t.Path[0]), []byte(Method), next.Encode(), []byte("heard"), n.encode(), deadline)
 		if accepted = err == nil; accepted {
 			r.head.calls++
 			r.open(t, sandbox.KindOutcome, next.Number)
@@ -280,6 +297,9 @@ func (r *run) resume() {
 		r.alarm("the context of an outcome or a timer came back garbled")
 	case r.m.Kind == sandbox.KindOutcome:
 		r.write(Line{Deed: Heard, Peer: r.m.Caller, Number: n.number, Detail: uint8(r.m.Status), Body: r.m.Body})
+		if r.m.Status == sandbox.Rejected && string(r.m.Body) == grid.ReasonDeadline {
+			r.observer.Missed(r.m.Self, n.number)
+		}
 	case r.m.Now < n.due:
 		r.alarm("timer %d fired %d ns early", n.number, n.due-r.m.Now)
 	default:

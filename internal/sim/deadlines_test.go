@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	code "meridian/internal/outcome"
+	"meridian/internal/sim/witness"
+)
+
+func relayWithin(callee *service, n int, within time.Duration) witness.Task {
+	task := relay(callee, n)
+	task.Within = within
+	return task
+}
+
+func (s *simulation) expectMissed(c *call, missed bool) {
+	o := s.outcomeOf(c)
+	s.expect(missed && string(o.body) == grid.ReasonDeadline || !missed && o.status == grid.Replied, "%v has status %d: %q", o, o.status, o.body)
+}
+
+// expectOwnMissed checks the numbers of a service's own calls that were rejected for their deadlines.
+func (s *simulation) expectOwnMissed(caller *service, made int, numbers ...uint64) {
+	s.readDiaries()
+	var missed []uint64
+	for _, line := range caller.diary {
+		if line.Deed == witness.Heard && string(line.Body) == grid.ReasonDeadline {
+			missed = append(missed, line.Number)
+		}
+	}
+	slices.Sort(missed)
+	called := len(indicesOf(caller.diary, witness.Called))
+	s.expect(called == made && slices.Equal(missed, numbers), "of %d calls from %s, these missed their deadlines: %v", called, caller.address, missed)
+}
+
+func TestOrderIsKeptAroundACallThatMissesItsDeadline(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		caller, callee := services[0], services[1]
+		mend := s.sever(func(from, to grid.NodeID) bool {
+			return to.Group == 1 && from.Group != 1 && from.Group != grid.Registry
+		})
+		driver, client := s.newSession(caller), s.newSession(callee)
+		var calls []*call
+		for _, within := range []time.Duration{time.Minute, 500 * time.Millisecond, time.Minute} {
+			s.outcomeOf(s.perform(driver, relayWithin(callee, 2, within)))
+			calls = append(calls, s.performBy(s.TrueTime().Add(within), client, witness.Task{}))
+		}
+		s.pass(time.Second)
+		mend()
+		for i, c := range calls {
+			s.expectMissed(c, i == 1)
+		}
+		s.expectOwnMissed(caller, 6, 3, 4)
+	})
+}
+
+func TestADeadlinePassesDuringAMove(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		t.Run(fmt.Sprint("cancelled ", cancelled), func(t *testing.T) {
+			story(t, calm(3, 3), func(s *simulation) {
+				services := s.deployOn(0, 2)
+				mover, caller := services[0], services[1]
+				client := s.newSession(mover)
+				ran := s.performBy(s.TrueTime().Add(time.Second), client, witness.Task{})
+				s.expectMissed(ran, false)
+
+				id, thaw := s.freeze(mover, 1)
+				others := s.newSession(mover)
+				late := s.performBy(s.TrueTime().Add(time.Second), others, witness.Task{})
+				inTime := s.performBy(s.TrueTime().Add(time.Minute), others, witness.Task{})
+				s.outcomeOf(s.ask(caller, relayWithin(mover, 2, time.Second)))
+				s.outcomeOf(s.ask(caller, relayWithin(mover, 2, time.Minute)))
+				s.pass(2 * time.Second)
+				if cancelled {
+					s.cancelMove(id)
+					s.expectAborted(id)
+				}
+				if thaw(); !cancelled {
+					s.expectDone(id)
+				}
+
+				s.expectMissed(late, true)
+				s.expectMissed(inTime, false)
+				s.expect(cancelled == (late.outcome.route.Owner == 0), "the call was rejected at %v", late.outcome.route)
+				s.expect(s.resend(ran) == code.Replied, "a call that had run was not answered from its record after its deadline")
+				s.expectOwnMissed(caller, 4, 1, 2)
+			})
+		})
+	}
+}
+
+// A service whose group's clocks have been an hour ahead stays ahead. A second from its now must still be a second.
+func TestADeadlineIsAsFarOffAsItsCallerMeant(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		caller, callee := services[0], services[1]
+		s.ask(caller, witness.Task{Timer: 30 * time.Minute}) // it fires by the wrong clock, and takes the service's time along
+		s.awaitCalls()
+		for _, skew := range []time.Duration{time.Hour, 0} {
+			s.setClocks(skew, clocksOf(s.groups[0].members...)...)
+			s.pass(believed)
+		}
+		mend := s.cutLinks(0, 1)
+		s.outcomeOf(s.ask(caller, relayWithin(callee, 1, 500*time.Millisecond)))
+		s.outcomeOf(s.ask(caller, relayWithin(callee, 1, time.Minute)))
+		s.pass(time.Second)
+		mend()
+		s.expectOwnMissed(caller, 2, 1)
+	})
+}
