@@ -42,20 +42,20 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 		}
 		h.blocked[key] = b
 	}
-	for id, messages := range h.parked {
+	for id, parked := range h.parked {
 		cause := control.BlockedService_UNKNOWN_ROUTE
 		if h.knows(id) && h.rows[id].service != nil && !h.disk.usage().Allows(diskspace.Write) {
 			cause = control.BlockedService_DISK_FULL
 		}
-		add(id, cause, len(messages))
+		add(id, cause, len(parked.messages))
 	}
 	for s := range h.services {
 		switch {
 		case s.meter.fuel > 0:
 		case s.frozen():
 			add(s.id, control.BlockedService_FROZEN, int(s.waiting()))
-		case s.mail.len() > 0 && !groupRan:
-			add(s.id, control.BlockedService_NOT_SCHEDULED, s.mail.len())
+		case s.mail.len()+s.clients.len() > 0 && !groupRan:
+			add(s.id, control.BlockedService_NOT_SCHEDULED, s.mail.len()+s.clients.len())
 		case len(s.early) > 0:
 			add(s.id, control.BlockedService_OUT_OF_ORDER, len(s.early))
 		}

@@ -24,22 +24,12 @@ func (a earlyKey) compare(b earlyKey) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.after, b.after))
 }
 
-// hasRoom is asked when a handler makes a call, with what the handler has sent before it. Once a call is
-// accepted nothing on its way may push back, because two groups that did so could wait for each other.
-func (w *crew) hasRoom(s *service, to grid.ServiceID, sent tally, deadline grid.Time) bool {
-	c, _ := s.callees.get(calleeID(to))
-	r := &w.host.rows[to]
-	total := s.pending.len() + sent.calls
-	l := w.limits
-	switch {
-	case l.MaxCallsToOne.Reached(c.calls + sent.calls), l.MaxBytesToOne.Reached(c.bytes + sent.bytes),
-		l.MaxGroupCallsToOne.Reached(r.owed.calls), l.MaxGroupBytesToOne.Reached(r.owed.bytes),
-		l.BacklogBytes.Reached(w.env.Streams.Backlog(r.Owner)), !w.diskAllows(diskspace.Write):
-		return false
-	case l.ManyCalls.Reached(total):
-		return !l.MaxCalls.Reached(total) && !l.FewCalls.Reached(c.calls) && !w.stalled(r.Owner)
-	}
-	return true
+// hasRoom is asked when a handler makes a call, with what the handler has sent before it.
+func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally) bool {
+	c, _ := s.callees.get(calleeID(p.callee))
+	r := &w.host.rows[p.callee]
+	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
+		!w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(r.Owner)) && w.diskAllows(diskspace.Write)
 }
 
 // stalled reports whether a group has long acknowledged nothing.
@@ -58,16 +48,14 @@ func (w *crew) call(s *service, staged *stagedCall) {
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
 	w.send(&m)
-	if w.stalled(w.host.rows[p.callee].Owner) {
-		s.window++
-	}
 }
 
 // owe counts a call in or out of what its callee owes this service, and this group.
 func (w *crew) owe(s *service, p pendingCall, c callee, sign int) {
 	change := tally{sign, sign * int(p.bytes)}
 	c.add(change)
-	w.owed = append(w.owed, debt{p.callee, change})
+	s.unanswered.add(change)
+	w.owed = append(w.owed, debt{p.callee, sign})
 	if c.calls > 0 {
 		s.callees.put(s, calleeID(p.callee), c)
 	} else {
@@ -118,6 +106,10 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
+	if m.Deadline == shed {
+		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s))
+		return 0
+	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
 	return w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
 }
@@ -127,7 +119,7 @@ func (s *service) keepEarly(key earlyKey, message []byte) {
 		s.early = map[earlyKey][]byte{}
 	}
 	s.early[key] = message
-	s.countMail(len(message))
+	s.countMail(message, +1)
 }
 
 // releaseEarly puts the call that waits for this one, if any does, first in the mailbox.

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
@@ -55,7 +56,10 @@ func (w *crew) refuse(message []byte, status grid.Status) {
 	}
 	a := grid.Answer{Service: c.To, Session: c.Session, Number: c.Number, Status: status, Attempt: c.Attempt}
 	if w.host.knows(c.To) {
-		a.Route = w.host.rows[c.To].Route
+		r := &w.host.rows[c.To]
+		if a.Route = r.Route; r.service != nil {
+			a.Wait = r.service.clientsWait()
+		}
 	}
 	w.tell(c.Gateway, &a)
 }
@@ -74,7 +78,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	case c.Number <= known.dropped:
 		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
-		w.answerAgain(s, id, c.Gateway, message)
+		w.answerAgain(s, id, &c, message)
 	case c.FirstSent <= s.forgotten:
 		w.env.Note("expired resend")
 		w.refuse(message, grid.Expired)
@@ -86,12 +90,13 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	case c.Number > known.ran+1:
 		w.env.Note("early client call")
 		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(lifetimes.MaxGapWait.Get()))
+		w.taken(s, &c)
 		s.sweepBy(s.earlyClients[id].until)
 	default:
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		}
-		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || !w.limits.MaxSessions.Reached(s.sessions.len())) &&
+		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || s.mayAddSession()) &&
 			w.diskAllows(diskspace.ClientCall) {
 			return w.runClientCall(s, &c, known)
 		}
@@ -114,20 +119,31 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	s.sessions.put(s, id, known)
 	if next := (clientCallID{id, c.Number + 1}); s.earlyClients[next] != nil {
 		for _, attempt := range s.endHold(next) {
-			s.lobby.pushFront(attempt)
+			s.clients.pushFront(attempt)
 		}
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
-	return w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number}, c.Deadline)
+	ticket := ticketID(s.lastTicket + 1) // that it gets if it puts off its reply
+	used := w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number}, c.Deadline)
+	if _, deferred := s.tickets.get(ticket); deferred {
+		w.taken(s, c)
+	}
+	return used
 }
 
-// mayHold reports whether a call may wait for one with a lower number. Such calls get less than half of each
-// limit on mailboxes. If they could fill one, the calls that they wait for would be refused for as long as they
-// themselves were resent.
-func (w *crew) mayHold(s *service, message []byte) bool {
-	l, bytes := w.limits, 2*(w.heldBytes+len(message))
-	return !l.MaxMailboxMessages.Reached(2*(len(s.earlyClients)+1)) && !l.MaxMailboxBytes.Reached(bytes) &&
-		!l.MaxWaitingBytes.Reached(bytes*store.Parts)
+// taken tells a gateway that a call has left the mailbox, though it has no outcome yet.
+func (w *crew) taken(s *service, c *grid.ClientCall) {
+	w.tell(c.Gateway, &grid.Answer{
+		Service: s.id, Session: c.Session, Number: c.Number, Status: grid.Taken, Attempt: c.Attempt, Route: w.host.rows[s.id].Route, Wait: s.clientsWait(),
+	})
+}
+
+// clientsWait returns how long a further client's call would wait. A freeze is no reason to send fewer.
+func (s *service) clientsWait() time.Duration {
+	if s.frozen() {
+		return 0
+	}
+	return s.clients.wait(s.crew.env.Now)
 }
 
 // endHold returns the attempts that were held for a call. They still count in the service's mailbox.
@@ -135,7 +151,7 @@ func (s *service) endHold(id clientCallID) [][]byte {
 	attempts := s.earlyClients[id].attempts
 	delete(s.earlyClients, id)
 	for _, attempt := range attempts {
-		s.crew.heldBytes -= len(attempt)
+		s.earlyBytes -= chargeFor(attempt)
 	}
 	return attempts
 }
@@ -154,12 +170,12 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 		return
 	}
 	held.attempts = append(held.attempts, message)
-	w.heldBytes += len(message)
-	s.countMail(len(message))
+	s.earlyBytes += chargeFor(message)
+	s.countMail(message, +1)
 }
 
 // answerAgain answers a resend. If the reply is still to come, it will go to the resend's gateway.
-func (w *crew) answerAgain(s *service, id clientCallID, gateway uint16, message []byte) {
+func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, message []byte) {
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
 	if o.status == grid.Expired {
@@ -167,20 +183,21 @@ func (w *crew) answerAgain(s *service, id clientCallID, gateway uint16, message 
 		return
 	}
 	if o.status != deferred {
-		w.answer(s, gateway, id, o)
+		w.answer(s, c.Gateway, id, o)
 		return
 	}
+	w.taken(s, c)
 	r := wire.Read(o.body)
 	key := ticketID(r.Uint())
-	if t, ok := s.tickets.get(key); ok && t.gateway != gateway {
-		t.gateway = gateway
+	if t, ok := s.tickets.get(key); ok && t.gateway != c.Gateway {
+		t.gateway = c.Gateway
 		s.tickets.put(s, key, t)
 	}
 }
 
 func (w *crew) answer(s *service, gateway uint16, id clientCallID, o outcome) {
 	w.tell(gateway, &grid.Answer{
-		Service: s.id, Session: grid.SessionID(id.session), Number: id.number, Status: o.status, Route: o.route, Body: o.body,
+		Service: s.id, Session: grid.SessionID(id.session), Number: id.number, Status: o.status, Route: o.route, Wait: s.clientsWait(), Body: o.body,
 	})
 }
 

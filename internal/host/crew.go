@@ -26,9 +26,10 @@ type crew struct {
 	store  *store.Store
 
 	turns         queue[*service]
-	resting       []*service // until the next entry: slowed by their moves, or with only their lobbies left
-	mailBytes     int
-	heldBytes     int   // the part of that in clients' calls that wait for a lower number
+	resting       []*service // until the next entry: they sit out their turns, or hold their clients' calls
+	messages      int        // that wait for its services
+	mailBytes     int        // what those are charged: see memory.go
+	recordBytes   int
 	budget, spent int64 // of fuel, in this round
 
 	// For the merge.
@@ -57,7 +58,7 @@ type crew struct {
 // A debt is a change in what a callee owes the group.
 type debt struct {
 	callee grid.ServiceID
-	tally
+	calls  int
 }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
@@ -108,7 +109,7 @@ func (w *crew) tell(gateway uint16, a *grid.Answer) {
 // merge gives the group what a crew has done.
 func (h *Host) merge(w *crew) {
 	for _, d := range w.owed {
-		h.rows[d.callee].owed.add(d.tally)
+		h.rows[d.callee].owed += d.calls
 	}
 	for _, s := range w.rearm {
 		h.arm(s)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
@@ -315,6 +316,9 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	}
 	if d.stage == frozen {
 		h.env.Note("source thawed")
+		for _, m := range [...]*mailbox{&d.service.mail, &d.service.clients} {
+			m.estimate.Begin(time.Duration(h.env.Now)) // the freeze says nothing of how fast it is served
+		}
 	}
 	d.stopMirror()
 	delete(h.departures, move)
@@ -340,20 +344,24 @@ func (h *Host) depart(s *service) {
 	r.service = nil
 	h.countOwed(s, -1)
 	h.setAlarm(s, alarm{})
-	s.countMail(-s.mailBytes)
+	s.chargeRecords(0)
+	forward := func(message []byte) {
+		s.countMail(message, -1)
+		h.forward(r, message)
+	}
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
-		h.forward(r, s.early[key])
+		forward(s.early[key])
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
 		for _, attempt := range s.endHold(id) {
-			h.forward(r, attempt)
+			forward(attempt)
 		}
 	}
-	for message := range s.lobby.all {
-		h.forward(r, message)
+	for message := range s.clients.all {
+		forward(message)
 	}
 	for message := range s.mail.all {
-		h.forward(r, message)
+		forward(message)
 	}
 	d.stopMirror()
 	delete(h.departures, d.move)

@@ -12,14 +12,14 @@ import (
 func TestEarlyCallsLeaveRoomForTheOneThatTheyWaitFor(t *testing.T) {
 	g := newBench(t)
 	body := make([]byte, grid.MaxBodyBytes)
-	for number := range uint64(2 * defaults.Host.MaxMailboxBytes.Get() / len(body)) {
+	for number := range uint64(defaults.Host.WaitingBytes.Get() / 2 / len(body)) {
 		c := grid.ClientCall{To: a, Epoch: 1, Number: 2 + number, FirstSent: g.now, Method: []byte("set"), Body: body}
 		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
 	}
 	held := len(g.host.rows[a].service.earlyClients)
-	g.expect(g.answers[0].Status == grid.Gap, "true")
+	g.expect(g.answers[held].Status == grid.Gap, "true")
 	g.restart()
 	g.client(1, g.now, "set")
 	g.expect(len(g.ran), fmt.Sprint(1+held))
-	g.expect(g.host.rows[a].service.crew.heldBytes, "0")
+	g.expect(g.host.rows[a].service.earlyBytes, "0")
 }

@@ -283,16 +283,16 @@ func (t *handler) Next(from, to []byte) (key, value []byte, ok bool) {
 func (t *handler) Call(address, method, body, onOutcome, context []byte, by int64) error {
 	w, deadline := t.service.crew, t.service.wallDeadline(by)
 	to, known := w.host.ids[string(address)]
+	p := pendingCall{callee: to, bytes: int32(len(method) + len(body) + len(onOutcome) + len(context))}
 	switch {
 	case !known:
 		return sandbox.ErrUnknownAddress
 	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(len(onOutcome)+len(context)):
 		return sandbox.ErrTooLarge
-	case t.full(len(t.calls), body) || !w.hasRoom(t.service, to, t.sent, deadline):
+	case t.full(len(t.calls), body) || !w.hasRoom(t.service, p, deadline, t.sent):
 		w.env.Note("no room for a call")
 		return sandbox.ErrNoRoom
 	}
-	p := pendingCall{callee: to, bytes: int32(len(method) + len(body) + len(onOutcome) + len(context))}
 	if len(onOutcome) > 0 {
 		p.handler, p.note = int32(len(onOutcome)), slices.Concat(onOutcome, context)
 	}
@@ -307,8 +307,7 @@ func (t *handler) full(made int, body []byte) bool {
 	return l.MaxEffects.Reached(made) || l.MaxEffectBytes.Exceeded(t.spent+len(body))
 }
 
-// roomForReply keeps large replies from piling up toward a group that is down, in a mailbox here, or
-// on a full disk.
+// roomForReply keeps large replies from piling up toward a group that is down, or on a full disk.
 func (t *handler) roomForReply(to *asker, body []byte) bool {
 	w := t.service.crew
 	if !w.limits.SmallReplyBytes.Exceeded(len(body)) {
@@ -317,11 +316,7 @@ func (t *handler) roomForReply(to *asker, body []byte) bool {
 	if to.service == 0 {
 		return w.diskAllows(diskspace.LargeReply)
 	}
-	r := &w.host.rows[to.service]
-	if r.service != nil {
-		return !slices.Contains(w.host.swamped, r.service)
-	}
-	return w.env.Streams.Backlog(r.Owner) < 2*w.limits.BacklogBytes.Get()
+	return w.env.Streams.Backlog(w.host.rows[to.service].Owner) < 2*w.limits.BacklogBytes.Get()
 }
 
 func (t *handler) Reply(body []byte) error {
@@ -336,7 +331,7 @@ func (t *handler) Reply(body []byte) error {
 }
 
 func (t *handler) Defer() (uint64, error) {
-	if t.asker == nil || t.service.crew.limits.MaxTickets.Reached(t.service.tickets.len()) {
+	if t.asker == nil || !t.service.mayDefer() {
 		return 0, errTickets
 	}
 	t.ticket = ticketID(t.service.lastTicket + 1)
@@ -363,6 +358,9 @@ func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
 	_, replaces := t.service.timers.get(timerName(name))
 	l := t.service.crew.limits
 	if l.MaxTimerBytes.Exceeded(len(name)+len(method)+len(body)) || !replaces && l.MaxTimers.Reached(t.service.timers.len()+len(t.timers)) {
+		return errTimers
+	}
+	if held := t.service.timerBytes; !replaces && !t.service.mayRecord(held, held, timerBytes) {
 		return errTimers
 	}
 	if !replaces && !t.service.crew.diskAllows(diskspace.Write) {

@@ -6,6 +6,9 @@
 // take their turns side by side. Control messages don't wait for a turn, so an
 // overloaded group can still give a service away (departure.go) or take one in (arrival.go).
 //
+// Memory is charged to the service that it is held for (memory.go), and a backlog is pushed back to where it comes
+// from (backlog.go).
+//
 // All that belongs to a service is in one space of the store (service.go), and moves as one. Messages that
 // have not run are not part of it: they are in the group's custody, and follow by the streams.
 package host
@@ -55,14 +58,14 @@ type Host struct {
 	version uint64
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
-	parked  map[grid.ServiceID][][]byte // by the row that they wait for; or outcomes that wait for disk space
+	parked  map[grid.ServiceID]parked // by the row that they wait for; or outcomes that wait for disk space
 
 	crews        [store.Parts]*crew
 	steadyAlarms alarmQueue
 	wallAlarms   alarmQueue
-	swamped      []*service // those that get no large replies, as of the start of a round
 	parkedBytes  int
-	behindSince  grid.Time // that every entry has left calls waiting, or Never
+	noticed      []grid.ServiceID // those whose rows have a notice
+	round        round
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy
@@ -99,6 +102,8 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 		h.onMirror(from, m.Mirror)
 	case *control.Message_Changes:
 		h.onChanges(from, m.Changes)
+	case *control.Message_Backlogged:
+		h.onBacklogged(from, m.Backlogged)
 	}
 }
 

@@ -40,6 +40,7 @@ type bench struct {
 	handler func(sandbox.Host, *sandbox.Message) error // in place of the usual one
 	answers []grid.Answer
 	sent    []grid.Message
+	notices []*control.Backlogged
 }
 
 const a, b, far grid.ServiceID = 1, 2, 3
@@ -144,8 +145,11 @@ func (g *bench) apply(in machine.Inputs) {
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {
 			for r := wire.Read(slice.Data); r.More(); {
-				if m := new(grid.Message); m.Decode(r.Bytes()) == nil {
+				message := r.Bytes()
+				if m := new(grid.Message); m.Decode(message) == nil {
 					g.sent = append(g.sent, *m)
+				} else if c, _ := control.Decode(message); c.GetBacklogged() != nil {
+					g.notices = append(g.notices, c.GetBacklogged())
 				}
 			}
 		}
@@ -198,6 +202,9 @@ func (g *bench) told() string {
 	}
 	var told []string
 	for _, a := range g.answers {
+		if a.Status == grid.Taken {
+			continue
+		}
 		told = append(told, strings.TrimSpace(fmt.Sprintf("%d %s %s", a.Number, names[a.Status], a.Body)))
 	}
 	g.answers = nil
@@ -263,7 +270,9 @@ func TestARefusalNamesItsAttempt(t *testing.T) {
 	g.wait(grid.MaxGapWait + time.Second)
 	var refused []grid.AttemptID
 	for _, answer := range g.answers {
-		refused = append(refused, answer.Attempt)
+		if answer.Status != grid.Taken {
+			refused = append(refused, answer.Attempt)
+		}
 	}
 	g.expect(refused, "[7 2147483648]")
 }
@@ -329,47 +338,6 @@ func TestLongHandlersGetNoMoreThanTheirShareFromAnotherCrew(t *testing.T) {
 	}
 }
 
-// withTwoInTheLobby returns a group that is behind, in which a has filled its window and calls 2 and 3 wait.
-func withTwoInTheLobby(t *testing.T) *bench {
-	g := newBench(t)
-	g.flood(b)
-	g.wait(defaults.Host.BehindAfter.Get())
-	g.expect(g.client(1, g.now, "ask"), "1 replied")
-	g.expect(g.client(2, g.now, "set"), "")
-	g.expect(g.client(3, g.now, "set"), "")
-	return g
-}
-
-func TestAnOverloadedGroupFinishesCallsBeforeItBeginsMore(t *testing.T) {
-	g := withTwoInTheLobby(t)
-	g.restart()
-	g.wait(time.Millisecond)
-	g.expect(g.told(), "")
-
-	var outcomes [][]byte
-	for n := range uint64(200) {
-		outcomes = append(outcomes, (&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: n + 1}).Append(nil))
-	}
-	g.stream(1, outcomes...)
-	g.expect(g.told(), "2 replied 1, 3 replied 2")
-}
-
-func TestAFullWindowStillLetsAClientInEachSecond(t *testing.T) {
-	g := withTwoInTheLobby(t)
-	g.wait(defaults.Host.WindowLife.Get())
-	g.expect(g.told(), "2 replied 1")
-}
-
-func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testing.T) {
-	g := newBench(t)
-	g.client(1, g.now, "set")
-	g.flood(b)
-	g.wait(defaults.Host.Stalled.Get()) // and group 1 has acknowledged nothing
-	for n := uint64(2); n < 20; n++ {
-		g.expect(g.client(n, g.now, "ask"), fmt.Sprint(n, " replied ", n-1))
-	}
-}
-
 // Any order of the crews, and so any number of cores, must give the same state and the same output.
 func TestCrewsSideBySideAgreeWithCrewsInTurn(t *testing.T) {
 	const services = 40
@@ -400,39 +368,6 @@ func TestCrewsSideBySideAgreeWithCrewsInTurn(t *testing.T) {
 	if got, want := run(sideBySide), run(Hands{}); got != want {
 		t.Fatalf("side by side gives %s, and in turn %s", got, want)
 	}
-}
-
-func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
-	g := newBench(t)
-	g.client(1, g.now, "flood")
-	for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
-		if g.host.waitingBytes() > defaults.Host.MaxWaitingBytes.Get() {
-			t.Fatalf("one call has left %d MiB waiting", g.host.waitingBytes()>>20)
-		}
-	}
-}
-
-// A service that is slow to take its replies must not be sent more than its group can hold.
-func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
-	g := newBench(t)
-	s := g.host.rows[a].service
-	deliver := func(status grid.Status, size int) string {
-		sent := grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}
-		g.host.Deliver(sent.Append(nil))
-		var got grid.Message
-		for message := range s.mail.all {
-			if err := got.Decode(message); err != nil {
-				t.Fatal(err)
-			}
-		}
-		return fmt.Sprint(got.Number, got.Status, len(got.Body))
-	}
-	for s.mailBytes < defaults.Host.MaxRepliesBytes.Get() {
-		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
-	}
-	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
-	g.expect(deliver(grid.Replied, defaults.Host.SmallReplyBytes.Get()/2), fmt.Sprint(7, grid.Replied, defaults.Host.SmallReplyBytes.Get()/2))
-	g.expect(deliver(grid.Rejected, 2*defaults.Host.SmallReplyBytes.Get()), fmt.Sprint(7, grid.Rejected, 2*defaults.Host.SmallReplyBytes.Get()))
 }
 
 func TestOnlyTheRegistryChangesTheTable(t *testing.T) {

@@ -57,7 +57,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 	h.sampleBlocked(period, fuel > 1)
 	for s := range h.services {
 		m := &s.meter
-		waiting := s.mail.len() + s.lobby.len()
+		waiting := s.mail.len() + s.clients.len()
 		share := busy * float64(m.fuel) / float64(fuel)
 		blend(&m.busy, share)
 		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
@@ -101,7 +101,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Rejects += w.rejects
 	}
 	for _, parked := range h.parked {
-		load.Waiting += int64(len(parked))
+		load.Waiting += int64(len(parked.messages))
 	}
 	var listed []*service
 	for s := range h.services {
@@ -136,7 +136,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 }
 
 func (s *service) waiting() int64 {
-	return int64(s.mail.len() + s.lobby.len() + len(s.early) + len(s.earlyClients))
+	return int64(s.mail.len() + s.clients.len() + len(s.early) + len(s.earlyClients))
 }
 
 func (h *Host) stuck() (reasons []string) {

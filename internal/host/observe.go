@@ -98,15 +98,16 @@ func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
 func (h *Host) observeMailboxes(to Observer) {
 	for _, w := range h.crews {
 		for s := range w.turns.all {
-			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.mail.len()}
+			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.mail.len() + s.clients.len()}
 			if s.slowed() {
 				box.Why = timeline.Slowed
 			}
+			if s.heldClients {
+				box.Waiting = s.mail.len()
+				to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Unadmitted})
+			}
 			if box.Waiting > 0 {
 				to.Waiting(box)
-			}
-			if s.lobby.len() > 0 {
-				to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Unadmitted})
 			}
 		}
 	}

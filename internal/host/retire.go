@@ -102,7 +102,7 @@ func (c caller) skippedCalls() bool { return c.askAt == grid.Never }
 func (s *service) dropEarly(drop func(earlyKey) bool) {
 	for key, message := range s.early {
 		if drop(key) {
-			s.countMail(-len(message))
+			s.countMail(message, -1)
 			delete(s.early, key)
 		}
 	}

@@ -46,7 +46,7 @@ func TestACallThatAnInquiryHasRejectedNeverRuns(t *testing.T) {
 	}
 	g.stream(2, call(a, 3, 2, "set"))
 	g.expect(g.ran, "[a:1 a:2 a:5]")
-	g.expect(g.host.waitingBytes(), "0")
+	g.expect(g.host.waitingPool().Used, "0")
 }
 
 func TestARetiredGroupIsNotHeardAfterARestart(t *testing.T) {
@@ -54,7 +54,7 @@ func TestARetiredGroupIsNotHeardAfterARestart(t *testing.T) {
 	g.stream(2, call(a, 2, 1, "set"))
 	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
-	g.expect(g.host.waitingBytes(), "0")
+	g.expect(g.host.waitingPool().Used, "0")
 	g.restart()
 	g.stream(2, call(a, 1, 0, "set"))
 	g.expect(g.ran, "[]")

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/wire"
@@ -16,7 +15,8 @@ type row struct {
 	deleted    bool
 	address    string
 	service    *service // if this group is the owner
-	owed       tally    // unanswered calls to it from the services here
+	owed       int      // unanswered calls to it from the services here
+	notice     *notice  // of its backlog, or nil
 }
 
 type tally struct{ calls, bytes int }
@@ -37,28 +37,19 @@ func (h *Host) Deliver(message []byte) {
 		h.forward(r, message)
 		return
 	}
-	if kind == grid.KindClientCall {
-		if h.crowded(r.service.mail.len()+r.service.lobby.len()+len(r.service.earlyClients), r.service.mailBytes) {
-			h.desk().refuse(message, grid.Busy)
+	var from grid.ServiceID
+	if sender := wire.Read(rest); kind != grid.KindClientCall {
+		if from = grid.ServiceID(sender.Uint()); !h.knowsSender(from, message) {
 			return
 		}
-	} else if sender := wire.Read(rest); !h.knowsSender(grid.ServiceID(sender.Uint()), message) {
+	}
+	s := r.service
+	if message = h.fit(message, s.mailBytes); message == nil {
 		return
 	}
-	if kind == grid.KindOutcome && h.limits.SmallReplyBytes.Exceeded(len(message)) && h.limits.MaxRepliesBytes.Reached(r.service.mailBytes) {
-		message = withoutReply(message)
+	if h.post(s, message); kind == grid.KindCall {
+		h.notify(s, h.rows[from].Owner)
 	}
-	h.post(r.service, message)
-}
-
-// withoutReply is for a caller that has asked for more than it can take: it learns only that its call ran.
-func withoutReply(outcome []byte) []byte {
-	var m grid.Message
-	if m.Decode(outcome) != nil || m.Status != grid.Replied {
-		return outcome
-	}
-	m.Status, m.Body = grid.NoReply, nil
-	return m.Append(nil)
 }
 
 // knowsSender parks a message whose sender is so new that we couldn't route an answer to it.
@@ -70,32 +61,24 @@ func (h *Host) knowsSender(from grid.ServiceID, message []byte) bool {
 	return known
 }
 
-func (h *Host) crowded(messages, bytes int) bool {
-	l := h.limits
-	// Every checkpoint holds all that waits, so on a full disk that must fit in the reserve.
-	if disk := h.disk.usage(); !disk.Allows(diskspace.Write) && int64(h.waitingBytes()) >= disk.Batch() {
-		return true
-	}
-	return l.MaxMailboxMessages.Reached(messages) || l.MaxMailboxBytes.Reached(bytes) || l.MaxWaitingBytes.Reached(h.waitingBytes())
-}
-
-func (h *Host) waitingBytes() int {
-	bytes := h.parkedBytes
-	for _, w := range h.crews {
-		bytes += w.mailBytes
-	}
-	return bytes
+// parked holds the messages that wait for one row. They are charged as if to a service.
+type parked struct {
+	messages [][]byte
+	bytes    int
 }
 
 // park keeps a message from a sender that has heard from the registry sooner than we have.
 func (h *Host) park(awaited grid.ServiceID, message []byte) {
-	if grid.Kind(message[0]) == grid.KindClientCall && h.crowded(len(h.parked[awaited]), 0) {
-		h.desk().refuse(message, grid.Busy)
-		return
+	if message = h.fit(message, h.parked[awaited].bytes); message != nil {
+		h.env.Note("parked")
+		h.keepParked(awaited, slices.Clone(message))
 	}
-	h.env.Note("parked")
-	h.parked[awaited] = append(h.parked[awaited], slices.Clone(message))
-	h.parkedBytes += len(message)
+}
+
+func (h *Host) keepParked(awaited grid.ServiceID, message []byte) {
+	p := h.parked[awaited]
+	h.parked[awaited] = parked{append(p.messages, message), p.bytes + chargeFor(message)}
+	h.parkedBytes += chargeFor(message)
 }
 
 // forward sends a message on with our higher epoch. Epochs only rise, so nothing loops. A client's call
@@ -116,7 +99,9 @@ func (h *Host) forward(r *row, message []byte) {
 func (w *crew) send(m *grid.Message) {
 	r := &w.host.rows[m.To]
 	m.Epoch = r.Epoch
+	before := len(w.sent.data)
 	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))
+	w.chargeStream(m.From, r.Owner, len(w.sent.data)-before)
 }
 
 func (h *Host) onRows(m *control.Rows) {
@@ -159,8 +144,8 @@ func (h *Host) onRow(change *control.Row) {
 func (h *Host) unpark(id grid.ServiceID) {
 	parked := h.parked[id]
 	delete(h.parked, id)
-	for _, message := range parked {
-		h.parkedBytes -= len(message)
+	h.parkedBytes -= parked.bytes
+	for _, message := range parked.messages {
 		h.Deliver(message)
 	}
 }
@@ -173,6 +158,9 @@ func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, delet
 	if r.Epoch == 0 {
 		r.address = address
 		h.ids[address] = id
+	}
+	if r.notice != nil && route != r.Route {
+		*r.notice = notice{} // it was of the old owner
 	}
 	r.Route, r.deleted = route, deleted
 	return r

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 5
+const savedFormat = 6
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -33,8 +33,8 @@ func (h *Host) Tidy() (done bool) {
 
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() []byte {
-	b := append(make([]byte, 0, 64<<10+h.waitingBytes()*9/8), savedFormat)
-	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.behindSince))
+	b := append(make([]byte, 0, 64<<10+h.waitingPool().Used), savedFormat)
+	b = h.disk.append(wire.Uint(wire.Uint(b, h.version), h.pumpedAt))
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -47,8 +47,9 @@ func (h *Host) Save() []byte {
 	}
 	b = wire.Uint(wire.Uint(b, 0), len(h.parked))
 	for _, id := range slices.Sorted(maps.Keys(h.parked)) {
-		b = appendMessages(wire.Uint(b, id), h.parked[id])
+		b = appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
+	b = h.appendNotices(b)
 	b = wire.Uint(b, len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
@@ -73,8 +74,8 @@ func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, behindSince: grid.Never, choresChanged: true,
-		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID][][]byte{},
+		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, choresChanged: true,
+		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID]parked{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
 		arrivals: map[grid.MoveID]*arrival{}, settling: map[grid.MoveID]uint64{},
@@ -90,14 +91,13 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.behindSince, h.disk = r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), readDiskCredit(&r)
+	h.version, h.pumpedAt, h.disk = r.Uint(), grid.Time(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
 		s.readState(&r)
 		s.loadRecords()
 		h.adopt(s)
-		h.watchMailbox(s)
 	}
 	for s := h.readService(&r); s != nil; s = h.readService(&r) {
 		s.enlist()
@@ -105,10 +105,10 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	for range r.Count() {
 		id := grid.ServiceID(r.Uint())
 		for _, message := range readMessages(&r) {
-			h.parked[id] = append(h.parked[id], message)
-			h.parkedBytes += len(message)
+			h.keepParked(id, message)
 		}
 	}
+	h.readNotices(&r)
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
@@ -152,14 +152,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 }
 
 func (s *service) appendState(b []byte) []byte {
-	b = wire.Uint(appendSum(wire.Uint(b, s.space), s.sum), s.debt)
-	b = wire.Uint(wire.Uint(b, s.window), s.windowAt)
-	for _, q := range [...]*queue[[]byte]{&s.mail, &s.lobby} {
-		b = wire.Uint(b, q.len())
-		for message := range q.all {
-			b = wire.Bytes(b, message)
-		}
-	}
+	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
 	b = wire.Uint(b, len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = wire.Bytes(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
@@ -173,14 +166,8 @@ func (s *service) appendState(b []byte) []byte {
 }
 
 func (s *service) readState(r *wire.Reader) {
-	s.sum, s.debt = readSum(r), int64(r.Uint())
-	s.window, s.windowAt = int(r.Uint()), grid.Time(r.Uint())
-	for _, q := range [...]*queue[[]byte]{&s.mail, &s.lobby} {
-		for _, message := range readMessages(r) {
-			q.push(message)
-			s.countMail(len(message))
-		}
-	}
+	s.sum, s.debt = readSum(r), r.Int()
+	s.readBacklog(r)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
 	}

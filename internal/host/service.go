@@ -30,24 +30,30 @@ type service struct {
 	outcomes map[clientCallID][]byte // those not yet written
 
 	// These stay with the group.
-	mail         queue[[]byte]
-	lobby        queue[[]byte]          // clients' calls that have let the mail pass: see lobby.go
-	mailBytes    int                    // the lobby and early calls included
+	mail         mailbox // from services
+	clients      mailbox
 	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
-	debt         int64                  // fuel used beyond its turns
-	window       int                    // of unanswered calls
-	windowAt     grid.Time
+	debt         int64                  // fuel used beyond its turns; negative during a turn
+	sending      streamUse
+	notified     []grid.GroupID // of its backlog, since notifiedAt
+	notifiedAt   grid.Time
 	inTurns      bool
 	leaving      *departure
 
 	// These are derived, or this replica's own.
-	timerOrder timerOrder
-	alarm      alarm // as it is in the host's queues
-	storedHead store.Sum
-	unsaved    bool
-	meter      meter
-	sampled    sampledCall
+	mailBytes    int // the charge for its mailboxes and its early calls
+	earlyBytes   int // the part of that for clients' early calls
+	unanswered   tally
+	timerBytes   int
+	chargedBytes int // of records, as its crew has counted them
+	timerOrder   timerOrder
+	alarm        alarm // as it is in the host's queues
+	storedHead   store.Sum
+	unsaved      bool
+	meter        meter
+	sampled      sampledCall
+	heldClients  bool // in its last turn
 }
 
 // A head is a service's own counters.
@@ -107,6 +113,13 @@ func (h *Host) newService(id grid.ServiceID, space store.SpaceID) *service {
 // adopt makes s the copy that runs here.
 func (h *Host) adopt(s *service) {
 	h.rows[s.id].service = s
+	for _, c := range s.callees.rows.all {
+		s.unanswered.add(c.tally)
+	}
+	for name, t := range s.timers.rows.all {
+		s.timerBytes += t.charge(name)
+	}
+	s.chargeRecords(s.recordBytes())
 	h.countOwed(s, +1)
 	h.arm(s)
 }
@@ -114,7 +127,7 @@ func (h *Host) adopt(s *service) {
 // countOwed keeps the group's totals, which are derived from its services' records.
 func (h *Host) countOwed(s *service, sign int) {
 	for id, c := range s.callees.rows.all {
-		h.rows[id].owed.add(tally{sign * c.calls, sign * c.bytes})
+		h.rows[id].owed += sign * c.calls
 	}
 }
 
@@ -206,7 +219,8 @@ func (h *Host) bury(s *service) {
 	s.deleted = true
 	s.updateTimes()
 	s.crew.expireTickets(s, grid.Never)
-	s.timers, s.timerOrder = records[timerName, timer]{}, timerOrder{}
+	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
+	s.chargeRecords(s.recordBytes())
 
 	// The outcomes are written again, by the checkpoint that frees the service. That must fit on a full disk, so
 	// there the large ones expire now.

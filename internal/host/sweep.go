@@ -74,7 +74,7 @@ func (w *crew) expireHolds(s *service) grid.Time {
 			status = grid.Gap
 		}
 		for _, attempt := range s.endHold(id) {
-			s.countMail(-len(attempt))
+			s.countMail(attempt, -1)
 			w.refuse(attempt, status)
 		}
 	}
@@ -127,7 +127,7 @@ func (w *crew) expireSessions(s *service) grid.Time {
 // A service that is short of room for sessions takes the wall time at its word.
 func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 	wall := w.env.SettledWall()
-	if s.sessions.len() > w.limits.MaxSessions.Get()/2 {
+	if 4*s.sessions.len()*sessionBytes > w.host.round.records.Share() {
 		wall = w.env.Wall()
 	}
 	if !w.env.Limits.Client.OutcomeLife.Exceeded(wall.Sub(known.newestStamp)) {

@@ -48,6 +48,7 @@ func (s *service) setTimer(name timerName, t timer) {
 	i, _ := slices.BinarySearchFunc(s.sortedTimers(), slot, timerSlot.compare)
 	s.timerOrder.sorted = slices.Insert(s.timerOrder.sorted, i, slot)
 	s.timers.put(s, name, t)
+	s.timerBytes += t.charge(name)
 }
 
 func (s *service) cancelTimer(name timerName) {
@@ -55,6 +56,7 @@ func (s *service) cancelTimer(name timerName) {
 		i, _ := slices.BinarySearchFunc(s.sortedTimers(), timerSlot{t.at, name}, timerSlot.compare)
 		s.timerOrder.sorted = slices.Delete(s.timerOrder.sorted, i, i+1)
 		s.timers.remove(s, name)
+		s.timerBytes -= t.charge(name)
 	}
 }
 

@@ -2,38 +2,29 @@ package host
 
 import (
 	"slices"
+	"time"
 
+	"meridian/internal/admission"
 	"meridian/internal/grid"
 	"meridian/internal/store"
 )
 
-// post puts a message in a service's mailbox. A frozen service's mailbox is where its calls are held.
+// post puts a message in one of a service's mailboxes. A frozen service's mailboxes are where its calls are held.
 func (h *Host) post(s *service, message []byte) {
+	box := &s.mail
+	if grid.Kind(message[0]) == grid.KindClientCall {
+		box = &s.clients
+	}
 	if s.frozen() {
 		h.env.Note("held")
 	}
-	if s.frozen() || h.limits.LongMailbox.Exceeded(s.mail.len()) {
+	standing := box.len() > 0 && time.Duration(h.env.Now)-box.estimate.Since > h.limits.LongWait.Get()
+	if s.frozen() || standing || box == &s.clients && len(h.noticed) > 0 {
 		message = slices.Clone(message) // it may wait long, and would keep its whole entry in memory
 	}
-	s.mail.push(message)
-	s.countMail(len(message))
-	h.watchMailbox(s)
+	box.add(message, h.env.Now)
+	s.countMail(message, +1)
 	s.enlist()
-}
-
-func (s *service) countMail(bytes int) {
-	s.mailBytes += bytes
-	s.crew.mailBytes += bytes
-}
-
-func (s *service) swamped() bool {
-	return s.mailBytes >= s.crew.limits.MaxMailboxBytes.Get()+s.crew.limits.MaxGroupBytesToOne.Get()
-}
-
-func (h *Host) watchMailbox(s *service) {
-	if s.swamped() && !slices.Contains(h.swamped, s) {
-		h.swamped = append(h.swamped, s)
-	}
 }
 
 // enlist puts a service in its crew's ring. A frozen one never is.
@@ -57,24 +48,35 @@ func (s *service) delist() {
 	}
 }
 
+// A round is what the crews know of the rest of the group while they run: how things stood when they began.
+type round struct {
+	waiting, records, backlogged admission.Pool
+	services, messages           int // that are waiting
+}
+
 // takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when
 // it wants the next entry.
 func (h *Host) takeTurns(budget int64) grid.Time {
 	for budget > 0 {
+		h.round = round{waiting: h.waitingPool(), records: h.recordPool(), backlogged: h.backloggedCalls()}
 		var all [store.Parts]*crew
-		busy, waiting := all[:0], 0
+		busy := all[:0]
 		for _, w := range h.crews {
 			if w.turns.len() > 0 {
-				busy, waiting = append(busy, w), waiting+w.turns.len()
+				busy = append(busy, w)
+				h.round.services, h.round.messages = h.round.services+w.turns.len(), h.round.messages+w.messages
 			}
 		}
-		if waiting == 0 {
+		if len(busy) == 0 {
 			break
 		}
+		weights := 0
 		for _, w := range busy {
-			w.budget = max(1, budget*int64(w.turns.len())/int64(waiting)) // fair to services, not to crews
+			weights += h.weight(w.turns.len(), w.messages)
 		}
-		h.swamped = slices.DeleteFunc(h.swamped, func(s *service) bool { return !s.swamped() })
+		for _, w := range busy {
+			w.budget = max(1, budget*int64(h.weight(w.turns.len(), w.messages))/int64(weights))
+		}
 		h.runRound(busy)
 		for _, w := range busy {
 			budget -= w.spent
@@ -94,12 +96,15 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		}
 		w.resting = nil
 	}
-	if wake != h.env.Now {
-		h.behindSince = grid.Never
-	} else {
-		h.behindSince = min(h.behindSince, h.env.Now)
-	}
 	return wake
+}
+
+// weight returns how many turns some services get, with so many messages waiting for them. Each gets one, or more if its
+// backlog is above the average. So backlogs that have built up together drain together, as if they were one queue in
+// order of arrival, and yet no service has less than half of an equal share. With equal turns the most called services
+// would finish last, and so would every client's call that needs one of them.
+func (h *Host) weight(services, messages int) int {
+	return max(services, min(messages*h.round.services/max(1, h.round.messages), services*h.limits.MaxTurns.Use()))
 }
 
 // work is a crew's part of a round: its services take turns in a ring. A handler can't be stopped halfway,
@@ -107,65 +112,88 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 // budget, or a service that is alone in its crew would sit them all out at once, while other crews wait.
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
-	turnWork := fuel(w.limits.TurnWork.Use())
-	for satOut := int64(0); w.spent+satOut < w.budget && w.turns.len() > 0 && !w.limits.RoundBytes.Reached(len(w.sent.data)) && !w.wroteEnough(); {
+	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
+	for w.turns.len() > 0 && !w.done(satOut) {
 		s := w.turns.pop()
-		idle := false
-		satOut += min(s.debt, turnWork)
-		s.debt -= turnWork
-		for s.debt < 0 && !idle && !s.slowed() {
-			used := w.step(s)
-			s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
-			s.meter.fuel += used
-			w.observeStep(s, used)
+		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
+			turn := turnWork * int64(w.host.weight(1, s.mail.len()+s.clients.len()))
+			satOut += min(s.debt, turn)
+			s.debt -= turn
 		}
-		s.debt = max(s.debt, 0)
+		idle := w.turn(s, satOut-turnWork)
 		switch {
-		case idle && s.lobby.len() == 0:
+		case idle && s.clients.len() == 0:
 			if s.inTurns = false; s.alarm != s.nextAlarm() {
 				w.rearm = append(w.rearm, s)
 			}
-		case idle || s.slowed():
+		case idle || s.sitsOut():
 			w.resting = append(w.resting, s)
+		case s.debt < 0:
+			w.turns.pushFront(s)
+			continue
 		default:
 			w.turns.push(s)
 		}
+		s.debt = max(s.debt, 0)
 	}
 	w.flushWrites()
 	w.returnPrograms()
 }
 
-// step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
-func (w *crew) step(s *service) int64 {
-	clock, calendar := s.times()
-	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, s.mail.len() > 0
-	queue, admits := &s.mail, s.admitsClients()
-	if admits && s.lobby.len() > 0 {
-		queue, mail = &s.lobby, true
+// done reports whether the crew's round is over, with some more fuel counted as spent.
+func (w *crew) done(more int64) bool {
+	return w.spent+more >= w.budget || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
+}
+
+// sitsOut reports whether a service must wait for what it has written to be sent.
+func (s *service) sitsOut() bool { return s.slowed() || s.waitsForStream() }
+
+// turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.
+func (w *crew) turn(s *service, more int64) (idle bool) {
+	held := false
+	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) {
+		held = held || s.clientsNext() && s.holdsClients()
+		used := w.step(s, !held && s.clientsNext())
+		s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
+		s.meter.fuel += used
+		w.observeStep(s, used)
 	}
+	if s.heldClients = held; held {
+		w.env.Note("clients held")
+	}
+	s.chargeRecords(s.recordBytes())
+	return idle
+}
+
+// clientsNext reports whether the next message is to be a client's call. The two mailboxes take turns, and every second
+// step may go to a timer.
+func (s *service) clientsNext() bool {
+	return s.clients.len() > 0 && (s.mail.len() == 0 || s.handled/2%2 == 0)
+}
+
+// step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
+func (w *crew) step(s *service, client bool) int64 {
+	clock, calendar := s.times()
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || s.mail.len() > 0
 	if !sweep && !timer && !mail {
 		return 0
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true
 	s.handled++
-	s.renewWindow()
 	w.steps++
 	switch {
 	case sweep:
 		return stepWork + w.sweep(s)
 	case timer && (!mail || s.handled%2 == 0): // neither may starve the other
 		return stepWork + w.fireTimer(s)
+	case client:
+		return stepWork + w.onClientCall(s, s.take(&s.clients))
 	}
-	message := queue.pop()
-	fromClient := grid.Kind(message[0]) == grid.KindClientCall
-	if fromClient && !admits {
-		w.env.Note("kept in the lobby")
-		s.lobby.push(slices.Clone(message))
-		return stepWork
-	}
-	s.countMail(-len(message))
-	if fromClient {
-		return stepWork + w.onClientCall(s, message)
-	}
-	return stepWork + w.onMessage(s, message)
+	return stepWork + w.onMessage(s, s.take(&s.mail))
+}
+
+func (s *service) take(from *mailbox) []byte {
+	message := from.take(s.crew.env.Now)
+	s.countMail(message, -1)
+	return message
 }

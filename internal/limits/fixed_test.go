@@ -18,7 +18,7 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.modulePartBytes
 		host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
-		replica.firstSteadyTime`,
+		host.shed replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond router.never transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes`,
@@ -26,8 +26,10 @@ var fixed = map[string]string{
 	"it shapes only what is reported": `host.maxBlockedReported host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown`,
-	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.stepWork
+	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.stepWork host.calleeWork
 		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
+	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.callerBytes host.sessionBytes host.ticketBytes
+		host.timerBytes host.callBytes host.keptReplyBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIntakeBytes`,
 	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,

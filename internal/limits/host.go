@@ -20,10 +20,6 @@ type Host struct {
 	StoredBytes DiskBytes `default:"8GiB" draw:"4KiB.."`
 	// MaxTimers is how many timers it may have.
 	MaxTimers Count `default:"1024" draw:"1.."`
-	// MaxTickets is how many replies it may put off.
-	MaxTickets Count `default:"65536" draw:"1.."`
-	// MaxSessions is how many clients' sessions it keeps. Further ones are refused.
-	MaxSessions Count `default:"131072" draw:"1.."`
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused.
 	MaxSavedBytes DiskBytes `default:"256MiB" draw:"1B.."`
 	// MaxHeldAttempts is how many attempts at one client's call it holds while it waits for a lower number.
@@ -34,43 +30,42 @@ type Host struct {
 	// ForgetAfter is how long an ordering record lies idle before its caller is asked about it.
 	ForgetAfter Duration `default:"30s" draw:"50ms.."`
 
-	// Unanswered calls between services.
+	// Memory, which the services share by the rule of admission.Pool.
 
-	// MaxCallsToOne is how many one caller may have to one callee.
-	MaxCallsToOne Count `default:"4096" draw:"1.."`
-	// MaxBytesToOne is the same in bytes.
-	MaxBytesToOne Bytes `default:"16MiB" draw:"1B.."`
-	// MaxGroupCallsToOne is how many all of a group's services may have to one callee.
-	MaxGroupCallsToOne Count `default:"131072" draw:"1.."`
-	// MaxGroupBytesToOne is the same in bytes.
-	MaxGroupBytesToOne Bytes `default:"64MiB" draw:"1B.."`
-	// ManyCalls is the number past which a caller's remaining room is kept for callees that are answering, so that
-	// stuck ones can't use it all.
-	ManyCalls Count `default:"16384" draw:"1.."`
-	// FewCalls is how many it may then have to each of those.
-	FewCalls Count `default:"256" draw:"1.."`
-	// MaxCalls is how many it may then have in all.
-	MaxCalls Count `default:"65536" draw:"1.."`
-	// BacklogBytes is the backlog toward one group at which new calls to it are refused. Large replies are at twice
-	// that.
-	BacklogBytes Bytes `default:"32MiB" draw:"1B.."`
+	// WaitingBytes is the memory for messages that wait to be handled.
+	WaitingBytes Bytes `default:"192MiB" draw:"1B.."`
+	// RecordBytes is the memory for unanswered calls, deferred replies, sessions, callers and timers.
+	RecordBytes Bytes `default:"128MiB" draw:"1B.."`
+	// ReserveBytes is what each service may always have of its waiting messages, and of each kind of record. It must hold a session.
+	ReserveBytes Bytes `default:"16KiB" draw:"128B.."`
+
+	// Backlogs.
+
+	// LongWait is the expected wait in a mailbox from which its callers' groups are told of it.
+	LongWait Duration `default:"100ms" draw:"1us.."`
+	// NoticeLife is how long a group goes by such a notice, at most.
+	NoticeLife Duration `default:"1s" draw:"1ms.."`
+	// LongestWait is the expected wait from which a call is refused in its caller's handler, though it has no deadline.
+	LongestWait Duration `default:"10s" draw:"1us.."`
+	// BackloggedCalls is the pool of a group's unanswered calls to services with a long wait. A caller that is over its
+	// share of those begins no client's call.
+	BackloggedCalls Count `default:"8192" draw:"1.."`
+	// ReserveCalls is how many of those each caller may always have.
+	ReserveCalls Count `default:"4" draw:"1.."`
+
+	// Streams.
+
+	// LongStreamBytes is the backlog toward a group from which what each service adds to it is counted.
+	LongStreamBytes Bytes `default:"1MiB" draw:"1B.."`
+	// StreamShareBytes is how much a service may then add before it waits for the stream.
+	StreamShareBytes Bytes `default:"256KiB" draw:"1B.."`
 	// Stalled is the age of a stream's oldest slice at which its group is taken not to be answering.
 	Stalled Duration `default:"1s" draw:"1ms.."`
-
-	// Mailboxes.
-
-	// MaxMailboxMessages is how many messages may wait for a service before its clients' calls are refused.
-	MaxMailboxMessages Count `default:"65536" draw:"1.."`
-	// MaxMailboxBytes is the same in bytes.
-	MaxMailboxBytes Bytes `default:"32MiB" draw:"1B.."`
-	// MaxWaitingBytes is the same for a whole group.
-	MaxWaitingBytes Bytes `default:"128MiB" draw:"1B.."`
-	// LongMailbox is the length from which a message is copied, so that it doesn't keep its whole entry in memory.
-	LongMailbox Count `default:"1024" draw:"1.."`
-	// SmallReplyBytes is the size of a reply that always has room, because its call reserved that.
+	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Large replies are at twice
+	// that.
+	BacklogBytes Bytes `default:"32MiB" draw:"1B.."`
+	// SmallReplyBytes is the size of a reply that is not refused for that, or for a full disk.
 	SmallReplyBytes Bytes `default:"4KiB" draw:"64B.."`
-	// MaxRepliesBytes is the size of a mailbox at which its service gets no larger replies.
-	MaxRepliesBytes Bytes `default:"256MiB" draw:"1B.."`
 
 	// Full disks.
 
@@ -83,19 +78,12 @@ type Host struct {
 	DefaultWork Duration `default:"3ms" draw:"1us.."`
 	// TurnWork is how long one service runs before the next has its turn.
 	TurnWork Duration `default:"100us" draw:"1us.."`
+	// MaxTurns is how many turns in a row a service gets, if its backlog is far above the average.
+	MaxTurns Count `default:"64" draw:"1.."`
 	// RoundBytes is what a crew may send before its round ends. Until then no limit of the group's knows of it.
 	RoundBytes Bytes `default:"256KiB" draw:"1B.."`
 	// RestTime is how soon a service that has work, and is being held back, gets another turn.
 	RestTime Duration `default:"1ms" draw:"100us..20ms"`
-
-	// Overload.
-
-	// BehindAfter is how long every entry must have left calls waiting for the group to count as behind.
-	BehindAfter Duration `default:"100ms" draw:"1us.."`
-	// WindowCalls is how many unanswered calls any service may have while its group is behind.
-	WindowCalls Count `default:"64" draw:"1.."`
-	// WindowLife is the time after which a full window widens.
-	WindowLife Duration `default:"1s" draw:"1ms.."`
 
 	// Housekeeping.
 

@@ -33,7 +33,7 @@ func (s *simulation) conclude() {
 	s.await(patience, s.laggingReplicas)
 
 	s.checkMoves()
-	a := audit{excusable: s.excusable, repliesDropped: s.ranInto("Host.MaxRepliesBytes"), deadGroupRetired: s.deadGroupRetired()}
+	a := audit{excusable: s.excusable, repliesDropped: s.ranInto("Host.WaitingBytes"), deadGroupRetired: s.deadGroupRetired()}
 	if err := a.check(s.services, s.clients.outcomes); err != nil {
 		s.fail("%w", err)
 	}
@@ -109,7 +109,7 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 func (s *simulation) expireRecords() {
 	wait := min(3*time.Second, s.shared.Client.OutcomeLife.Get()/2) // or the call would expire first
 	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
-	if s.ranInto("Host.MaxSessions", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
+	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
 	s.After(wait, s.expireRecords)

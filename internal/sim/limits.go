@@ -21,7 +21,7 @@ type draw struct {
 // oftenDrawn limits are changed in most seeds, because at its default each hides a large part of the system
 // from a grid this small.
 var oftenDrawn = []string{
-	"Host.BacklogBytes", "Host.ForgetAfter", "Host.WindowCalls", "Clock.StepDelay", "Replica.ReserveBytes",
+	"Host.BacklogBytes", "Host.ForgetAfter", "Host.LongWait", "Host.BackloggedCalls", "Clock.StepDelay", "Replica.ReserveBytes",
 	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes",
 }
 
@@ -91,8 +91,9 @@ func (s *simulation) ranInto(names ...string) bool {
 var rejectingLimits = map[string][]string{
 	"wrote or sent too much":    {"Host.MaxEffectBytes", "Host.MaxEffects"},
 	"limit of stored bytes":     {"Host.StoredBytes"},
-	"replies have been put off": {"Host.MaxTickets"},
-	"too many timers":           {"Host.MaxTimers", "Host.MaxTimerBytes"},
+	"replies have been put off": {"Host.RecordBytes"},
+	"too many timers":           {"Host.MaxTimers", "Host.MaxTimerBytes", "Host.RecordBytes"},
+	"memory for waiting calls":  {"Host.WaitingBytes"},
 	"too large":                 {"Host.MaxNoteBytes"},
 	"no room for another":       {"Host.MaxEffectBytes"},
 	"no room for a large reply": {"Host.SmallReplyBytes"},

@@ -410,7 +410,7 @@ func TestTwoStatesOneEntryApartCanVouchForEachOther(t *testing.T) {
 func TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService(t *testing.T) {
 	shape := calm(1, 3)
 	shape.wandering = 1
-	shape.limits = func(l *limits.Set) { l.Host.MaxMailboxBytes.Set(1) }
+	shape.limits = func(l *limits.Set) { l.Host.WaitingBytes.Set(1); l.Host.ReserveBytes.Set(256) }
 	story(t, shape, func(s *simulation) {
 		crowded := s.deployOn(0)[0]
 		for range 40 {

@@ -174,7 +174,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -221,6 +221,7 @@ type Message struct {
 	//	*Message_Pace
 	//	*Message_Retire
 	//	*Message_Mirror
+	//	*Message_Backlogged
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,6 +426,15 @@ func (x *Message) GetMirror() *Mirror {
 	return nil
 }
 
+func (x *Message) GetBacklogged() *Backlogged {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Backlogged); ok {
+			return x.Backlogged
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -501,6 +511,10 @@ type Message_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,17,opt,name=mirror,proto3,oneof"`
 }
 
+type Message_Backlogged struct {
+	Backlogged *Backlogged `protobuf:"bytes,18,opt,name=backlogged,proto3,oneof"`
+}
+
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -536,6 +550,8 @@ func (*Message_Pace) isMessage_Kind() {}
 func (*Message_Retire) isMessage_Kind() {}
 
 func (*Message_Mirror) isMessage_Kind() {}
+
+func (*Message_Backlogged) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -1794,6 +1810,67 @@ func (x *Progress) GetSlowed() bool {
 	return false
 }
 
+// Backlogged goes from the owner of a service that has a backlog, to a group from which more calls to it are coming.
+type Backlogged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	WaitNanos     int64                  `protobuf:"varint,2,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"` // that a call would now wait, if that is long
+	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`                            // the service is near its share of its group's memory
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlogged) Reset() {
+	*x = Backlogged{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlogged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlogged) ProtoMessage() {}
+
+func (x *Backlogged) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlogged.ProtoReflect.Descriptor instead.
+func (*Backlogged) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Backlogged) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Backlogged) GetWaitNanos() int64 {
+	if x != nil {
+		return x.WaitNanos
+	}
+	return 0
+}
+
+func (x *Backlogged) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 // Facts are what a leader has seen outside the state machine, and has put in the log so that every
 // replica acts on the same.
 type Facts struct {
@@ -1831,7 +1908,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1920,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1933,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -1977,7 +2054,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2066,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2079,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2072,7 +2149,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2161,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2174,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2281,7 +2358,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2370,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2383,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2344,7 +2421,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2433,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2446,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2511,7 +2588,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2600,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2613,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2577,7 +2654,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2666,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2679,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2629,7 +2706,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2718,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2731,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2682,7 +2759,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2771,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2784,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2743,7 +2820,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2832,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2845,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2808,7 +2885,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2897,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2910,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Report) GetError() string {
@@ -2910,7 +2987,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2999,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3012,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Health) GetRole() string {
@@ -3068,7 +3145,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3157,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3170,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3120,7 +3197,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3209,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3222,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3174,7 +3251,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3263,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3276,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3255,7 +3332,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3344,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3357,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3402,7 +3479,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3491,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3504,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3479,7 +3556,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3568,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3581,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3562,7 +3639,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3651,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3664,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -3629,7 +3706,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xc0\a\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\x80\b\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -3649,7 +3726,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\bprogress\x18\x0f \x01(\v2\x1a.meridian.control.ProgressH\x00R\bprogress\x12,\n" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
 	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
-	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirrorB\x06\n" +
+	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12>\n" +
+	"\n" +
+	"backlogged\x18\x12 \x01(\v2\x1c.meridian.control.BackloggedH\x00R\n" +
+	"backloggedB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -3746,7 +3826,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xf4\x03\n" +
+	"\tVERIFYING\x10\x03\"Y\n" +
+	"\n" +
+	"Backlogged\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1d\n" +
+	"\n" +
+	"wait_nanos\x18\x02 \x01(\x03R\twaitNanos\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\"\xf4\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -3944,7 +4030,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -3970,25 +4056,26 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Abort)(nil),             // 21: meridian.control.Abort
 	(*Failed)(nil),            // 22: meridian.control.Failed
 	(*Progress)(nil),          // 23: meridian.control.Progress
-	(*Facts)(nil),             // 24: meridian.control.Facts
-	(*DiskCredit)(nil),        // 25: meridian.control.DiskCredit
-	(*Standing)(nil),          // 26: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 27: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 28: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 29: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 30: meridian.control.Timeline
-	(*Addresses)(nil),         // 31: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 32: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 33: meridian.control.ExportQuestion
-	(*Report)(nil),            // 34: meridian.control.Report
-	(*Health)(nil),            // 35: meridian.control.Health
-	(*Clock)(nil),             // 36: meridian.control.Clock
-	(*GatewayClock)(nil),      // 37: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 38: meridian.control.Backlog
-	(*Load)(nil),              // 39: meridian.control.Load
-	(*BlockedService)(nil),    // 40: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 41: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 42: meridian.control.ExportPage
+	(*Backlogged)(nil),        // 24: meridian.control.Backlogged
+	(*Facts)(nil),             // 25: meridian.control.Facts
+	(*DiskCredit)(nil),        // 26: meridian.control.DiskCredit
+	(*Standing)(nil),          // 27: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 28: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 29: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 30: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 31: meridian.control.Timeline
+	(*Addresses)(nil),         // 32: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 33: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 34: meridian.control.ExportQuestion
+	(*Report)(nil),            // 35: meridian.control.Report
+	(*Health)(nil),            // 36: meridian.control.Health
+	(*Clock)(nil),             // 37: meridian.control.Clock
+	(*GatewayClock)(nil),      // 38: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 39: meridian.control.Backlog
+	(*Load)(nil),              // 40: meridian.control.Load
+	(*BlockedService)(nil),    // 41: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 42: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 43: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4009,39 +4096,40 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	12, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	6,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
 	14, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	5,  // 18: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 19: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	16, // 20: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	16, // 21: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	16, // 22: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 23: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	23, // 24: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	25, // 25: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	23, // 26: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	25, // 27: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	27, // 28: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	31, // 29: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	32, // 30: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	33, // 31: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	29, // 32: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	36, // 33: meridian.control.Question.clock:type_name -> meridian.control.Clock
-	4,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	35, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
-	39, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
-	42, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	30, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	38, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	36, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	37, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	36, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	41, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	40, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	2,  // 45: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	24, // 18: meridian.control.Message.backlogged:type_name -> meridian.control.Backlogged
+	5,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	16, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	16, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	16, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	23, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	26, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	23, // 27: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	26, // 28: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	28, // 29: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	32, // 30: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	33, // 31: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	34, // 32: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	30, // 33: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	37, // 34: meridian.control.Question.clock:type_name -> meridian.control.Clock
+	4,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	36, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
+	40, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
+	43, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	31, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	39, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	37, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	38, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	37, // 43: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	42, // 44: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	41, // 45: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	2,  // 46: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4068,10 +4156,11 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
 		(*Message_Mirror)(nil),
+		(*Message_Backlogged)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4086,7 +4175,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

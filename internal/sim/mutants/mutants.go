@@ -59,7 +59,7 @@ var mutants = []mutant{
 	}}},
 	{"drop-held-calls", []edit{{
 		"internal/host/departure.go",
-		"	for message := range s.mail.all {\n		h.forward(r, message)\n	}\n",
+		"	for message := range s.mail.all {\n		forward(message)\n	}\n",
 		"",
 	}}},
 	{"take-a-slice-twice", []edit{{

@@ -1,0 +1,128 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/machine"
+	"meridian/internal/sandbox"
+)
+
+func (g *bench) hearOfBacklog(wait time.Duration) {
+	m := &control.Backlogged{Service: uint32(far), WaitNanos: int64(wait)}
+	g.stream(1, (&control.Message{Kind: &control.Message_Backlogged{Backlogged: m}}).Encode())
+}
+
+// withTwoClientsHeld returns a group in which a has 2,000 unanswered calls to a service with a backlog, and its clients'
+// calls 11 and 12 wait.
+func withTwoClientsHeld(t *testing.T) *bench {
+	g := newBench(t)
+	for n := range uint64(10) {
+		g.client(n+1, g.now, "ask")
+	}
+	g.hearOfBacklog(5 * time.Second)
+	g.expect(g.client(11, g.now, "set"), "")
+	g.expect(g.client(12, g.now, "set"), "")
+	return g
+}
+
+func TestACallerFinishesCallsBeforeItBeginsMore(t *testing.T) {
+	g := withTwoClientsHeld(t)
+	g.restart()
+	g.wait(time.Millisecond)
+	g.expect(g.told(), "")
+	g.expectServed()
+
+	var outcomes [][]byte
+	for n := range uint64(1000) {
+		outcomes = append(outcomes, (&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: n + 1}).Append(nil))
+	}
+	g.stream(1, outcomes...)
+	g.expect(g.told(), "11 replied 10, 12 replied 11")
+}
+
+func TestACalleeThatFallsSilentHoldsNoClientsForLong(t *testing.T) {
+	g := withTwoClientsHeld(t)
+	g.wait(defaults.Host.NoticeLife.Get())
+	g.expect(g.told(), "11 replied 10, 12 replied 11")
+}
+
+func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "set")
+	g.flood(b)
+	g.wait(defaults.Host.Stalled.Get()) // and group 1 has acknowledged nothing
+	for n := uint64(2); n < 20; n++ {
+		g.expect(g.client(n, g.now, "ask"), fmt.Sprint(n, " replied ", n-1))
+	}
+}
+
+func TestABacklogIsReportedOnlyOnceItHasStood(t *testing.T) {
+	g := newBench(t)
+	g.flood(a)
+	g.expect(len(g.notices), "0")
+	for range 100 {
+		g.wait(3 * time.Millisecond)
+	}
+	g.stream(1, call(a, 1001, 1000, "slow"), call(a, 1002, 1001, "slow"), call(b, 1003, 0, "set"))
+	g.expect(len(g.notices), "1")
+	left := time.Duration(g.host.rows[a].service.mail.len()) * time.Millisecond
+	if wait := time.Duration(g.notices[0].WaitNanos); wait < left/2 || wait > 2*left {
+		t.Errorf("with %v of work waiting, it reports %v", left, wait)
+	}
+}
+
+func TestACallThatWouldWaitTooLongIsRefusedInItsHandler(t *testing.T) {
+	for _, c := range []struct {
+		wait, allowed time.Duration
+		refused       bool
+	}{{time.Second, 0, false}, {time.Minute, 0, true}, {time.Second, time.Second, true}, {time.Second, 3 * time.Second, false}} {
+		g := newBench(t)
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			by := int64(0)
+			if c.allowed != 0 {
+				by = m.Now + int64(c.allowed)
+			}
+			if err := h.Call([]byte("far"), []byte("x"), nil, nil, nil, by); errors.Is(err, sandbox.ErrNoRoom) != c.refused {
+				t.Errorf("%+v: got %v", c, err)
+			}
+			return nil
+		}
+		g.hearOfBacklog(c.wait)
+		g.expect(g.client(1, g.now, "x"), "1 replied")
+	}
+}
+
+func TestBacklogsDrainTogether(t *testing.T) {
+	g := newBench(t)
+	var calls [][]byte
+	for n := range uint64(1000) {
+		calls = append(calls, call(a, n+1, 0, "slow"))
+	}
+	for n := range uint64(100) {
+		calls = append(calls, call(b, 2000+n, 0, "slow"))
+	}
+	long, short := g.host.rows[a].service, g.host.rows[b].service
+	for g.stream(1, calls...); short.mail.len() > 0; {
+		g.wait(time.Millisecond)
+	}
+	if ran := 1000 - long.mail.len(); ran < 100 || ran > 300 {
+		t.Errorf("while the short backlog ran 100 calls, the long one ran %d", ran)
+	}
+}
+
+func TestAServiceThatFillsAStreamWaitsForIt(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 1, 0, "large"), call(a, 2, 1, "large"), call(a, 3, 2, "large"), call(a, 4, 3, "large"))
+	g.restart()
+	g.stream(1, call(b, 5, 0, "set"))
+	g.expect(len(g.sent), "3")
+	g.apply(machine.Inputs{}.Ack(1, 1))
+	g.expect(len(g.sent), "4")
+	g.wait(defaults.Host.Stalled.Get()) // a group that is down holds up nobody
+	g.expect(len(g.sent), "5")
+}

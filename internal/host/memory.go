@@ -1,0 +1,153 @@
+package host
+
+import (
+	"meridian/internal/admission"
+	"meridian/internal/diskspace"
+	"meridian/internal/grid"
+	"meridian/internal/limits"
+)
+
+// All the memory that services and their callers can make a group hold is charged to one service, in one of two pools
+// (admission.Pool). So whoever fills a pool is refused, and nobody else is.
+//
+//   - Waiting messages are charged to the service that they are for. When it is over its share, its clients are refused
+//     and its callers' groups are told to stop (backlog.go). A call that arrives all the same is shed: it keeps its
+//     place in the order, without its body, and is rejected in its turn. Nothing is ever pushed back, because two
+//     groups that did so could wait for each other.
+//   - Records are what a service remembers: its unanswered calls, with their bodies, and its deferred replies, sessions,
+//     callers and timers. When it is over its share, it gets no new ones.
+//
+// The pools are separate so that a service whose mailbox has been flooded can still do its work.
+
+// What each item is charged beyond its own bytes.
+const (
+	messageBytes = 48
+	callerBytes  = 64
+	sessionBytes = 128
+	ticketBytes  = 128
+	timerBytes   = 128
+	// callBytes covers the call's record and a reply of up to keptReplyBytes, which is never dropped.
+	callBytes      = 256
+	keptReplyBytes = 128
+)
+
+func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
+	return admission.Pool{Size: size.Get(), Reserve: h.limits.ReserveBytes.Get(), Used: used}
+}
+
+// waitingPool must not be used during a round, in which the crews change their counts.
+func (h *Host) waitingPool() admission.Pool {
+	used := h.parkedBytes
+	for _, w := range h.crews {
+		used += w.mailBytes
+	}
+	return h.pool(&h.limits.WaitingBytes, used)
+}
+
+func (h *Host) recordPool() admission.Pool {
+	used := 0
+	for _, w := range h.crews {
+		used += w.recordBytes
+	}
+	return h.pool(&h.limits.RecordBytes, used)
+}
+
+func chargeFor(message []byte) int { return len(message) + messageBytes }
+
+// countMail counts a message in (+1) or out (-1) of those that wait for the service.
+func (s *service) countMail(message []byte, sign int) {
+	s.mailBytes += sign * chargeFor(message)
+	s.crew.mailBytes += sign * chargeFor(message)
+	s.crew.messages += sign
+}
+
+// fit returns as much of a message as may wait beside so many bytes of others. It returns nil for a client's call that
+// it has refused.
+func (h *Host) fit(message []byte, held int) []byte {
+	kind, pool := grid.Kind(message[0]), h.waitingPool()
+	if kind == grid.KindClientCall {
+		// Every checkpoint holds all that waits, so on a full disk that must fit in the disk's reserve.
+		if disk := h.disk.usage(); !disk.Allows(diskspace.Write) && int64(pool.Used) >= disk.Batch() {
+			h.desk().refuse(message, grid.Busy)
+			return nil
+		}
+	}
+	if kind == grid.KindOutcome {
+		held /= 2 // a reply can't be had again, so it may use twice the share
+	}
+	if pool.Admits(held, chargeFor(message)) {
+		return message
+	}
+	h.limits.WaitingBytes.Use()
+	h.limits.ReserveBytes.Use()
+	var m grid.Message
+	switch {
+	case kind == grid.KindClientCall:
+		h.desk().refuse(message, grid.Busy)
+		return nil
+	case m.Decode(message) != nil:
+		return message
+	case kind == grid.KindCall:
+		h.env.Note("call shed")
+		m.Method, m.Body, m.Deadline = nil, nil, shed
+	case kind != grid.KindOutcome || len(m.Body) <= keptReplyBytes:
+		return message
+	case m.Status == grid.Replied:
+		h.env.Note("reply dropped")
+		m.Status, m.Body = grid.NoReply, nil
+	default:
+		m.Body = m.Body[:keptReplyBytes]
+	}
+	return m.Append(nil)
+}
+
+// shed is the deadline that marks a call whose body had no room.
+const shed grid.Time = -1
+
+func (h *Host) reasonShed(s *service) []byte {
+	return []byte(h.rows[s.id].address + " has reached its share of its group's memory for waiting calls: try again later")
+}
+
+// mayHold reports whether a client's call may wait for one with a lower number. Such calls get half of the service's
+// share. If they could fill it, the calls that they wait for would be refused for as long as they themselves were resent.
+func (w *crew) mayHold(s *service, message []byte) bool {
+	return w.host.round.waiting.Admits(2*(s.earlyBytes+chargeFor(message)), 0)
+}
+
+func (t tally) charge() int { return t.calls*callBytes + t.bytes }
+
+func (t timer) charge(name timerName) int {
+	return timerBytes + len(name) + len(t.method) + len(t.body)
+}
+
+func (s *service) recordBytes() int {
+	return s.unanswered.charge() + s.timerBytes + s.tickets.len()*ticketBytes + s.sessions.len()*sessionBytes + s.callers.len()*callerBytes
+}
+
+// chargeRecords brings the group's total up to date with the service's records, or with none.
+func (s *service) chargeRecords(bytes int) {
+	s.crew.recordBytes += bytes - s.chargedBytes
+	s.chargedBytes = bytes
+}
+
+// mayRecord reports whether the service may have more bytes of one kind of record, of which it has some already. Each
+// kind has a reserve of its own. Beyond that, no part of the records may take more than half of the service's share, so
+// that its sessions, or its calls to one callee that is stuck, leave room for all else that it does.
+func (s *service) mayRecord(kind, part, more int) bool {
+	h := s.crew.host
+	if pool := h.round.records; kind+more <= pool.Reserve || s.recordBytes()+part < pool.Share() {
+		return true
+	}
+	h.limits.RecordBytes.Use()
+	return false
+}
+
+func (s *service) mayAddSession() bool {
+	held := s.sessions.len() * sessionBytes
+	return s.mayRecord(held, held, sessionBytes)
+}
+
+func (s *service) mayDefer() bool {
+	held := s.tickets.len() * ticketBytes
+	return s.mayRecord(held, held, ticketBytes)
+}

@@ -1,0 +1,129 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/machine"
+	"meridian/internal/sandbox"
+	"meridian/internal/wire"
+)
+
+func (g *bench) clientOf(to grid.ServiceID, session, number uint64, body []byte) {
+	c := grid.ClientCall{To: to, Epoch: 1, Session: grid.SessionID{session}, Number: number, FirstSent: g.now, Method: []byte("set"), Body: body}
+	g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+}
+
+// expectServed checks that a new client of b is answered at once.
+func (g *bench) expectServed() {
+	g.t.Helper()
+	g.answers = nil
+	g.clientOf(b, uint64(g.machine.Index()), 1, nil)
+	for range 3 {
+		g.wait(time.Millisecond)
+	}
+	g.expect(g.told(), "1 replied")
+}
+
+func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "flood")
+	for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
+		if used := g.host.waitingPool().Used; used > 128<<20 {
+			t.Fatalf("one call has left %d MiB waiting", used>>20)
+		}
+	}
+}
+
+// A service that is slow to take its replies must not be sent more than its group can hold.
+func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
+	g := newBench(t)
+	s := g.host.rows[a].service
+	deliver := func(status grid.Status, size int) string {
+		sent := grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}
+		g.host.Deliver(sent.Append(nil))
+		var got grid.Message
+		for message := range s.mail.all {
+			if err := got.Decode(message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return fmt.Sprint(got.Number, got.Status, len(got.Body))
+	}
+	for s.mailBytes/2 < g.host.waitingPool().Share() {
+		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
+	}
+	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
+	g.expect(deliver(grid.Replied, keptReplyBytes), fmt.Sprint(7, grid.Replied, keptReplyBytes))
+	g.expect(deliver(grid.Rejected, 1<<10), fmt.Sprint(7, grid.Rejected, keptReplyBytes))
+}
+
+func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
+	const calls = 100
+	g := newBench(t)
+	var flood [][]byte
+	for n := range uint64(calls) {
+		m := grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: far, Number: n + 1, After: n, Method: []byte("slow"), Body: make([]byte, grid.MaxBodyBytes-16)}
+		flood = append(flood, m.Append(nil))
+	}
+	g.stream(1, flood...)
+	if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()/4 || len(g.notices) != 1 || !g.notices[0].Full {
+		t.Fatalf("%d MiB are waiting, and the callers' group has been told %v", used>>20, g.notices)
+	}
+	g.restart()
+	g.expectServed()
+	for g.host.rows[a].service.mail.len() > 0 {
+		g.wait(time.Millisecond)
+	}
+	g.expect(len(g.sent), fmt.Sprint(calls))
+	for i, m := range g.sent {
+		g.expect(m.Number, fmt.Sprint(i+1))
+	}
+	g.expect(g.sent[calls/4].Status, fmt.Sprint(grid.Replied))
+	last := g.sent[calls-1]
+	g.expect(last.Status == grid.Rejected && strings.HasPrefix(string(last.Body), "a has reached its share"), "true")
+	g.expect(g.host.waitingPool().Used, "0")
+}
+
+func TestEarlyCallsDoNotCloseTheGroup(t *testing.T) {
+	g := newBench(t)
+	for session := range uint64(300) {
+		g.clientOf(a, session+1, 2, make([]byte, grid.MaxBodyBytes))
+	}
+	g.expectServed()
+	g.expect(g.client(1, g.now, "set"), "1 replied")
+}
+
+func TestOneKindOfRecordLeavesRoomForTheOthers(t *testing.T) {
+	g := newBench(t)
+	body, made := make([]byte, 64<<10), 0
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Self != "a" {
+			return nil
+		}
+		err := h.Call(m.Body, []byte("x"), body, nil, nil, 0)
+		if err == nil {
+			made++
+		} else if !errors.Is(err, sandbox.ErrNoRoom) {
+			t.Error(err)
+		}
+		return nil
+	}
+	for n := range uint64(1000) {
+		g.clientOf(a, 1, n+1, []byte("far"))
+		g.apply(machine.Inputs{}.Ack(1, n+1))
+	}
+	used := g.host.recordPool().Used
+	if size := defaults.Host.RecordBytes.Get(); used < size/10 || used > size/8 {
+		t.Fatalf("its %d calls to a callee that never answers are charged %d MiB", made, used>>20)
+	}
+	g.restart()
+	g.expect(g.host.recordPool().Used, fmt.Sprint(used))
+	before := made
+	g.clientOf(a, 2, 1, []byte("b"))
+	g.expect(made-before, "1")
+}
