@@ -144,14 +144,19 @@ func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
 	})
 }
 
-// The followers can give the leader a state only after an abort, which the leader needs a state to take in.
+// The leader diverges while the group waits for the abort of a move whose seal matched no copy.
 func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 1)
+		var mend func()
+		s.watch.promptly = phaseFrozen
+		s.when(phaseFrozen, func(*sighting) { mend = s.cutLinks(1, grid.Registry) })
 		id := s.spoilSeal(services[0])
 		s.pass(100 * time.Millisecond)
 		s.groups[1].leader().stray.armed = true
 		stop := s.keepCalling(services[1], time.Millisecond, witness.Task{})
+		s.awaitEvents("diverged", 2)
+		mend()
 		s.expectAborted(id)
 		stop()
 	})
