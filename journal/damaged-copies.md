@@ -45,6 +45,8 @@ is no different from one that flips just before it. So the gap stays, and [the g
 A service of 48 KiB or less arrives through the log, and is usually taken over before a checkpoint comes, which costs nothing here. A checkpoint that does
 come gives it a record and a table of its own, at up to three more flushes for each such move. Its source offers it like any other, in case it is damaged.
 
+If the only damaged file is one that a compaction has just replaced, and that a reading still had open, no copy explains the damage. That replica's state is set aside.
+
 A copy whose move is aborted is now cut out at once, whatever its size. Left for a compaction, its damage would have been found when it was no longer a copy.
 
 ## The state that is set aside
@@ -60,5 +62,8 @@ or when a peer is serving one that doesn't fit on the disk beside it.
 - On real processes, with 61 MiB and a bit flipped on all seven replicas two thirds of the way through the copy: all seven erased it, none took a peer's state,
   and the move was done 11 s after it was resumed, at 8 MiB/s. The longest call to a neighbour took 0.41 s, with the command's own start. That is one run.
 - In the simulation, 20 stories damage all seven copies, in four phases. Of the first 16, 5 failed without the repeated reading, and 8 without a checkpoint's separate tables.
-- 2,000 seeds from 9,200,000 passed. They damaged copies 200 times, 60 of them on all replicas of the destination. The random fault flips a bit in each table's
+- The check from outside flipped a bit on all seven replicas early, late and after the verification, under load (two runs, two groups, 200 calls a second, a busy
+  machine). Every promise held, and the group healed in 1.2 to 7.7 s.
+- 2,000 seeds from 9,200,000 passed, and with small services' copies included, 2,000 from 9,300,000. They damaged copies 444 times, 123 of them on all replicas
+  of the destination. The random fault flips a bit in each table's
   footer, which is found when the store opens. When other damage is found depends on Pebble's goroutines, and a seed would not replay.
