@@ -50,6 +50,7 @@ type sighting struct {
 	move                uint64
 	source, destination grid.GroupID
 	phases              []string // that it has reached
+	inLog               bool     // all of its state travels in the logs
 }
 
 // An ambush waits for the next move to reach a phase. It reports whether it is spent.
@@ -138,6 +139,7 @@ func (s *simulation) overhearControl(to grid.GroupID, message *control.Message) 
 		s.sight(m.Ready.Move, [...]string{phaseNear, phaseCopied, phaseChecked}[m.Ready.Stage])
 	case *control.Message_Mirror:
 		if s.sight(m.Mirror.Move, phaseMirroring) && m.Mirror.NoCopy {
+			s.watch.moves[m.Mirror.Move].inLog = true
 			s.watch.awaitNoFetch(m.Mirror.Move)
 		}
 	case *control.Message_Changes:

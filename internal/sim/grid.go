@@ -16,9 +16,10 @@ import (
 const oldDisks = 1
 
 type group struct {
-	id      grid.GroupID
-	members []*member
-	traces  map[uint64]uint64 // by index
+	id        grid.GroupID
+	members   []*member
+	traces    map[uint64]uint64 // by index
+	committed committed
 }
 
 // tolerates reports whether the promises still bind if these members go down and, if spoil, come back with

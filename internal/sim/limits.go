@@ -22,7 +22,7 @@ type draw struct {
 // from a grid this small.
 var oftenDrawn = []string{
 	"Host.BacklogBytes", "Host.ForgetAfter", "Host.LongWait", "Host.BackloggedCalls", "Clock.StepDelay", "Replica.ReserveBytes",
-	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes",
+	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes", "Move.LingerTime",
 }
 
 // drawLimits changes a few limits in some seeds and many in others. Small limits hide each other: a queue

@@ -33,6 +33,7 @@ type member struct {
 	applied uint64
 	drafts  []draft
 	timings []timing
+	held    held
 
 	regain func() // undoes its loss; nil unless it is lost for good
 
@@ -96,6 +97,7 @@ func (m *member) start() {
 		return
 	}
 	m.life, m.replica, m.wasReady, m.applied = life, r, false, 0
+	life.AfterStep, m.held.diskRead = m.observe, false
 	life.Listen(r)
 	m.awaitReady(life)
 }
@@ -107,6 +109,7 @@ func (m *member) awaitReady(life *simworld.Life) {
 		case m.replica.Health().Ready:
 			m.s.say("%v is ready", m.id)
 			m.wasReady, m.spoiled = true, false
+			m.observe()
 		default:
 			m.awaitReady(life)
 		}
@@ -184,8 +187,10 @@ func (m *member) checkTrace(index, trace uint64) {
 		return
 	}
 	m.checkLines(drafts)
+	m.noteCopies()
 	if first, ok := m.group.traces[index]; !ok {
 		m.group.traces[index] = trace
+		m.noteMoves(index)
 	} else if first != trace {
 		m.s.fail("promise 4 or 6: replica %v differs at index %d from what its group did there before", m.id, index)
 	}

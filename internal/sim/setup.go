@@ -36,6 +36,7 @@ type setup struct {
 	losses   bool   // machines are lost for good
 	lossAt   string // one of recoveryEvents, at which they are most often
 	sieges   int    // groups that suffer short faults, one upon another
+	laggards bool   // the run begins with a move whose holders are left behind
 }
 
 func (s setup) String() string {
@@ -58,6 +59,7 @@ func drawSetup(u *simworld.Universe) setup {
 
 		wandering: pick(r, 0, 0.1, 0.5), impatience: pick(r, 0, 0.05, 0.3), forgetfulness: pick(r, 0, 0, 0, 0, 0, 0.02),
 		ambushes: 2 + r.IntN(6), sieges: pick(r, 0, 0, 1, 1, 2), triggers: pick(r, 0, 2, 6), losses: u.Chance(0.7), lossAt: pick(r, recoveryEvents...),
+		laggards: u.Chance(0.25),
 	}
 	if u.Chance(0.3) {
 		s.weather.Loss, s.weather.Repeat, s.weather.Stray = pick(r, 0, 0.002, 0.02), pick(r, 0, 0.02), pick(r, 0, 0.002, 0.02)

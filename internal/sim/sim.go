@@ -6,7 +6,7 @@
 //
 //  1. Clients call, an operator moves, creates, upgrades and deletes services, and faults strike: some at
 //     random, some in ambush for one phase of a move or an event on a replica. Meanwhile replicas must agree
-//     at every index.
+//     at every index, and after every step each group could lose any minority and still rebuild its state (holders.go).
 //  2. In most seeds the faults end, but a minority of each group stays lost. The rest must finish all calls,
 //     streams, moves and catch-ups, and new ones too.
 //  3. Everything is healed.
@@ -51,6 +51,9 @@ func Run(seed uint64, log io.Writer) Result {
 	return s.play(func() {
 		s.boot()
 		s.deploy(s.setup.services)
+		if s.setup.laggards {
+			s.leaveHoldersBehind()
+		}
 		s.unleash(s.setup.duration)
 		if s.setup.losses {
 			s.outliveLosses()

@@ -127,9 +127,42 @@ var mutants = []mutant{
 		"w.env.SettledWall()",
 		"w.env.Wall()",
 	}}},
+	{"take-over-without-a-copy", []edit{{
+		"internal/host/copy.go",
+		"	if !lacksAny {",
+		"	if true {",
+	}, {
+		"internal/host/arrival.go",
+		"	if a.copy.state != copyVerified {",
+		"	if false {",
+	}}},
 	{"take-over-with-a-wrong-copy", []edit{{
 		"internal/host/copy.go",
 		"	if a.copy.state, h.choresChanged = copyVerified, true; !matches {",
 		"	if a.copy.state, h.choresChanged = copyVerified, true; false {",
+	}}},
+	{"truncate-beyond-the-stable-index", []edit{{
+		"internal/replica/space.go",
+		"min(r.state.checkpoint, r.node.Stable())",
+		"r.state.checkpoint",
+	}}},
+	{"rebase-at-the-commit", []edit{{
+		"internal/consensus/storage.go",
+		"min(s.Stable(), s.commit)",
+		"s.commit",
+	}}},
+	{"give-up-a-state-at-the-takeover", []edit{{
+		"internal/replica/copies.go",
+		" && r.node.Stable() > s.applied",
+		"",
+	}}},
+	{"release-before-the-takeover-is-stable", []edit{{
+		"internal/host/arrival.go",
+		"	if facts.Applied == 0 {\n		return\n	}\n",
+		"",
+	}, {
+		"internal/host/arrival.go",
+		"h.settling[move] <= facts.Applied",
+		"h.settling[move] < h.env.Index",
 	}}},
 }

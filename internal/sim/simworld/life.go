@@ -34,6 +34,9 @@ var serviceTimes = [...]struct{ least, most time.Duration }{
 
 // A Life is one node's world.World, from its start to its end.
 type Life struct {
+	// AfterStep, if set, is called after each function that a lane has run.
+	AfterStep func()
+
 	u        *Universe
 	id       grid.NodeID
 	hardware *Hardware
@@ -169,7 +172,9 @@ func (n *lane) runNext() {
 	if n.head++; n.head == len(n.waiting) {
 		n.waiting, n.head = n.waiting[:0], 0
 	}
-	f()
+	if f(); n.life.AfterStep != nil {
+		n.life.AfterStep()
+	}
 	n.awake = false
 	n.wake(0)
 }

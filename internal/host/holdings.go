@@ -1,0 +1,40 @@
+package host
+
+import (
+	"meridian/internal/grid"
+	"meridian/internal/store"
+)
+
+// These say who holds the copy of a moving service. The simulation judges a group by them.
+
+// VerifiedCopies yields the moves whose copies this replica has verified, until they are settled, with their spaces.
+func (h *Host) VerifiedCopies(yield func(grid.MoveID, store.SpaceID) bool) {
+	for move, a := range h.arrivals {
+		if a.copy.state == copyVerified && !yield(move, arrivedSpace(move)) {
+			return
+		}
+	}
+	for move := range h.settling {
+		if !yield(move, arrivedSpace(move)) {
+			return
+		}
+	}
+}
+
+// TakenOver returns, in order, the moves whose services the last entry has taken over.
+func (h *Host) TakenOver() (moves []grid.MoveID) {
+	for _, move := range inOrder(h.settling) {
+		if h.settling[move] == h.env.Index {
+			moves = append(moves, move)
+		}
+	}
+	return moves
+}
+
+// Offered returns, in order, the moves whose copies can be fetched from this group.
+func (h *Host) Offered() []grid.MoveID {
+	if len(h.departures)+len(h.oldCopies) == 0 {
+		return nil
+	}
+	return inOrder(h.offers())
+}

@@ -1,0 +1,23 @@
+package store
+
+import "errors"
+
+// These say what is on the disk, whatever the machine lane has done since the last checkpoint. The simulation
+// judges a replica by them.
+
+// Changes returns a number that differs whenever the disk may have changed.
+func (s *Store) Changes() uint64 { return s.ingests.Load() + s.era }
+
+// OnDisk returns the index of the last checkpoint, or 0, and for each of some spaces whether a copy into it is complete.
+func (s *Store) OnDisk(spaces []SpaceID) (index uint64, complete []bool, err error) {
+	if err := s.enter(); err != nil {
+		return 0, nil, err
+	}
+	defer s.leave()
+	index, err = s.savedIndex()
+	for _, sp := range spaces {
+		_, progress, _, readErr := s.readProgress(arrivalKey(sp))
+		complete, err = append(complete, progress.Done), errors.Join(err, readErr)
+	}
+	return index, complete, err
+}
