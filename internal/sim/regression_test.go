@@ -145,7 +145,7 @@ func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
 }
 
 // The leader diverges while the group waits for the abort of a move whose seal matched no copy.
-func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
+func TestALeaderThatDivergesDuringABadMoveIsRebuilt(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 1)
 		var mend func()
@@ -159,6 +159,32 @@ func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
 		mend()
 		s.expectAborted(id)
 		stop()
+	})
+}
+
+// The followers' states lack a copy that they can't fetch, and the leader needs one of those states to go on with the move.
+func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		s.fill(services[0], 100<<10)
+		s.awaitCalls()
+		id, thaw := s.freeze(services[0], 1)
+		leader := g.leader()
+		mend := s.cutFromSource(g.members...)
+		for _, m := range except(g.members, leader) {
+			m.kill()
+			m.disk.DamageCopy(id, simdisk.Footer)
+			m.start()
+			s.await(patience, s.unreadyReplicas)
+		}
+		s.expect(g.leader() == leader && s.reached["event: copy late"]+s.reached["event: copy lost"] == 2, "the followers don't lack the copy")
+		leader.stray.armed = true
+		stop := s.keepCalling(services[1], time.Millisecond, witness.Task{})
+		s.expectEvent("catch-up done")
+		stop()
+		mend()
+		thaw()
+		s.expectDone(id)
 	})
 }
 
@@ -451,11 +477,10 @@ func TestTheOnlyStateIsCopiedThoughItLacksACopy(t *testing.T) {
 		s.awaitCalls()
 		lacking := s.follower(g)
 		laggard, wiped := except(g.members, lacking, g.leader())[0], g.leader()
-		mendCopy := s.sever(func(from, to grid.NodeID) bool { return from == lacking.id && to.Group == 0 })
+		s.cutFromSource(lacking)
 		s.when(phaseExpect, func(*sighting) { s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
 		id := s.startMove(mover, 1)
 		s.expectEvent("copy late")
-		mendCopy()
 
 		s.cutOff(laggard)
 		for range 100 {
@@ -464,8 +489,11 @@ func TestTheOnlyStateIsCopiedThoughItLacksACopy(t *testing.T) {
 		s.pass(time.Second)
 		s.wipe(wiped)()
 		s.MendAll()
+		mendCopy := s.cutFromSource(g.members...)
 		s.expectServed(resident, witness.Task{}, 15*time.Second)
 		s.expect(s.reached["event: catch-up begun"] > 1, "the laggard kept its state")
+		s.expect(s.reached["event: copy fetched late"] == 0, "the state that was copied had the copy")
+		mendCopy()
 		s.endOf(id)
 	})
 }

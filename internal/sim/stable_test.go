@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/limits"
+	"meridian/internal/sim/witness"
+)
+
+// The leader alone has applied the entry that lets the source free its copy, and is lost in a power cut. Two of the others
+// wait at the takeover, so nothing more can be committed until they have learned that the group can do without their states.
+func TestTheStableIndexOutlastsAPowerCut(t *testing.T) {
+	for first := range 4 {
+		t.Run(fmt.Sprint("followers from ", first, " lack the copy"), func(t *testing.T) {
+			story(t, calm(2, 5), func(s *simulation) {
+				mover, g := s.deployOn(0)[0], s.groups[1]
+				followers := except(g.members, g.leader())
+				_, allowFreeze := s.checkWithout(mover, followers[first], followers[(first+1)%4])
+				s.watch.promptly = phaseSettled
+				s.when(phaseSettled, func(*sighting) { s.cutPower(g.members) })
+				allowFreeze()
+				s.awaitEvents("old copy freed", 5)
+				s.MendAll()
+				for _, m := range followers {
+					m.start()
+				}
+				s.outcomeOf(s.ask(mover, witness.Task{Writes: 1}))
+			})
+		})
+	}
+}
+
+// The leader alone has applied the takeover. One follower lacks the copy, and the log has left the other behind.
+// The source and the logs must keep all that those two would need.
+func TestATakeoverThatOnlyTheLeaderHasAppliedFreesNothing(t *testing.T) {
+	shape := calm(2, 3)
+	shape.tuning = shortLog
+	shape.limits = func(l *limits.Set) { l.Move.LingerTime.Set(time.Millisecond) }
+	story(t, shape, func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		mover, resident, leader, lacking := services[0], services[1], g.leader(), s.follower(g)
+		s.fill(resident, 100<<10)
+		_, allowFreeze := s.checkWithout(mover, lacking)
+		s.cutOff(except(g.members, leader, lacking)[0])
+		s.outrunLog(resident)
+		allowFreeze()
+		s.expectEvent("destination took over")
+		stop := s.keepCalling(resident, 5*time.Millisecond, witness.Task{Keys: 100, Writes: 5, ValueBytes: 100})
+		s.pass(15 * time.Second)
+		stop()
+		s.expect(s.reached["event: catch-up begun"] == 0, "a replica gave up a state that its group may need")
+		s.wipe(leader)()
+		s.MendAll()
+		s.outcomeOf(s.ask(mover, witness.Task{Writes: 1}))
+	})
+}
