@@ -162,7 +162,7 @@ func (o *ordering) send(ctx context.Context, r *remote, request *apiv1.OrderRequ
 	}
 	request.Key, request.DryRun, request.BytesPerSecond = o.orderKey(), o.forecasts(), int64(o.rate)
 	answer, err := ask(ctx, r, r.api.Order, request)
-	if mayHaveHappened(err) && r.reached && !request.DryRun {
+	if mayHaveHappened(err) && r.reached.Load() && !request.DryRun {
 		return nil, advise(err, "To give the order again with no risk of moving anything twice, add --key %s", request.Key)
 	}
 	return answer, err

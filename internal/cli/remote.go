@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,12 +29,13 @@ type remote struct {
 	client  *client.Client
 	api     apiv1connect.GridClient
 	config  client.Config
-	dir     string // of a local grid, or empty
-	reached bool   // a gateway has answered, so one that now doesn't is worth waiting for
+	dir     string      // of a local grid, or empty
+	reached atomic.Bool // a gateway has answered, so one that now doesn't is worth waiting for
 
 	json        bool
 	out, errOut io.Writer
-	screen      *screen // the progress on errOut, if any
+	screen      *screen    // the progress on errOut, if any
+	writing     sync.Mutex // held by print and note, for commands that make several requests at once
 }
 
 // online makes a cobra command's body from a function that needs a grid.
@@ -93,7 +96,9 @@ type procedure[Q, A any] func(context.Context, *connect.Request[Q]) (*connect.Re
 // askOnce makes one attempt at a request.
 func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
 	response, err := call(ctx, connect.NewRequest(request))
-	r.reached = r.reached || !unreachable(err)
+	if !unreachable(err) {
+		r.reached.Store(true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +118,7 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 			return answer, nil
 		case ctx.Err() != nil && waiting != nil:
 			return nil, r.explain(waiting)
-		case ctx.Err() != nil || !r.reached || !mayHaveHappened(err):
+		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err):
 			return nil, r.explain(err)
 		case waiting == nil || waiting.Error() != err.Error():
 			r.note("Waiting: %s", reason(err))
@@ -150,6 +155,8 @@ type message = proto.Message
 
 // print writes a result: m if JSON is wanted, or else whatever text writes.
 func (r *remote) print(m message, text func(io.Writer)) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
 	if r.json {
 		return printJSON(r.out, plain(m))
 	}
@@ -166,6 +173,8 @@ func (r *remote) say(m message, format string, args ...any) error {
 
 // note tells the operator something that is not part of the result.
 func (r *remote) note(format string, args ...any) {
+	r.writing.Lock()
+	defer r.writing.Unlock()
 	if r.screen != nil {
 		r.screen.clear()
 	}

@@ -3,11 +3,15 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/guestbuild"
@@ -64,17 +68,14 @@ func upgradeCommand() *cobra.Command {
 				return err
 			}
 			module := &apiv1.Module{Code: code}
-			for _, a := range addresses {
+			return forEachAddress(addresses, 1, func(a string) error {
 				upgraded, err := ask(ctx, r, r.api.Upgrade, &apiv1.UpgradeRequest{Address: a, Module: module})
 				if err != nil {
 					return err
 				}
 				module = &apiv1.Module{Hash: upgraded.Service.GetModule()}
-				if err := r.say(upgraded, "%s now runs module %.6x", a, module.Hash); err != nil {
-					return err
-				}
-			}
-			return nil
+				return r.say(upgraded, "%s now runs module %.6x", a, module.Hash)
+			})
 		}),
 	}
 	cmd.Flags().StringSliceVar(&addresses, "address", nil, "the service's address; several are upgraded one by one")
@@ -98,29 +99,84 @@ func readModule(ctx context.Context, path string) ([]byte, error) {
 func deleteCommand() *cobra.Command {
 	var flagged []string
 	cmd := &cobra.Command{
-		Use:               "delete ADDRESS...",
-		Short:             "End a service and free its state, for good",
-		Long:              "Delete ends a service. Its state is gone, its calls are rejected, and its address is never used again.",
+		Use:   "delete ADDRESS...",
+		Short: "End a service and free its state, for good",
+		Long: `Delete ends a service. Its state is gone, its calls are rejected, and its address is never used again.
+Every address is tried, even if some fail. A service whose group is down is deleted too.`,
 		Example:           "  meridian export visits visits.export && meridian delete visits",
 		ValidArgsFunction: completeAddresses,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
 			return arguments("ADDRESS...")(cmd, append(args, flagged...))
 		},
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			for _, a := range append(args, flagged...) {
-				deleted, err := ask(ctx, r, r.api.Delete, &apiv1.DeleteRequest{Address: a})
-				if err != nil {
-					return err
-				}
-				if err := r.say(deleted, "%s is deleted", a); err != nil {
-					return err
-				}
-			}
-			return nil
+			return forEachAddress(append(args, flagged...), concurrentDeletes, func(a string) error { return deleteService(ctx, r, a) })
 		}),
 	}
 	cmd.Flags().StringSliceVar(&flagged, "address", nil, "another way to give the address, as for deploy")
 	return cmd
+}
+
+// concurrentDeletes is how many services are deleted at once. Each waits 20 s for its group, if that is down.
+const concurrentDeletes = 64
+
+// deleteService succeeds once the registry has saved the deletion, even if the service's group doesn't confirm it.
+func deleteService(ctx context.Context, r *remote, address string) error {
+	where := &apiv1.WhereRequest{Address: address}
+	row, err := ask(ctx, r, r.api.Where, where)
+	if err != nil {
+		return err
+	}
+	confirmation := ""
+	attempt := func(ctx context.Context, request *connect.Request[apiv1.DeleteRequest]) (*connect.Response[apiv1.DeleteResponse], error) {
+		response, err := r.api.Delete(ctx, request)
+		if !mayHaveHappened(err) {
+			return response, err
+		}
+		// If the deletion has been saved, a second attempt would be refused.
+		if _, lookup := askOnce(ctx, r, r.api.Where, where); connect.CodeOf(lookup) != connect.CodeNotFound {
+			return nil, err
+		}
+		confirmation = fmt.Sprintf(", though group %d has not confirmed it", row.Group)
+		return connect.NewResponse(new(apiv1.DeleteResponse)), nil
+	}
+	deleted, err := ask(ctx, r, attempt, &apiv1.DeleteRequest{Address: address})
+	if err != nil {
+		return err
+	}
+	return r.say(deleted, "%s is deleted%s", address, confirmation)
+}
+
+// forEachAddress tries every address, so many at once, whatever happens to the others. Its error names those that
+// failed, and gives each reason once.
+func forEachAddress(addresses []string, atOnce int, try func(address string) error) error {
+	if len(addresses) == 1 {
+		return try(addresses[0])
+	}
+	var tries errgroup.Group
+	tries.SetLimit(atOnce)
+	results := make([]error, len(addresses))
+	for i, a := range addresses {
+		tries.Go(func() error { results[i] = try(a); return results[i] })
+	}
+	if tries.Wait() == nil {
+		return nil
+	}
+	var reasons []string
+	failed, count := map[string][]string{}, 0
+	for i, err := range results {
+		if err == nil {
+			continue
+		}
+		if failed[err.Error()] == nil {
+			reasons = append(reasons, err.Error())
+		}
+		failed[err.Error()], count = append(failed[err.Error()], addresses[i]), count+1
+	}
+	text := fmt.Sprintf("%d of %d failed", count, len(addresses))
+	for _, reason := range reasons {
+		text += fmt.Sprintf("\n%s: %s", strings.Join(failed[reason], ", "), reason)
+	}
+	return errors.New(text)
 }
 
 func whereCommand() *cobra.Command {

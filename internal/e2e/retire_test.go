@@ -71,3 +71,22 @@ func TestADeadGroupIsRetired(t *testing.T) {
 	u.run("add-group")
 	u.fails("retire 2 --dead", "not down")
 }
+
+func TestEveryAddressOfACommandIsTried(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 3 --port 0")
+	u.run("deploy examples/counter --address live,other --group 0")
+	u.run("deploy examples/counter --address a,b,c --group 1")
+
+	u.fails("upgrade hoard --address nobody,live", "1 of 2 failed", "nobody: ")
+	u.prints("call live count x", "0") // which only the new code has
+	u.fails("delete nobody live nothing other", "2 of 4 failed", "nobody: ", "nothing: ")
+	u.fails("call live get", "deleted")
+	u.fails("call other get", "deleted")
+
+	u.fault("kill", "1")
+	const unconfirmed = " is deleted, though group 1 has not confirmed it"
+	u.mentions("delete a b c", "a"+unconfirmed, "b"+unconfirmed, "c"+unconfirmed)
+	u.mentions("retire 1 --dead", "retired")
+}
