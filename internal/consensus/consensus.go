@@ -122,8 +122,10 @@ func New(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, _ := c.Log.Base()
-	n.trust.blank = base == 0 || c.Log.Damaged()
+	if base, _ := c.Log.Base(); base == 0 {
+		c.Log.MarkDamaged() // or a restart before it has caught up would hide that its disk was empty
+	}
+	n.trust.blank = c.Log.Damaged()
 	n.vote.ledAt = c.World.Elapsed()
 	n.vote.at = n.vote.ledAt + time.Duration(c.Self.Index)*c.Limits.RankGap.Get()
 	n.Distrust()

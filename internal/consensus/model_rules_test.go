@@ -18,11 +18,12 @@ type rules struct {
 	admissible                 func(p *peer, proven, match uint64) bool
 	commitsWith                func(*trust, standing) bool
 
-	// The real code has these three rules in the order of its statements, so the model restates them.
+	// The real code has these four rules in the order of its statements, so the model restates them.
 	// election_test.go holds a real node to the first two.
 	repeatsVotes      bool // a voter grants its vote again to the replica that already has it
 	misaddressesVotes bool // a vote goes to the candidate's newest life, and not to the one that asked
 	anyFence          bool // a fence may be older than the life that it admits
+	forgetsEmptyDisk  bool // a disk that was empty looks like any other, after one more restart
 }
 
 func realRules() rules {
@@ -61,6 +62,9 @@ var pastBugs = []mutant{
 		r.precedes = func(_, _ standing) bool { return false }
 	}},
 	{"a vote goes to a later life than the one that asked", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) { r.misaddressesVotes = true }},
+	{"a restart forgets that the disk was empty", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}), func(r *rules) {
+		r.forgetsEmptyDisk = true
+	}},
 }
 
 // needsNoPowerCut relies on old disks being few, though a majority may be up and only out of touch.

@@ -293,7 +293,7 @@ func (t *turn) fail() {
 		default:
 			continue
 		}
-		t.begin().restart(f)
+		t.restart(t.begin(), f)
 		if *spent--; t.tolerated(t.to) {
 			t.end(step{action: fails, fault: f})
 		}
@@ -307,29 +307,28 @@ func (t *turn) cutPower() {
 	t.begin()
 	t.to.left.powerCuts--
 	for i := range t.replicas {
-		t.to.replicas[i].restart(currentDisk)
+		t.restart(&t.to.replicas[i], currentDisk)
 	}
 	if t.tolerated(t.to) {
 		t.end(step{action: losesPower})
 	}
 }
 
-func (r *modelReplica) restart(f fault) {
-	stillBad := r.bad()
-	r.admissible, r.early, r.newer, r.fault = false, 0, 0, f
-	if f == lostState {
-		r.class = rebuilding
-		return
-	}
-	r.class, r.runs = restarted, 0
-	switch {
-	case f >= oldDisk:
+func (m *groupModel) restart(r *modelReplica, f fault) {
+	stillBad := f == currentDisk && r.bad()
+	if stillBad {
+		f = r.fault // the disk is as bad as it was, though it may have begun to fill
+	} else if f >= oldDisk {
 		r.term, r.vote, r.log = 1, 0, 0
-	case stillBad:
-		r.fault = oldDisk // a wiped disk that has begun to fill looks like any other
 	}
-	if f == emptyDisk {
-		r.class = blank
+	r.admissible, r.early, r.newer, r.fault = false, 0, 0, f
+	switch {
+	case f == lostState:
+		r.class = rebuilding
+	case f == emptyDisk && !(stillBad && m.rules.forgetsEmptyDisk):
+		r.class, r.runs = blank, 0
+	default:
+		r.class, r.runs = restarted, 0
 	}
 }
 
@@ -337,7 +336,7 @@ func (r *modelReplica) restart(f fault) {
 func (r *modelReplica) bad() bool { return r.class != counted && r.fault >= oldDisk }
 
 // tolerated is the table in docs/guarantees.md. At most a minority of the disks is bad, unless all the bad
-// ones know it. While no majority counts, at most oldDisks of them are old without knowing it.
+// ones were empty or damaged. While no majority counts, at most oldDisks of them are old.
 func (m *groupModel) tolerated(w *groupState) bool {
 	var up, bad, old int
 	for _, r := range w.replicas[:m.replicas] {
@@ -346,7 +345,7 @@ func (m *groupModel) tolerated(w *groupState) bool {
 			up++
 		case r.bad():
 			bad++
-			if r.class != blank {
+			if r.fault == oldDisk {
 				old++
 			}
 		}

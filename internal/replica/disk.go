@@ -88,7 +88,7 @@ func (r *Replica) openState() (err error) {
 
 func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 	if r.log, err = r.cfg.openLog(r.space, early); err == nil && r.log.Damaged() {
-		r.lastRepair = cmp.Or(r.lastRepair, "its log was damaged")
+		r.lastRepair = cmp.Or(r.lastRepair, "its log was damaged or lost")
 	}
 	return err
 }

@@ -210,3 +210,33 @@ func TestAnOldDiskDoesNotCountWhileItLacksAServiceThatMovedIn(t *testing.T) {
 		s.outcomeOf(s.ask(mover, witness.Task{}))
 	})
 }
+
+// Two of five disks are emptied, and have begun to take the log again when the power fails. Were they then to pass
+// for old disks, they and the two laggards would be enough to go on without the only replica that has the last call.
+func TestAWipedReplicaStillKnowsThatAfterARestart(t *testing.T) {
+	story(t, calm(1, 5), func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		others := except(g.members, g.leader())
+		laggards, wiped := others[:2], others[2:]
+		mendFirst, mendSecond := s.cutOff(laggards[0]), s.cutOff(laggards[1])
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		for _, m := range wiped {
+			m.kill()
+			m.disk.Wipe()
+			m.spoiled = true
+			m.start()
+		}
+		s.await(patience, func() string { return unless(s.reached["event: log rebased"] == 2, "a wiped replica has no log") })
+		s.pass(100 * time.Millisecond) // for their flushes; without the laggards they can't be admitted
+
+		for _, m := range g.members {
+			m.cutPower()
+		}
+		mendFirst()
+		mendSecond()
+		elections := s.reached["event: elected"]
+		s.restart(others)
+		s.pass(20 * time.Second)
+		s.expect(s.reached["event: elected"] == elections, "a leader was elected with the votes of two emptied disks")
+	})
+}

@@ -124,6 +124,10 @@ func (l *Log) Flushed() uint64 {
 // restarts until a call to Healed has been flushed.
 func (l *Log) Damaged() bool { return l.damaged }
 
+// MarkDamaged is for a log that is empty because its disk was lost. The mark is written with whatever is flushed
+// next, so the log never holds anything without it.
+func (l *Log) MarkDamaged() { l.damaged = true }
+
 // Healed records that the loss has been made good.
 func (l *Log) Healed() {
 	l.changed = l.changed || l.damaged
