@@ -81,7 +81,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off"
-          description: "Put it right. Calls are refused while a gateway's clock, or most of a group's, are more than a minute off."
+          description: "Put it right. Calls may be refused while a gateway's clock is more than a minute off."
 
       - alert: MeridianLeadersFlapping
         expr: max by (group) (changes(meridian_replica_term[10m])) > 5

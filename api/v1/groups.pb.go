@@ -90,7 +90,7 @@ const (
 	Problem_PROBLEM_MOVE_STALLED     Problem = 4  // stalled: a move between it and another live group makes no progress
 	Problem_PROBLEM_REPLICAS_MISSING Problem = 5  // degraded: some of its replicas are not ready, or don't answer
 	Problem_PROBLEM_PEER_DOWN        Problem = 6  // degraded: a stream or a move of its waits for a group that is down
-	Problem_PROBLEM_WRONG_CLOCK      Problem = 30 // degraded: the clock of one of its replicas is wrong; for the registry, also that of a gateway
+	Problem_PROBLEM_WRONG_CLOCK      Problem = 30 // degraded: its time, a service's, or a replica's clock is wrong; for the registry, also a gateway's
 )
 
 // Enum value maps for Problem.

@@ -42,6 +42,8 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 	for _, g := range survey.Groups {
 		if g.Retired {
 			s.cfg.Router.Retire(grid.GroupID(g.Group))
+		} else {
+			s.cfg.Router.Meet(grid.GroupID(g.Group))
 		}
 	}
 	survey.Groups = slices.DeleteFunc(survey.Groups, (*apiv1.Group).GetRetired)

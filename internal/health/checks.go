@@ -21,6 +21,7 @@ var checks = []func(*view, *group){
 	checkStreams,
 	checkMoves,
 	checkClocks,
+	checkCalendars,
 	checkWaits,
 }
 

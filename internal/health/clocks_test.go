@@ -47,3 +47,25 @@ func TestWrongClocksAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWrongTimeIsReportedThoughEveryClockIsRight(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	for name, c := range map[string]struct {
+		group, calendar time.Duration
+		want            []string
+	}{
+		"a little drift": {group: time.Second, calendar: time.Second},
+		"the group's":    {group: -time.Hour, want: []string{"group 0: its time is 1h0m0s behind, and will be until its replicas' and the gateways' clocks are right"}},
+		"some services'": {calendar: time.Hour, want: []string{
+			"group 0: the time that service cart sees is 1h0m0s ahead, and that of 2 more is ahead too. It runs slow until it is right",
+		}},
+	} {
+		p := newPair()
+		g := &p.groups[0]
+		g.At, g.Replicas[0].GroupTime = now, now.Add(c.group).UnixNano()
+		g.Load.CalendarLead = &control.CalendarLead{Services: 3, Address: "cart", Nanos: int64(c.calendar)}
+		if status := Judge(p.groups, p.survey); !slices.Equal(status.Stuck, c.want) || (status.Condition == healthy) != (c.want == nil) {
+			t.Errorf("%s: %v, %q", name, status.Condition, status.Stuck)
+		}
+	}
+}

@@ -1,9 +1,12 @@
 package host
 
 import (
+	"time"
+
 	"github.com/tidwall/btree"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 )
 
 // A service has two times of its own, which are in its head and move with it. Neither ever goes back.
@@ -23,6 +26,31 @@ func (s *service) times() (clock, calendar grid.Time) {
 	clock = env.Now.Add(s.shift)
 	passed := clock.Sub(s.clock)
 	return clock, max(env.Wall(), s.calendar.Add(passed-passed/calendarSlack))
+}
+
+// calendarLead returns how far the service's calendar will be ahead of the wall time at a steady time, if that
+// doesn't jump before.
+func (s *service) calendarLead(at grid.Time) time.Duration {
+	_, calendar := s.times()
+	env := s.crew.env
+	return calendar.Sub(env.Wall()) - max(at.Sub(env.Now), 0)/calendarSlack
+}
+
+// describeCalendars returns nil if no service's calendar is ahead at a steady time.
+func (h *Host) describeCalendars(at grid.Time) (worst *control.CalendarLead) {
+	for s := range h.services {
+		lead := int64(s.calendarLead(at))
+		if s.deleted || lead <= 0 {
+			continue
+		}
+		if worst == nil {
+			worst = new(control.CalendarLead)
+		}
+		if worst.Services++; lead > worst.Nanos {
+			worst.Address, worst.Nanos = h.rows[s.id].address, lead
+		}
+	}
+	return worst
 }
 
 // updateTimes brings the head up to the entry being applied.

@@ -95,7 +95,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	load := &control.Load{
 		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
-		Calls: h.meters.calls, Forwarded: h.meters.forwarded,
+		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 	}
 	for _, w := range h.crews {
 		load.Rejects += w.rejects

@@ -4,7 +4,7 @@ package limits
 type Router struct {
 	// TickEvery is the time between ticks while there is work. All timeouts are this coarse.
 	TickEvery Duration `default:"25ms" draw:"2ms..100ms"`
-	// SurveyEvery is how often groups with no known leader are probed, with or without work.
+	// SurveyEvery is how often every group is probed, with or without work.
 	SurveyEvery Duration `default:"1s" draw:"50ms..2s"`
 	// Silence is that of a leader that has work, after which its group is probed.
 	Silence Duration `default:"100ms" draw:"1ms..500ms"`

@@ -14,7 +14,8 @@ import (
 //   - Steady time, Env.Now, measures durations. Leaders advance it by their monotonic clocks, so it never goes
 //     back, never runs faster than real time, and no wall clock affects it. It stands still while the whole group
 //     is down. Its origin is arbitrary, so it means nothing to another group or to a person.
-//   - Wall time, Env.Wall, is the median of the replicas' wall clocks. It may be wrong, and may jump either way.
+//   - Wall time, Env.Wall, is the median of the replicas' wall clocks, but makes no large jump that the gateways'
+//     clocks don't confirm (replica/wall.go). It may still be wrong, and may jump either way.
 //     It is for comparing with times from outside, and for showing.
 //
 // An entry's stamp is steady time. The leader adds the wall time as a fact whenever the two have moved apart.
@@ -47,6 +48,9 @@ func (w *wallTime) append(b []byte) []byte {
 func readWallTime(r *wire.Reader) wallTime {
 	return wallTime{time.Duration(r.Uint()), [2]time.Duration{time.Duration(r.Uint()), time.Duration(r.Uint())}, grid.Time(r.Uint())}
 }
+
+// WallOffset returns the wall time less steady time, or 0 if no leader has logged the wall time yet.
+func (m *Machine) WallOffset() time.Duration { return m.env.wall.offset }
 
 // Wall returns the wall time of the entry being applied.
 func (e *Env) Wall() grid.Time { return e.Now.Add(e.wall.offset) }

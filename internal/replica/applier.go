@@ -52,6 +52,7 @@ type progress struct {
 	generation int
 	applied    uint64
 	now        grid.Time // of that entry
+	wallOffset time.Duration
 	trace      uint64
 	checkpoint uint64
 	awaited    grid.MoveID
@@ -220,7 +221,7 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.WallOffset(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output}
 	if a.host != nil {
 		p.work = a.host.Work()
 	}

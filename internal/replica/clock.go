@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -10,7 +9,8 @@ import (
 	"meridian/internal/world"
 )
 
-// This file finds the two times that a leader puts in the log. machine/clock.go says what they are for.
+// This file finds the steady time that a leader puts in the log, and wall.go the wall time. machine/clock.go says
+// what they are for.
 
 // firstSteadyTime is where a new group's steady time starts, so that the zero Time is long ago.
 const firstSteadyTime = grid.Time(24 * time.Hour)
@@ -97,40 +97,10 @@ func (c *leaderClock) take(s *control.Standing) {
 	}
 }
 
-// A wallMedian is a leader's estimate of the wall time: the median of the clocks of the replicas that it hears
-// from, so that a minority of wrong ones has no effect.
-type wallMedian struct {
-	offsets [grid.MaxReplicas]time.Duration // of each replica's clock from Elapsed
-	offset  time.Duration                   // their median
-	known   bool                            // a majority has been heard from
-	logged  time.Duration                   // the wall time less steady time, as this leader last logged them
-}
-
-// takeClocks takes the times in a replica's standing, which has just come.
-func (f *facts) takeClocks(from int, s *control.Standing) {
-	f.steady.take(s)
-	m, now := &f.wall, f.heardAt[from]
-	m.offsets[from] = time.Duration(s.Clock) - now
-	recent := make([]time.Duration, 0, grid.MaxReplicas)
-	for i, s := range f.standings {
-		if s != nil && !f.r.cfg.Limits.Clock.ReadingLife.Exceeded(now-f.heardAt[i]) {
-			recent = append(recent, m.offsets[i])
-		}
-	}
-	if len(recent) >= grid.Majority(len(f.standings)) {
-		slices.Sort(recent)
-		m.offset, m.known = recent[(len(recent)-1)/2], true // in a tie the earlier time, which does less harm
-	}
-}
-
 // knowsTime reports whether the leader can stamp an entry.
-func (l *leader) knowsTime() bool { return l.facts.steady.known && l.facts.wall.known }
-
-// wallOffset returns the wall time less steady time.
-func (l *leader) wallOffset() time.Duration { return l.facts.wall.offset - l.facts.steady.offset }
-
-// wallChange returns how far the wall time in the log is from the leader's.
-func (l *leader) wallChange() time.Duration { return (l.wallOffset() - l.facts.wall.logged).Abs() }
+func (l *leader) knowsTime() bool {
+	return l.facts.steady.known && l.facts.wall.known && !l.awaitsGatewayClock()
+}
 
 // stamp returns the steady time for an entry, and its facts with the wall time added if that has changed.
 func (l *leader) stamp(facts *control.Facts) (grid.Time, *control.Facts) {

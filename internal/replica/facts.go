@@ -40,7 +40,7 @@ func (r *Replica) stand() {
 	s := &control.Standing{
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
-		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp),
+		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: min(r.state.applied, r.log.Flushed()),
 		Starved: r.disk.starvedLong,
 	}
@@ -101,7 +101,7 @@ type facts struct {
 	r         *Replica
 	standings []*control.Standing
 	steady    leaderClock
-	wall      wallMedian
+	wall      wallEstimate
 	traces    map[uint64][]uint64
 
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
@@ -37,18 +39,19 @@ func (r *Replica) sendToGateway(index uint16, frame []byte) {
 }
 
 // noteGateway records that a frame has come from a gateway.
-func (r *Replica) noteGateway(from sender, kind grid.FrameKind) {
+func (r *Replica) noteGateway(from sender, kind grid.FrameKind, content []byte) {
 	g := r.gateways[from.Index]
-	if kind == grid.FrameCalls || kind == grid.FrameSubmit {
+	switch kind {
+	case grid.FrameCalls, grid.FrameSubmit:
 		g.path = from.path
+	case grid.FrameProbe:
+		if clock := new(control.Clock); proto.Unmarshal(content, clock) == nil && clock.Followed != 0 {
+			g.clock, g.clockAt = clock, r.world.Elapsed()
+		}
 	}
-	r.gateways[from.Index] = g
-}
-
-func (r *Replica) noteGatewayClock(index uint16, clock *control.Clock) {
-	g := r.gateways[index]
-	g.clock, g.clockAt = clock, r.world.Elapsed()
-	r.gateways[index] = g
+	if r.gateways[from.Index] = g; kind == grid.FrameProbe && r.leader != nil {
+		r.leader.facts.readClocks()
+	}
 }
 
 // gatewayClocks returns what the clocks of the gateways that have lately told of them show now.

@@ -71,9 +71,6 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
 		return
 	}
-	if q.Clock != nil && from.Group == grid.Gateways && from.Index < maxGateways {
-		r.noteGatewayClock(from.Index, q.Clock)
-	}
 	r.ask(q, func(report *control.Report) {
 		r.reply(from, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
 	})
@@ -95,7 +92,7 @@ func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 		h := proto.CloneOf(r.Health())
 		h.Clock, h.GatewayClocks = &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())}, r.gatewayClocks()
 		if r.leader != nil {
-			h.Streams = r.leader.courier.backlogs()
+			h.Streams, h.GroupTime = r.leader.courier.backlogs(), int64(r.leader.wallTime())
 		}
 		done(&control.Report{Health: h})
 	case q.GetTimeline() != nil:
@@ -103,6 +100,10 @@ func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 	case !r.node.Trusted():
 		done(catchingUp())
 	default:
+		if q.GetLoad() != nil {
+			q = proto.CloneOf(q)
+			q.GetLoad().SteadyTime = int64(r.steady.now())
+		}
 		a.lane.Do(func() {
 			switch {
 			case a.machine == nil:

@@ -188,7 +188,7 @@ func (l *leader) propose() bool {
 		return false // leadership is being handed over
 	}
 	if facts.GetWall() != 0 {
-		l.facts.wall.logged = l.wallOffset()
+		l.facts.wall.noteLogged(l.wallOffset())
 	}
 	if facts.GetReplayMicros() > 0 {
 		l.replayCost = 0

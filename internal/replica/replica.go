@@ -83,6 +83,7 @@ type state struct {
 	wanted     uint64 // the index up to which a follower feeds at once
 	applied    uint64
 	appliedAt  time.Duration
+	wallOffset time.Duration // the group's wall time less its steady time, as of that entry
 	trace      uint64
 	checkpoint uint64
 	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
@@ -191,7 +192,7 @@ func (r *Replica) receive(from sender, frame []byte) {
 func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 	fromPeer, fromGateway := from.Group == r.cfg.Self.Group, from.Group == grid.Gateways && from.Index < maxGateways
 	if fromGateway {
-		r.noteGateway(from, kind)
+		r.noteGateway(from, kind, content)
 	}
 	switch l := r.leader; {
 	case kind == grid.FrameConsensus && fromPeer:
@@ -377,6 +378,7 @@ func (r *Replica) onProgress(p progress) {
 	}
 	term, _ := r.log.Term(p.applied)
 	r.steady.follow(p.now, term)
+	s.wallOffset = p.wallOffset
 	news := p.chores != nil || r.audited(p.applied) || s.awaited != p.awaited || s.checkpoint != p.checkpoint || r.entersTerm(p.applied)
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied

@@ -50,9 +50,6 @@ func (r *Router) Leader(of grid.GroupID, done func(grid.Leadership)) {
 }
 
 func (r *Router) ask(e *exchange, q *control.Question, timeout time.Duration, done func(*control.Report, error)) {
-	if e.leaderOf != nil && e.leaderOf.id == grid.Registry {
-		q = &control.Question{Kind: q.Kind, Clock: &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())}}
-	}
 	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(q)
 	if err != nil {
 		done(nil, err)

@@ -49,6 +49,9 @@ func (r *Router) group(id grid.GroupID) *group {
 	return g
 }
 
+// Meet has the router keep in touch with a group, even if it never has a call for it.
+func (r *Router) Meet(id grid.GroupID) { r.do(func() { r.group(id) }) }
+
 // Retire makes the router ignore a group for good. Should its replicas come back, they would answer from an old
 // table. Services that were last known there are looked up again.
 func (r *Router) Retire(id grid.GroupID) {

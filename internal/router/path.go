@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 )
 
 // A leader that its followers hear stays in office, even if its link to this gateway is cut. The router then sends
@@ -39,7 +40,10 @@ func (r *Router) takeRelay(sender grid.NodeID, frame []byte) {
 	}
 }
 
-var probeFrame = []byte{byte(grid.FrameProbe)}
+// probeFrame carries this gateway's clock, against which a group checks its own: see replica/wall.go.
+func (r *Router) probeFrame() []byte {
+	return control.Append([]byte{byte(grid.FrameProbe)}, &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())})
+}
 
 // probe asks every replica, which also makes each announce itself here if it comes to lead.
 func (r *Router) probe(g *group) {
@@ -60,14 +64,14 @@ func (r *Router) probe(g *group) {
 
 func (r *Router) probeBy(p grid.Path, g *group) {
 	for i := range r.cfg.Replicas {
-		r.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, probeFrame)
+		r.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, r.probeFrame())
 	}
 }
 
 // checkPath probes the leader alone. Its outcomes don't show that it still hears us: they may be for old calls.
 func (r *Router) checkPath(g *group) {
 	r.noteProbe(g)
-	r.sendBy(g.path.Path, g.leaderNode(), probeFrame)
+	r.sendBy(g.path.Path, g.leaderNode(), r.probeFrame())
 }
 
 func (r *Router) noteProbe(g *group) {
@@ -89,7 +93,7 @@ func (r *Router) broken(g *group) bool { return r.limits.RelayAfter.Reached(r.un
 // tryRelay takes the word of a follower that has just been heard from directly.
 func (r *Router) tryRelay(g *group, follower, leader uint16) {
 	if r.broken(g) {
-		r.sendBy(grid.Through(grid.NodeID{Group: g.id, Index: follower}), grid.NodeID{Group: g.id, Index: leader}, probeFrame)
+		r.sendBy(grid.Through(grid.NodeID{Group: g.id, Index: follower}), grid.NodeID{Group: g.id, Index: leader}, r.probeFrame())
 	}
 }
 

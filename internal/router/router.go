@@ -199,11 +199,10 @@ func (r *Router) tick() {
 	}
 }
 
+// survey probes every group, so that each replica has a recent reading of this gateway's clock.
 func (r *Router) survey() {
 	for _, g := range r.ordered {
-		if !g.usable() || g.path.Relayed || g.path.awaited {
-			r.probe(g)
-		}
+		r.probe(g)
 	}
 	r.after(r.limits.SurveyEvery.Use(), r.survey)
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/sim/simworld"
 	"meridian/internal/sim/witness"
 )
@@ -44,6 +46,19 @@ func (s *simulation) setClocks(skew time.Duration, clocks ...*simworld.Hardware)
 	}
 	for _, clock := range clocks {
 		clock.Skew = skew
+	}
+	for _, g := range s.gateways {
+		s.mayLead = max(s.mayLead, g.hardware.Skew)
+	}
+	s.mayLead += time.Duration(len(clocks)) * limits.Default().Clock.MaxOwnStep.Get()
+}
+
+// Saw implements witness.Observer. However wrong the replicas' clocks are, no handler's time may be further ahead
+// than a gateway's clock has been, but for the small steps that a group takes on its replicas' word.
+func (m *member) Saw(service string, now int64) {
+	s := m.s
+	if s.lastLead = grid.Time(now).Sub(s.TrueTime()); s.lastLead > s.mayLead+time.Second && m.running() {
+		s.fail("%s on replica %v was given a time that is %v ahead", service, m.id, s.lastLead)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	code "meridian/internal/outcome"
 	"meridian/internal/router"
 	"meridian/internal/sim/simworld"
@@ -88,6 +89,160 @@ func TestALongStepOfMostClocksCostsOnlyTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+const twoDays = 48 * time.Hour
+
+// expectOnTime makes a call, which must be served at once by a handler that sees the true time plus an offset.
+func (s *simulation) expectOnTime(c *service, offset time.Duration) {
+	s.expectServed(c, witness.Task{}, time.Second)
+	s.expect((s.lastLead-offset).Abs() < 2*time.Second, "a handler's time is %v ahead, and should be %v", s.lastLead, offset)
+}
+
+func TestAGroupTakesNoJumpOnItsReplicasWordAlone(t *testing.T) {
+	type clocks = []*simworld.Hardware
+	for name, choose := range map[string]func(s *simulation) clocks{
+		"four of its own": func(s *simulation) clocks { return clocksOf(s.groups[0].members[:4]...) },
+		"four of every group, and one of two gateways": func(s *simulation) clocks {
+			all := s.firstClocks(4)
+			return all[:len(all)-1]
+		},
+		"every replica of the grid": func(s *simulation) clocks { return clocksOf(s.members()...) },
+		"with the registry down": func(s *simulation) clocks {
+			s.cutPower(s.registry.members)
+			return clocksOf(s.groups[0].members...)
+		},
+	} {
+		for _, step := range []time.Duration{twoDays, -twoDays} {
+			t.Run(fmt.Sprint(name, ", by ", step), func(t *testing.T) {
+				story(t, calm(1, 7), func(s *simulation) {
+					c, g := s.deployOn(0)[0], s.groups[0]
+					s.expectOnTime(c, 0)
+					timed := s.ask(c, witness.Task{Ending: witness.AfterTimer, Timer: 100 * time.Second})
+					wrong := choose(s)
+					s.setClocks(step, wrong...)
+					s.pass(35 * time.Second)
+					s.expectOnTime(c, 0)
+
+					s.killOne(g.leader())()
+					s.pass(3 * time.Second)
+					s.expectOnTime(c, 0)
+
+					for _, m := range g.members {
+						m.kill()
+					}
+					for _, m := range g.members {
+						m.start()
+					}
+					s.pass(3 * time.Second)
+					s.expectOnTime(c, 0)
+
+					s.setClocks(0, wrong...)
+					s.pass(believed)
+					s.expectOnTime(c, 0)
+					s.expect(timed.outcome == nil, "a timer has fired early")
+				})
+			})
+		}
+	}
+}
+
+// Three wrong clocks are a minority of the group, and most of the first four that a new leader may hear from.
+func TestThreeWrongClocksDoNotMisleadANewLeader(t *testing.T) {
+	story(t, calm(1, 7), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		s.setClocks(twoDays, clocksOf(g.members[:3]...)...)
+		s.pass(believed)
+		timed := s.ask(c, witness.Task{Ending: witness.AfterTimer, Timer: time.Minute})
+		for range 30 {
+			s.killOne(g.leader())()
+			s.await(patience, s.unreadyReplicas)
+		}
+		s.expect(timed.outcome == nil, "a timer has fired early")
+		s.expectOnTime(c, 0)
+	})
+}
+
+func TestAGroupThatHearsNoGatewayKeepsItsTime(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		timed := s.ask(c, witness.Task{Ending: witness.AfterTimer, Timer: 40 * time.Second})
+		s.pass(time.Second)
+		mend := s.sever(func(from, _ grid.NodeID) bool { return from.Group == grid.Gateways })
+		s.setClocks(twoDays, clocksOf(s.members()...)...)
+		s.pass(45 * time.Second)
+		s.expect(s.lastLead.Abs() < time.Second, "the timer's handler saw a time that is %v ahead", s.lastLead)
+		mend()
+		s.outcomeOf(timed)
+		s.expectOnTime(c, 0)
+	})
+}
+
+// The timer is due by steady time before any gateway is heard. Its handler must not see the time of the outage.
+func TestAGroupFindsTheTimeAfterALongOutage(t *testing.T) {
+	for name, victims := range map[string]func(s *simulation) (down, back []*member){
+		"of the group":         func(s *simulation) (down, back []*member) { return s.groups[0].members, s.groups[0].members },
+		"of the grid":          func(s *simulation) (down, back []*member) { return s.members(), s.members() },
+		"without the registry": func(s *simulation) (down, back []*member) { return s.members(), s.groups[0].members },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, calm(1, 3), func(s *simulation) {
+				c := s.deployOn(0)[0]
+				down, back := victims(s)
+				s.outcomeOf(s.ask(c, witness.Task{Timer: 200 * time.Millisecond}))
+				s.cutPower(down)
+				s.Leap(twoDays)
+				mend := s.sever(func(from, _ grid.NodeID) bool { return from.Group == grid.Gateways })
+				for _, m := range back {
+					m.start()
+				}
+				s.pass(1500 * time.Millisecond)
+				mend()
+				s.pass(5 * time.Second)
+				s.expect(s.lastLead.Abs() < time.Second, "the last handler saw a time that is %v ahead", s.lastLead)
+				s.expectOnTime(c, 0)
+			})
+		})
+	}
+}
+
+func TestOneSlowGatewayOfTwoDoesNotHoldAGroupBackAfterAnOutage(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.setClocks(-twoDays, &s.gateways[0].hardware)
+		restart := s.cutPower(s.members())
+		s.Leap(time.Hour)
+		restart()
+		s.pass(believed)
+		s.expectOnTime(c, 0)
+	})
+}
+
+// If all clocks move, the group can't tell a correction from a mistake. It follows, and says what that has left.
+func TestAGroupFollowsAllClocksAndReportsACalendarThatIsAhead(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		lead := func(g *group) time.Duration {
+			load := g.leader().ask(&control.Question{Kind: &control.Question_Load{Load: new(control.LoadQuestion)}}).GetLoad()
+			return time.Duration(load.GetCalendarLead().GetNanos()).Round(time.Minute)
+		}
+		s.setClocks(time.Hour, s.firstClocks(3)...)
+		s.pass(believed)
+		from := s.newSession(c)
+		from.skew = time.Hour
+		s.outcomeOf(s.perform(from, witness.Task{}))
+		s.expect(s.lastLead.Round(time.Minute) == time.Hour && lead(s.groups[0]) == 0, "the group has not followed the clocks")
+
+		s.setClocks(0, s.firstClocks(3)...)
+		s.pass(believed)
+		s.move(c, 1)
+		s.expect(lead(s.groups[0]) == 0 && lead(s.groups[1]) == time.Hour, "the new owner reports a lead of %v", lead(s.groups[1]))
+		s.Leap(8 * time.Hour)
+		s.expect(lead(s.groups[1]) == time.Hour/2, "halfway, the lead is %v", lead(s.groups[1]))
+		s.Leap(8 * time.Hour)
+		s.expect(lead(s.groups[1]) == 0, "in the end, the lead is %v", lead(s.groups[1]))
+		s.expectOnTime(c, 0)
+	})
 }
 
 func TestOneWrongClockIsOutvotedWithThreeReplicasDown(t *testing.T) {

@@ -135,6 +135,9 @@ func (s *simulation) endFaults() {
 		m.hardware = simworld.Hardware{}
 		m.start()
 	}
+	for _, g := range s.gateways {
+		g.hardware.Skew = 0
+	}
 }
 
 func (m *member) mayGoDown() bool { return m.running() && m.group.tolerates([]*member{m}, false) }

@@ -82,11 +82,13 @@ type simulation struct {
 	watch    watch
 	triggers []*trigger
 
-	hostile   bool      // faults may strike
-	lively    bool      // clients call and machines may be lost, until a second after that
-	repairs   []*repair // undo the faults that have
-	steppedAt grid.Time // the true time at which a clock was first stepped, or 0
-	diskShort bool      // a disk has been nearly full
+	hostile   bool          // faults may strike
+	lively    bool          // clients call and machines may be lost, until a second after that
+	repairs   []*repair     // undo the faults that have
+	steppedAt grid.Time     // the true time at which a clock was first stepped, or 0
+	mayLead   time.Duration // how far ahead of the true time the steps so far may have put a handler's
+	lastLead  time.Duration // how far ahead the last handler's time was
+	diskShort bool          // a disk has been nearly full
 
 	deadlines deadlines
 	lines     map[lineID]authorship

@@ -174,7 +174,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -2129,6 +2129,7 @@ type Standing struct {
 	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"`          // the group's, as far as it knows; 0 if it doesn't
 	SteadyTerm    uint64                 `protobuf:"varint,31,opt,name=steady_term,json=steadyTerm,proto3" json:"steady_term,omitempty"`          // of the leader from whose stamps it has that time
 	LastStamp     int64                  `protobuf:"varint,32,opt,name=last_stamp,json=lastStamp,proto3" json:"last_stamp,omitempty"`             // of those that it has applied
+	WallOffset    int64                  `protobuf:"varint,33,opt,name=wall_offset,json=wallOffset,proto3" json:"wall_offset,omitempty"`          // the group's wall time less its steady time, in its state; 0 if it has none
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
@@ -2289,6 +2290,13 @@ func (x *Standing) GetLastStamp() int64 {
 	return 0
 }
 
+func (x *Standing) GetWallOffset() int64 {
+	if x != nil {
+		return x.WallOffset
+	}
+	return 0
+}
+
 func (x *Standing) GetDiverged() bool {
 	if x != nil {
 		return x.Diverged
@@ -2412,9 +2420,7 @@ type Question struct {
 	//	*Question_TrustDisks
 	//	*Question_Registry
 	//	*Question_Timeline
-	Kind isQuestion_Kind `protobuf_oneof:"kind"`
-	// The wall clock of a gateway that asks the registry, which passes it on in its Health.
-	Clock         *Clock `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
+	Kind          isQuestion_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2515,13 +2521,6 @@ func (x *Question) GetTimeline() *TimelineQuestion {
 		if x, ok := x.Kind.(*Question_Timeline); ok {
 			return x.Timeline
 		}
-	}
-	return nil
-}
-
-func (x *Question) GetClock() *Clock {
-	if x != nil {
-		return x.Clock
 	}
 	return nil
 }
@@ -2753,6 +2752,7 @@ type LoadQuestion struct {
 	Busiest       uint32                 `protobuf:"varint,1,opt,name=busiest,proto3" json:"busiest,omitempty"`          // list this many services; or
 	Services      []uint32               `protobuf:"varint,2,rep,packed,name=services,proto3" json:"services,omitempty"` // these; or
 	All           bool                   `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`
+	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, now. The replica that is asked fills it in, since its last entry may be old.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2806,6 +2806,13 @@ func (x *LoadQuestion) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *LoadQuestion) GetSteadyTime() int64 {
+	if x != nil {
+		return x.SteadyTime
+	}
+	return 0
 }
 
 // An export reads a pinned image from one replica, page by page.
@@ -2977,7 +2984,8 @@ type Health struct {
 	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
 	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
 	Clock         *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
-	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately asked it something
+	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately probed it
+	GroupTime     int64                  `protobuf:"varint,32,opt,name=group_time,json=groupTime,proto3" json:"group_time,omitempty"`               // the group's wall time, if it leads and knows that
 	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how long it has had inputs or entries to apply, and has applied none
 	CatchUpBytes  int64                  `protobuf:"varint,60,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`    // of peers' states, that it has received since it was opened
 	CatchUpSender uint32                 `protobuf:"varint,61,opt,name=catch_up_sender,json=catchUpSender,proto3" json:"catch_up_sender,omitempty"` // the replica that sent the last of them
@@ -3111,6 +3119,13 @@ func (x *Health) GetGatewayClocks() []*GatewayClock {
 		return x.GatewayClocks
 	}
 	return nil
+}
+
+func (x *Health) GetGroupTime() int64 {
+	if x != nil {
+		return x.GroupTime
+	}
+	return 0
 }
 
 func (x *Health) GetStalledNanos() int64 {
@@ -3324,8 +3339,9 @@ type Load struct {
 	Calls         uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
 	Rejects       uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
 	Forwarded     uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stuck         []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`     // whatever else an operator should know, in words
-	Blocked       []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"` // the few that have been blocked longest, longest first
+	Stuck         []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                   // whatever else an operator should know, in words
+	Blocked       []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                               // the few that have been blocked longest, longest first
+	CalendarLead  *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3465,6 +3481,74 @@ func (x *Load) GetBlocked() []*BlockedService {
 	return nil
 }
 
+func (x *Load) GetCalendarLead() *CalendarLead {
+	if x != nil {
+		return x.CalendarLead
+	}
+	return nil
+}
+
+// A CalendarLead describes the services whose calendars are ahead of their group's wall time.
+type CalendarLead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Services      uint32                 `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // of the one that is furthest ahead
+	Nanos         int64                  `protobuf:"varint,3,opt,name=nanos,proto3" json:"nanos,omitempty"`    // by how much
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CalendarLead) Reset() {
+	*x = CalendarLead{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CalendarLead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CalendarLead) ProtoMessage() {}
+
+func (x *CalendarLead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
+func (*CalendarLead) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CalendarLead) GetServices() uint32 {
+	if x != nil {
+		return x.Services
+	}
+	return 0
+}
+
+func (x *CalendarLead) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CalendarLead) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
 // A BlockedService can't run its calls, however much CPU its group has to spare.
 type BlockedService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3479,7 +3563,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3575,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3588,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3556,7 +3640,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3652,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3665,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3639,7 +3723,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3735,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3748,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -3860,7 +3944,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x8d\x06\n" +
+	"compaction\"\xae\x06\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -3880,7 +3964,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vsteady_term\x18\x1f \x01(\x04R\n" +
 	"steadyTerm\x12\x1d\n" +
 	"\n" +
-	"last_stamp\x18  \x01(\x03R\tlastStamp\x12\x1a\n" +
+	"last_stamp\x18  \x01(\x03R\tlastStamp\x12\x1f\n" +
+	"\vwall_offset\x18! \x01(\x03R\n" +
+	"wallOffset\x12\x1a\n" +
 	"\bdiverged\x18\t \x01(\bR\bdiverged\x12\x18\n" +
 	"\achasing\x18\n" +
 	" \x01(\bR\achasing\x12\x1f\n" +
@@ -3896,7 +3982,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\x89\x03\n" +
+	"fallBehind\"\xe0\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -3905,9 +3991,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vtrust_disks\x18\x05 \x01(\bH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
-	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12-\n" +
-	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clockB\x06\n" +
-	"\x04kind\"q\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimelineB\x06\n" +
+	"\x04kindJ\x04\b\x1e\x10\x1f\"q\n" +
 	"\x10TimelineQuestion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x1a\n" +
@@ -3919,11 +4004,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"E\n" +
 	"\tAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
-	"\bservices\x182 \x03(\rR\bservices\"V\n" +
+	"\bservices\x182 \x03(\rR\bservices\"w\n" +
 	"\fLoadQuestion\x12\x18\n" +
 	"\abusiest\x18\x01 \x01(\rR\abusiest\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\bR\x03all\"T\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\x12\x1f\n" +
+	"\vsteady_time\x18\x1e \x01(\x03R\n" +
+	"steadyTime\"T\n" +
 	"\x0eExportQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
@@ -3935,7 +4022,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
-	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xc8\x04\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xe7\x04\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -3956,7 +4043,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"lastRepair\x12\x12\n" +
 	"\x04live\x18\f \x03(\rR\x04live\x12-\n" +
 	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clock\x12E\n" +
-	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12#\n" +
+	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12\x1d\n" +
+	"\n" +
+	"group_time\x18  \x01(\x03R\tgroupTime\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12$\n" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
 	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"9\n" +
@@ -3970,7 +4059,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\xd0\x03\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\x95\x04\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -3988,7 +4077,12 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\arejects\x18\f \x01(\x04R\arejects\x12\x1c\n" +
 	"\tforwarded\x18\r \x01(\x04R\tforwarded\x12\x14\n" +
 	"\x05stuck\x18\x0e \x03(\tR\x05stuck\x12:\n" +
-	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\"\x8a\x02\n" +
+	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\x12C\n" +
+	"\rcalendar_lead\x18\x1e \x01(\v2\x1e.meridian.control.CalendarLeadR\fcalendarLead\"Z\n" +
+	"\fCalendarLead\x12\x1a\n" +
+	"\bservices\x18\x01 \x01(\rR\bservices\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"\x8a\x02\n" +
 	"\x0eBlockedService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12<\n" +
@@ -4030,7 +4124,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4073,9 +4167,10 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*GatewayClock)(nil),      // 38: meridian.control.GatewayClock
 	(*Backlog)(nil),           // 39: meridian.control.Backlog
 	(*Load)(nil),              // 40: meridian.control.Load
-	(*BlockedService)(nil),    // 41: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 42: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 43: meridian.control.ExportPage
+	(*CalendarLead)(nil),      // 41: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 42: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 43: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 44: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4112,18 +4207,18 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	33, // 31: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
 	34, // 32: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
 	30, // 33: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	37, // 34: meridian.control.Question.clock:type_name -> meridian.control.Clock
-	4,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	36, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
-	40, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
-	43, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	31, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	39, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	37, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	38, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	37, // 43: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	42, // 44: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	41, // 45: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	4,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	36, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
+	40, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
+	44, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	31, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	39, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	37, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	38, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	37, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	43, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	42, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	41, // 45: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
 	2,  // 46: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
 	47, // [47:47] is the sub-list for method output_type
 	47, // [47:47] is the sub-list for method input_type
@@ -4175,7 +4270,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

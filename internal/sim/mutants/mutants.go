@@ -122,6 +122,11 @@ var mutants = []mutant{
 		"w.offset = grid.Time(*facts.Wall).Sub(now);",
 		"w.offset = max(w.offset, grid.Time(*facts.Wall).Sub(now));",
 	}}},
+	{"jump-on-the-replicas-word-alone", []edit{{
+		"internal/replica/wall.go",
+		"	case !l.needsGatewayClock():",
+		"	case true:",
+	}}},
 	{"expire-calls-by-an-unsettled-clock", []edit{{
 		"internal/host/clients.go",
 		"w.env.SettledWall()",

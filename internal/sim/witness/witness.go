@@ -50,6 +50,8 @@ type Observer interface {
 	Timed(caller string, number uint64, within time.Duration)
 	// Missed is told that a service has heard that its call was rejected for its deadline.
 	Missed(caller string, number uint64)
+	// Saw is told the time that a handler was given.
+	Saw(service string, now int64)
 	// Alarm is told that a service found its own state, or a message, to be wrong.
 	Alarm(service, what string)
 	// Failed is told that the platform stopped the handler of an outcome or a timer.
@@ -110,6 +112,7 @@ func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, err
 	r := run{program: p, host: h, m: m, fuel: 2 * sandbox.FuelPerMicrosecond}
 	r.random.Seed(m.Seed, 0)
 	r.loadHead()
+	p.observer.Saw(m.Self, m.Now)
 	switch {
 	case m.Kind != sandbox.KindCall:
 		r.resume()

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// A service's calendar can't go back, so a group must not follow its replicas' clocks forward if they are wrong.
+// A leader has three estimates of the wall time:
+//
+//   - the median of its replicas' clocks;
+//   - the median of the gateways' clocks, which come with their probes;
+//   - the kept time: the wall time in the log, carried forward by steady time. That is early after an outage.
+//
+// It takes the first if that is within MaxOwnStep of the kept time, and otherwise the middle one of the three. So a
+// large jump needs both the replicas and the gateways, as after an outage or a correction of all clocks, and a group
+// that hears no gateway makes none. Other groups aren't asked: they often share this group's machines.
+// journal/wrong-clocks.md has the designs that were rejected.
+
+// A wallEstimate is what a leader knows of the wall time.
+type wallEstimate struct {
+	// These are offsets from the leader's Elapsed.
+	readings [grid.MaxReplicas]time.Duration // of each replica's clock
+	replicas time.Duration                   // the median of the recent ones
+	// The gateways' median. If their number is even, one replica's clock is counted with theirs, so the median
+	// is early with the earliest replica and late with the latest. A tie among gateways therefore
+	// lets the group jump only as far as all of its replicas agree.
+	early, late time.Duration
+
+	known         bool // a majority of the replicas has been heard from
+	hearsGateways bool
+
+	// These are offsets from steady time, or 0 if they are unknown.
+	logged    time.Duration // by this leader
+	kept      time.Duration // the same or, before that, as in the newest state of any replica
+	keptIndex uint64        // of that state
+}
+
+func (w *wallEstimate) noteLogged(offset time.Duration) { w.logged, w.kept = offset, offset }
+
+// takeClocks takes the times in a replica's standing, which has just come.
+func (f *facts) takeClocks(from int, s *control.Standing) {
+	f.steady.take(s)
+	w := &f.wall
+	if w.logged == 0 && s.WallOffset != 0 && s.Applied >= w.keptIndex {
+		w.kept, w.keptIndex = time.Duration(s.WallOffset), s.Applied
+	}
+	w.readings[from] = time.Duration(s.Clock) - f.heardAt[from]
+	f.readClocks()
+}
+
+// readClocks finds the medians of the recent readings.
+func (f *facts) readClocks() {
+	w, now, life := &f.wall, f.r.world.Elapsed(), &f.r.cfg.Limits.Clock.ReadingLife
+	var replicas, gateways []time.Duration
+	for i, s := range f.standings {
+		if s != nil && !life.Exceeded(now-f.heardAt[i]) {
+			replicas = append(replicas, w.readings[i])
+		}
+	}
+	if len(replicas) < grid.Majority(len(f.standings)) {
+		return
+	}
+	for _, g := range f.r.gatewayClocks() {
+		gateways = append(gateways, time.Duration(g.Clock.Followed)-now)
+	}
+	w.replicas, w.known, w.hearsGateways = median(replicas), true, len(gateways) > 0
+	if len(gateways)%2 == 1 {
+		w.early, w.late = median(gateways), median(gateways)
+	} else {
+		w.early, w.late = median(append(gateways, slices.Min(replicas))), median(append(gateways, slices.Max(replicas)))
+	}
+}
+
+// median returns the earlier of two middle values, which does less harm.
+func median(values []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(values))[(len(values)-1)/2]
+}
+
+// wallOffset returns the wall time less steady time.
+func (l *leader) wallOffset() time.Duration {
+	w, steady := &l.facts.wall, l.facts.steady.offset
+	switch {
+	case !l.needsGatewayClock():
+		return w.replicas - steady
+	case !w.hearsGateways:
+		return cmp.Or(w.kept, w.replicas-steady) // a new group has no time to keep
+	}
+	return min(max(w.kept, min(w.replicas, w.early)-steady), max(w.replicas, w.late)-steady)
+}
+
+// needsGatewayClock reports whether following the replicas' clocks would be a large jump. For a new group it always
+// is, since a kept time of 0 is long ago. So that group starts with the earlier of the two medians.
+func (l *leader) needsGatewayClock() bool {
+	w := &l.facts.wall
+	return l.r.cfg.Limits.Clock.MaxOwnStep.Exceeded((w.replicas - l.facts.steady.offset - w.kept).Abs())
+}
+
+// awaitsGatewayClock reports whether a new leader should wait for a gateway's probe before it stamps an entry.
+// After an outage, handlers would otherwise run for a moment with the time at which the outage began.
+func (l *leader) awaitsGatewayClock() bool {
+	return !l.facts.wall.hearsGateways && l.needsGatewayClock() &&
+		!l.r.cfg.Limits.Clock.ReadingLife.Exceeded(l.r.world.Elapsed()-l.since)
+}
+
+// wallChange returns how far the wall time in the log is from the leader's.
+func (l *leader) wallChange() time.Duration { return (l.wallOffset() - l.facts.wall.logged).Abs() }
+
+// wallTime returns the group's wall time, or 0 if this leader has not logged it yet.
+func (l *leader) wallTime() grid.Time {
+	if l.facts.wall.logged == 0 {
+		return 0
+	}
+	return l.facts.steady.now().Add(l.facts.wall.logged)
+}
