@@ -55,7 +55,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.
-- [wrong-clocks](wrong-clocks.md): two times for each group, and running no call twice whatever they show.
+- [wrong-clocks](wrong-clocks.md): two times for each group, running no call twice whatever they show, and taking no jump on the replicas' word alone.
 - [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
 - [sharing-the-commit-index](sharing-the-commit-index.md): why followers tell the leader what is committed.
 - [heap-slack](heap-slack.md): how much garbage a node may keep.
@@ -73,6 +73,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 ## Checking and measuring
 
 - [bugs](bugs.md): the bugs that were found, what found each, and its test.
+- [limits-of-the-guarantees](limits-of-the-guarantees.md): whether a failed minority can reach each limit, and why those that stay can't be avoided.
 - [outside-check](outside-check.md): judging the promises from what clients saw.
 - [checking-progress](checking-progress.md): holding a real grid to time limits from outside, and what it took to make it stick.
 - [checking-in-bounded-memory](checking-in-bounded-memory.md): checking 300 million calls in a few MiB.

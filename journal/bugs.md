@@ -83,3 +83,7 @@ because what a seed does changes with the code.
 | a user, on full disks | A wiped replica could not make its folders or its store, and exited or stopped again and again. | It waits, and `status` says why. | `e2e/fulldisk`: `TestAWipedReplicaOnAFullDiskWaitsAndSaysWhy` |
 | a test on a busy machine | A restart in the middle of a catch-up gave the old state's space away, and doubled the reserve. | The space is held until the replica has caught up. | `diskspace`: `TestHeldSpaceOutlastsARestartAndCanBeWritten` |
 | a test on a busy machine | One full replica and a moment's silence of another had calls rejected. | The leader waits up to 5 s for the silent one. | `TestAShortSilenceBesideAFullReplicaHasNoCallRejected` |
+| real processes | Four of seven clocks were two days fast for 35 s. The group followed them, its services' time stayed ahead for a month, and `status` said healthy. | A large jump needs the gateways' clocks too, and `status` reports a group's or a service's wrong time: see [wrong-clocks](wrong-clocks.md#a-jump-needs-the-gateways). | `TestAGroupTakesNoJumpOnItsReplicasWordAlone`, here and in `internal/e2e` |
+| a review | Three wrong clocks of seven did the same, if they were among the first four that a new leader heard from. | The same. | `TestThreeWrongClocksDoNotMisleadANewLeader` |
+| a review | A wiped replica that restarted before it had caught up passed for an old disk. Two of those and a power cut could elect a leader without a confirmed call. | Its log is marked as damaged until it has caught up. | `TestAWipedReplicaStillKnowsThatAfterARestart`; `internal/consensus`: `TestTheModelFindsPastBugs` |
+| real processes | `delete a b c` on a dead group sent the first deletion again, was refused because it had been saved, and skipped the rest. `upgrade` also stopped at its first error. | Every address is tried, and a deletion that is saved is a success. | `internal/e2e`: `TestEveryAddressOfACommandIsTried` |

@@ -10,8 +10,8 @@ They had lost committed entries twice ([bugs](bugs.md)), and random seeds found 
 2. *TLA+.* It has the best tools. But it is a second text of the rules that nothing keeps in step with the code, and CI would need Java.
 3. *A model in Go that calls the real rules.* `quorum.add`, `quorum.enough`, `standing.accepts`, `standing.precedes`, `peer.holds`,
    `peer.admissible` and `trust.commitsWith` are pure functions, and the model decides by them. It restates Raft's own part,
-   and three rules that the code has only in the order of its statements: no vote is repeated, a vote goes to the life that asked,
-   and a fence is newer than its life.
+   and four rules that the code has only in the order of its statements: no vote is repeated, a vote goes to the life that asked,
+   a fence is newer than its life, and a disk that was empty is marked so.
 
 It checks that **no term has two leaders**, and that **the leader of each later term has every committed entry**.
 `commit.go` rests on the second of these as well. Faults are those that [the guarantees](../docs/guarantees.md) tolerate at each moment.

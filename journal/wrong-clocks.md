@@ -73,3 +73,55 @@ history as having been made with clocks that were an hour ahead and are now righ
 **The simulation changed too.** Its fault "time passes" used to move wall clocks only, which no longer expires anything. It now moves
 the monotonic clocks as well. A call may be told `expired` only if it is truly old, and no longer if it is old by any clock. A client
 gives up on a call that is truly old and is refused for its stamp, as the Go client does.
+
+## A jump needs the gateways
+
+**The problem.** On real processes, four of a group's seven clocks were two days fast for 35 s. That outlasts the 20 s for which a node
+ignores a step, so the group followed, and every service that ran took its calendar along. At 1/16 that takes 32 days to make up. `status`
+looked only at the nodes' clocks, which were right again, and said healthy. It took less than that, too. A new leader stamps its first
+entry once it has four readings, and three wrong clocks can be most of those: in a story, a minority of wrong clocks put a service two
+days ahead within the first few changes of leader.
+
+**The choice.** A leader has three estimates: its replicas' median, the gateways' median, and the time in the log carried on by steady time.
+If the first is within 10 s of the last it takes the first, and otherwise the middle one ([`replica/wall.go`](../internal/replica/wall.go)).
+
+| | replicas | gateways | steady time | the group |
+|---|---|---|---|---|
+| the replicas are wrong | jump | stay | stays | stays, and serves |
+| the gateways are wrong | stay | jump | stays | stays |
+| all clocks are corrected, or the group was down | jump | jump | stays | follows |
+| the group was down, and came back with fast clocks | jump far | jump | stays | follows the gateways |
+
+A gateway's clock comes with its probes, which now go to every replica once a second, and no longer only while a leader is unknown. That
+replaces the reading that came with its questions to the registry. Calls follow a probe, so a group that has been down has the time
+before it has a call. The entry and the state machine are unchanged. The price is two small frames a second between each gateway and
+each replica, and connections between them that stay open.
+
+The others were reasoned through, and not built:
+
+- *Ask the registry and other groups.* A machine usually has a replica of every group, so the same four machines mislead all of them. If
+  they gave their groups' times instead of their clocks, then after an outage of the whole grid all would agree on the old time. It would
+  also need a rule for when the registry is down. A group that has a call to run has a gateway.
+- *Believe clients' stamps.* Clients may be hostile.
+- *Jump only when all replicas agree.* One machine that comes back with the time at which it stopped would hold the group behind, and
+  all calls would be refused. And seven machines with one bad time server still jump.
+- *Keep the median for stamps, and hold back only the calendar.* That is a third time for each group, and calls would still be refused
+  while most replicas are wrong.
+- *Wait longer than 20 s.* Any wait can be outlasted, and a correction waits as long.
+
+**What it costs.** After an outage, steady time is itself wrong, so the replicas need the gateways to outvote it. With the only gateway
+behind, a group that was down stays behind, which before it did not. That ends when the clock is put right, and `status` says so. The
+opposite mistake lasts 16 times as long as it was large. For the same reason a group that took a wrong time keeps it until the gateways
+are right too: `TestAForgottenCallDoesNotRunAgainWhenAllClocksGoBack` failed at first, because the simulation's healing put only the replicas'
+clocks right. Steps of under 10 s are still taken on the replicas' word, so many of those can add up.
+
+**Wrong guesses.** I expected a tie between two gateways to need no rule. Either choice lets one clock decide, so a tie goes to the
+replicas only if all of them agree. And a new leader waits up to 3 s for a gateway's clock before it stamps an entry that needs one, but only
+for the first gateway. If that one is behind, handlers can see the time of the outage until the next is heard, up to a second later. If it is
+as far ahead as most replicas, the group jumps. Waiting for all would make each such restart wait for any gateway that is dead.
+
+**Status.** A leader reports the group's time, and how many services' calendars are ahead of it. The lead is worked out for the present,
+since an idle group makes no entry that would show it shrinking.
+
+**Checks.** Every seed now fails if a handler's time is further ahead than any gateway's clock has been, but for 10 s for each step.
+SWEEP

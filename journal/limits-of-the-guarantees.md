@@ -1,0 +1,88 @@
+# Which limits a failed minority can reach
+
+**The problem.** [The guarantees](../docs/guarantees.md) listed a limit of moves that turned out to take one lost disk. So each of the other
+limits was asked the same question: can it lose confirmed data, or stop a group or a service for good, while only a minority has failed?
+
+A replica has *failed* from when it stops, is cut off, or loses or spoils its data, until it has caught up with a sound state. Full disks and
+the copies of arriving services have pages of their own.
+
+## Mended
+
+**A minority of wrong clocks could put a service's time ahead for a month,** and fire its timers early. See
+[wrong-clocks](wrong-clocks.md#a-jump-needs-the-gateways).
+
+**A wiped replica that restarted before it had caught up passed for an old disk.** A group tolerates one old disk after a power cut, and any
+minority of empty ones. So two wiped disks and a power cut, each of which it promises to survive, could lose a confirmed entry. The model
+had allowed for this in the faults that it tolerates. Without that allowance it finds the loss in 9 steps, in a group of 5:
+
+```
+1. B (counted) takes the log of A in term 1, up to e1
+2. B (counted) restarts with an empty or damaged disk
+3. C (counted) takes the log of A in term 1, up to e1; e1 is committed
+4. A (counted) restarts with an empty or damaged disk
+5. the power is cut, and every replica restarts
+6. D (restarted) campaigns in term 2, with a log up to the base
+7. A (restarted) votes for D in term 2
+8. B (restarted) votes for D in term 2
+9. E (restarted) votes for D in term 2; D wins term 2, and appends e2
+```
+
+The log already had a mark for damage, which lasts until the replica has caught up. An empty log now gets the same mark, in the first frame
+that is written. On the real code the story showed the wrongful election, but no lost call: the leader had rebased both logs past that call.
+The group then had no state to go with its log, and stopped until the last holder was back.
+
+## Recovery
+
+**The first row covers every failed minority.** If at most 3 of 7 have failed at a moment, then 4 have stayed up or have caught up, and those
+elect, commit and admit with no assumption about any disk. A replica that is only fetching a state still counts among them. So every other
+row needs a majority to have failed at once, though some of those may be running again.
+
+| limit | failed at once | verdict |
+|---|---|---|
+| a group waits for `trust-disks` | 4 or more of 7 | It can't be avoided: see below. |
+| in a group of 3, one dead replica and one restart | 2 of 3 | The same. |
+| a second replica is lost before a restarted one has caught up | 2 of 3, or 4 of 7 | The same. |
+| a replica opens its disk again after finding damage, with a minority down | 4 of 7 | It stays. It could be avoided in part, since the process has not stopped and could check that its log is as it left it. That would be a second way to come to count, for a disk that has just returned wrong bytes. Once all replicas are in touch the group goes on by itself. |
+| after a power cut, two old disks and two late replicas lose calls | all | It is a choice, which `--old-disks 3` reverses. The same messages arrive when two machines are dead and no disk is old, so a group can serve in both cases or in neither. |
+| fewer than 4 have their data | 4 or more | A call that was on exactly those disks is gone. |
+| a catch-up begins again from nothing | 2 or more | It costs time. Each new start needs a new failure, and the group serves meanwhile. |
+| a replacement waits for 4 of the 6 others | | With 3 failed, itself included, 4 are there. |
+
+**Why the wait can't be avoided.** Let fewer than a majority have stayed up, and let the others be restarted or silent, with at least one
+silent. Those others are a majority, so they may have committed an entry among themselves, in a later term if need be. Take such a majority
+that includes a silent replica. Its restarted members are then at most a minority. Give them disks from before that entry, and let the silent
+replicas be merely slow. In that history only a minority of disks is bad, and going on loses a confirmed call. Those in touch receive exactly
+the messages that they would if all disks were current and the silent replicas dead, because whatever a replica writes is rolled back with
+its disk. Telling the two apart takes a counter that can't be rolled back, a bound on delays, or an operator.
+
+## Divergence
+
+A state diverges only through bad memory or a bug, which the promises don't cover: replicas don't lie. These limits say how far it is
+contained all the same.
+
+| limit | verdict |
+|---|---|
+| a tie leaves a catch-up waiting | A sound replica gives its state once the sound ones in touch outnumber the others that have a state. While a majority is sound they do. A tie in a group of 3 is one diverged replica and one with no state, which is 2 of 3, and even then the group serves. |
+| the only state in touch is copied unchecked | The replica that takes the copy had failed, and with a bad copy it still has. So the bad states stay a minority, and the next audit outvotes them. Outvoting a sound replica takes a majority that is diverged or had no state. Refusing the copy would stop a group of 3 for good with one machine lost and one laggard, and those two cases look the same. What is left is that such a copy shows as ready until that audit, at most 128 entries later. |
+| a diverged leader has already answered | One replica can give a wrong answer this way, or send one to another group. The log is unharmed. Preventing it means comparing a majority's results before each answer, which is another round trip for every call, and is protection against replicas that lie. |
+
+## Clocks
+
+| limit | verdict |
+|---|---|
+| a handler's time stays ahead | It now takes most of a group's clocks and the gateways' together. That looks exactly like a correction, which has to be followed. |
+| `expired` for fresh calls, until a time in the future | It takes the same for 12 hours, or for 10 minutes with 65,536 sessions. A wrong caller can't do it alone: no stamp runs that is over a minute ahead of the group. The state is whole, and can be exported. Serving those calls could run a forgotten one twice. |
+| an old call that has never run may run; idle sessions are kept longer | Nothing is lost, and nothing stops. |
+| a group that was down stays behind while the gateways are | It takes an outage, which is a failed majority, and ends with the wrong clock. |
+
+## The rest
+
+| limit | verdict |
+|---|---|
+| a frozen service waits for the registry | It takes a majority of the registry. Going on without it could give a service two owners. |
+| calls in the custody of a destroyed group are lost | It takes a majority of that group. |
+| calls to a group that is down are refused; a busy service's clients wait; a move is aborted | The caller or the operator is told, and nothing had been confirmed. |
+| a resend after 5 minutes is told that the outcome is unknown | The call's effects stay. |
+| "ran, gave no reply"; an outcome whose handler traps | They follow from what a service does, on every replica alike, and no failure brings them about. |
+| the times for a restart, a lost leader and a cut link | They bound time only. |
+| the digest has 64 bits; a disk honours fsync | A minority of disks that ignore fsync are old disks. A damaged copy also has to pass the checksums of its files. |
