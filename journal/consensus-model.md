@@ -97,6 +97,8 @@ of a loaded machine. `go test ./internal/consensus` runs eleven smaller searches
 | 7 | 1 | | | 3 | | 1 | 2,299,774 | 7 s |
 
 At `361ccaf` all of these were searched again, with no finding and the same numbers of states, and the model found each past bug.
+Since a disk that was empty [stays marked through restarts](limits-of-the-guarantees.md#mended), the searches have up to 5% more states.
+All were run again then, with no finding.
 
 **What keeps it small.** There is no queue of messages: a request stays in flight for ever, and an answer is recorded where it was
 given. Replicas have no names. An old disk goes back to the base, since old appends can bring it to any log that it ever had.

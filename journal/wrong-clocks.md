@@ -124,4 +124,7 @@ as far ahead as most replicas, the group jumps. Waiting for all would make each 
 since an idle group makes no entry that would show it shrinking.
 
 **Checks.** Every seed now fails if a handler's time is further ahead than any gateway's clock has been, but for 10 s for each step.
-SWEEP
+That alone was too weak: the mutant `jump-on-the-replicas-word-alone` survived 400 seeds, because the one fault of clocks usually steps a
+gateway's too. With a second fault, which puts only a group's clocks ahead, it is caught at seed 2. Seeds 710,001 to 712,000 passed before
+that fault was added, and seeds 720,001 to 722,000 after; 375 of those had it. The two older mutants were caught at seeds 132 and 91.
+The cost of the probes on a large idle grid has not been measured.

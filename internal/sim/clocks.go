@@ -32,6 +32,15 @@ func (s *simulation) jumpClock(m *member) func() {
 	return func() { s.setClocks(0, clocks...) }
 }
 
+// hastenClocks puts most or all of a group's clocks far ahead, and no gateway's.
+func (s *simulation) hastenClocks(m *member) func() {
+	clocks := clocksOf(m.group.members...)
+	s.Rand.Shuffle(len(clocks), func(i, j int) { clocks[i], clocks[j] = clocks[j], clocks[i] })
+	clocks = clocks[:pick(s.Rand, grid.Majority(len(clocks)), len(clocks))]
+	s.setClocks(s.Between(time.Hour, 48*time.Hour), clocks...)
+	return func() { s.setClocks(0, clocks...) }
+}
+
 func clocksOf(members ...*member) (clocks []*simworld.Hardware) {
 	for _, m := range members {
 		clocks = append(clocks, &m.hardware)

@@ -47,6 +47,7 @@ func allFaults() []fault {
 		{"cut between groups", (*simulation).cutBetweenGroups},
 		{"cut from a gateway", (*simulation).cutFromGateway},
 		{"clock jump", (*simulation).jumpClock},
+		{"fast clocks in a group", (*simulation).hastenClocks},
 		{"time passes", (*simulation).passTime},
 		{"full disks", (*simulation).fillDisks},
 		{"diverged replica", (*simulation).diverge},
