@@ -87,3 +87,4 @@ because what a seed does changes with the code.
 | a review | Three wrong clocks of seven did the same, if they were among the first four that a new leader heard from. | The same. | `TestThreeWrongClocksDoNotMisleadANewLeader` |
 | a review | A wiped replica that restarted before it had caught up passed for an old disk. Two of those and a power cut could elect a leader without a confirmed call. | Its log is marked as damaged until it has caught up. | `TestAWipedReplicaStillKnowsThatAfterARestart`; `internal/consensus`: `TestTheModelFindsPastBugs` |
 | real processes | `delete a b c` on a dead group sent the first deletion again, was refused because it had been saved, and skipped the rest. `upgrade` also stopped at its first error. | Every address is tried, and a deletion that is saved is a success. | `internal/e2e`: `TestEveryAddressOfACommandIsTried` |
+| a story, after an unrelated change | A full replica erased a state that was smaller than its log. It kept the log's freed segments as spares, which don't count as space, so it took no entries and a restarted peer was never admitted. | While it is refused entries, it keeps one spare. | `TestAFullMinorityDoesNotKeepARestartedPeerOut` |

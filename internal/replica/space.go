@@ -78,9 +78,12 @@ func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	if usage.Low() {
 		r.server.Lane.Do(func() { r.server.UnpinIdle(&r.limits.SpacePatience) })
 	}
-	if usage.Low() || r.state.erased {
+	switch {
+	case r.state.erased && !usage.Allows(diskspace.Checkpoint):
+		r.log.KeepSpareBytes(0) // the log takes no entries until there is space, and nothing else is left to free
+	case usage.Low() || r.state.erased:
 		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
-	} else {
+	default:
 		r.log.KeepSpareBytes(math.MaxInt64)
 	}
 	if !usage.Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
