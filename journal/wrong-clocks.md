@@ -126,5 +126,5 @@ since an idle group makes no entry that would show it shrinking.
 **Checks.** Every seed now fails if a handler's time is further ahead than any gateway's clock has been, but for 10 s for each step.
 That alone was too weak: the mutant `jump-on-the-replicas-word-alone` survived 400 seeds, because the one fault of clocks usually steps a
 gateway's too. With a second fault, which puts only a group's clocks ahead, it is caught at seed 2. Seeds 710,001 to 712,000 passed before
-that fault was added, and seeds 720,001 to 722,000 after; 375 of those had it. The two older mutants were caught at seeds 132 and 91.
+that fault was added, and seeds 720,001 to 722,000 after; 375 of those had it. So did 730,001 to 731,500. The two older mutants were caught at seeds 132 and 91.
 The cost of the probes on a large idle grid has not been measured.

@@ -101,9 +101,10 @@ func TestADeadlineIsAsFarOffAsItsCallerMeant(t *testing.T) {
 		s.ask(caller, witness.Task{Timer: 30 * time.Minute}) // it fires by the wrong clock, and takes the service's time along
 		s.awaitCalls()
 		for _, skew := range []time.Duration{time.Hour, 0} {
-			s.setClocks(skew, clocksOf(s.groups[0].members...)...)
+			s.setClocks(skew, append(clocksOf(s.groups[0].members...), s.firstClocks(0)...)...) // with the gateways'
 			s.pass(believed)
 		}
+		s.expect(s.lastLead > 50*time.Minute, "the caller's time is only %v ahead", s.lastLead)
 		mend := s.cutLinks(0, 1)
 		s.outcomeOf(s.ask(caller, relayWithin(callee, 1, 500*time.Millisecond)))
 		s.outcomeOf(s.ask(caller, relayWithin(callee, 1, time.Minute)))
