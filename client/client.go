@@ -8,7 +8,8 @@
 // A call runs at most once, and the calls that one Session makes to one service run in the order in which
 // they were made. That holds through lost connections, failed gateways, elections and moves, all of which
 // the client rides out by resending. So don't retry on top of it: a second Call is a second call. If there
-// is no reply, the error says which of three things is true. See Error.
+// is no reply, the error says which of three things is true. See Error. A call to a service that could not take
+// it in time is refused at once, with the code "overloaded" and a RetryAfter.
 //
 // Calls are pipelined and batched over a few connections. An idle client sends at once.
 package client

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"time"
 
 	"meridian/internal/outcome"
 )
@@ -18,12 +19,13 @@ var (
 
 // An Error is why a call has no reply.
 type Error struct {
-	Kind      error  // ErrRejected, ErrRefused or ErrOutcomeUnknown
-	Code      string // as in docs/http.md, such as "unknown_address" or "timeout"
-	Detail    string // for a reject, the reason that the service or its group gave
-	Retryable bool   // the call had no effect, and a new one may fare better
-	Group     int    // where the call had its turn, if Epoch is not 0
-	Epoch     uint32
+	Kind       error         // ErrRejected, ErrRefused or ErrOutcomeUnknown
+	Code       string        // as in docs/http.md, such as "unknown_address" or "timeout"
+	Detail     string        // for a reject, the reason that the service or its group gave
+	Retryable  bool          // the call had no effect, and a new one may fare better
+	RetryAfter time.Duration // if a limit was reached, about when it is worth making that call; Detail says whose limit
+	Group      int           // where the call had its turn, if Epoch is not 0
+	Epoch      uint32
 
 	cause error // the context's error, if that is what ended the wait
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,6 +23,9 @@ import (
 //     so those calls lose their numbers.
 //   - After a hole the flow is closed: it gives out no numbers until the calls before the hole have ended.
 //     Then it begins again from 1, under a name that has never been used.
+//   - An overloaded service leaves holes all the time, so those are filled instead. The gateway refuses the numbers
+//     behind such a hole too. Once none of them can run, the flow takes them back, and gives them to its next calls.
+//     If one of them is in doubt, the flow is closed as above.
 //
 // All of this runs under the link's lock.
 type flow struct {
@@ -33,12 +38,16 @@ type flow struct {
 
 	first, last *call
 	held        *call // the first with no number
+	hole        *call // the first that was refused as overloaded and still has its number
+	timely      *call // the first that is not overdue
 	overdue     int   // calls that have outlasted the timeout
 	listed      bool  // in link.busy
 	idleSince   time.Duration
 
-	retryAt time.Duration // when the refused calls are sent again; 0 if there are none
+	retries []*call       // those to be sent again, and some that have since left or lost their numbers
+	retryAt time.Duration // when; 0 if there are none
 	pause   time.Duration
+	refusal pipeline.Outcome // the latest that named a limit
 }
 
 type flowKey struct {
@@ -103,13 +112,22 @@ func (f *flow) push(c *call) {
 	if f.last = c; f.held == nil {
 		f.held = c
 	}
+	if f.timely == nil {
+		f.timely = c
+	}
 }
+
+// behindHole reports whether a numbered call is the hole or comes after it.
+func (f *flow) behindHole(c *call) bool { return f.hole != nil && c.number >= f.hole.number }
 
 // remove takes a call out of its flow for good.
 func (l *link) remove(c *call) {
 	f := c.flow
 	if f.held == c {
 		f.held = c.next
+	}
+	if f.timely == c {
+		f.timely = c.next
 	}
 	if c.prev == nil {
 		f.first = c.next
@@ -138,7 +156,8 @@ func (l *link) forgetAttempt(c *call) {
 
 // advance numbers and sends the held calls, if it may.
 func (l *link) advance(f *flow) {
-	if f.held == nil || l.conn == nil || f.overdue >= maxOverdue {
+	l.takeBack(f)
+	if f.held == nil || f.hole != nil || l.conn == nil || f.overdue >= maxOverdue {
 		return
 	}
 	if f.closed {
@@ -155,14 +174,48 @@ func (l *link) advance(f *flow) {
 	}
 }
 
+// takeBack takes back the numbers from a hole on, from the highest down, as far as their calls can't run.
+func (l *link) takeBack(f *flow) {
+	for f.hole != nil {
+		c := f.last
+		if f.held != nil {
+			c = f.held.prev
+		}
+		if c.doubted {
+			l.unnumber(f.hole)
+		}
+		if f.hole == nil || c.tag != 0 {
+			return
+		}
+		if c == f.hole {
+			f.hole = nil
+		}
+		if f.held, f.number, c.number = c, c.number-1, 0; c.done == nil {
+			l.remove(c)
+		}
+	}
+}
+
 // resend sends, in order, the numbered calls that have no attempt in flight.
 func (l *link) resend(f *flow) {
-	f.retryAt = 0
-	for c := f.first; c != f.held; c = c.next {
+	f.retries, f.retryAt = nil, 0
+	for c := f.first; c != f.held && c != f.hole; c = c.next {
 		if c.tag == 0 {
 			l.send(c)
 		}
 	}
+	l.advance(f)
+}
+
+// resendRefused is resend for a connection that has not changed. It doesn't look at the calls that are only waiting.
+func (l *link) resendRefused(f *flow) {
+	slices.SortFunc(f.retries, func(a, b *call) int { return cmp.Compare(a.number, b.number) })
+	for _, c := range f.retries {
+		if l.conn != nil && c.flow != nil && c.number != 0 && c.tag == 0 && !f.behindHole(c) {
+			l.send(c)
+		}
+	}
+	f.retries, f.retryAt = nil, 0
 	l.advance(f)
 }
 
@@ -171,14 +224,15 @@ func (l *link) send(c *call) {
 	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
 	c.tag, c.sentAt, l.attempts[l.tag] = l.tag, l.now, c
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
-	timeout := attemptTimeout
+	patience := attemptTimeout
 	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
-		timeout = min(timeout, max(left, sweepEvery))
+		patience = max(left, sweepEvery)
 	}
 	l.write(&pipeline.Call{
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
-		FirstSent: uint64(c.firstSent), Timeout: uint64(timeout.Milliseconds()), Deadline: c.beginBy,
+		FirstSent: uint64(c.firstSent), Deadline: c.beginBy,
+		Timeout: uint64(min(patience, attemptTimeout).Milliseconds()), Patience: uint64(patience.Milliseconds()),
 	})
 }
 
@@ -186,6 +240,9 @@ func (l *link) send(c *call) {
 func (l *link) settle(c *call, o *pipeline.Outcome) {
 	f := c.flow
 	l.forgetAttempt(c)
+	if o.RetryAfter > 0 {
+		f.refusal.Code, f.refusal.RetryAfter, f.refusal.Body = o.Code, o.RetryAfter, append(f.refusal.Body[:0], o.Body...)
+	}
 	switch code := o.Code; {
 	case code == outcome.Timeout:
 		c.doubted = true
@@ -194,6 +251,12 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		f.pause, f.closed = 0, f.closed || !code.Ran()
 		l.report(c, o)
 		l.remove(c)
+	case code == outcome.Overloaded && !c.doubted:
+		if l.report(c, o); !f.behindHole(c) {
+			f.hole = c
+		}
+	case f.behindHole(c) && (code.Retryable() || isGap(code)):
+		c.refusal = outcome.Overloaded // it will have another number
 	case c.doubted || c.prev != nil && isGap(code):
 		c.refusal = code
 		l.tryAgain(c)
@@ -206,6 +269,9 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		l.tryAgain(c)
 	default:
 		l.refuse(c, o)
+	}
+	if c.flow != nil && c.overdue && !c.mayRun() && !f.behindHole(c) {
+		l.unnumber(c) // nobody waits for it, and now it can be dropped
 	}
 	l.advance(f)
 }
@@ -235,6 +301,9 @@ func (l *link) refuse(c *call, o *pipeline.Outcome) {
 // for those that nobody waits for.
 func (l *link) unnumber(hole *call) {
 	f, end := hole.flow, hole.flow.held
+	if f.hole != nil && f.hole.number >= hole.number {
+		f.hole = nil
+	}
 	f.closed, f.held = true, hole
 	for c, next := hole, (*call)(nil); c != end; c = next {
 		next = c.next
@@ -249,12 +318,14 @@ func (l *link) unnumber(hole *call) {
 // needs none after it, and a pause would hold up all the calls behind this one.
 func (l *link) tryAgain(c *call) {
 	switch f := c.flow; {
+	case f.behindHole(c):
 	case f.retryAt != 0:
+		f.retries = append(f.retries, c)
 	case l.now-c.sentAt >= longestPause && c.deadline > l.now+longestPause:
 		l.send(c)
 	default:
 		f.pause = min(max(2*f.pause, shortestPause), longestPause)
-		f.retryAt = l.now + f.pause
+		f.retries, f.retryAt = append(f.retries, c), l.now+f.pause
 		l.retrying = append(l.retrying, f)
 	}
 }
@@ -286,29 +357,27 @@ func (l *link) explain(c *call, code outcome.Code, cause error) *Error {
 		e.Detail = cause.Error()
 	case c.mayRun() && c.refusal != 0:
 		e.Detail += "; lately: " + c.refusal.Title()
+	case code == c.flow.refusal.Code:
+		e.Detail, e.RetryAfter = string(c.flow.refusal.Body), c.flow.refusal.RetryAfter
 	}
 	return e
 }
 
-// sweep ends what has waited too long. Calls expire in order, so it looks no further than the first that has not.
+// sweep ends what has waited too long. Calls expire in order, so it looks only at the first that is timely and at the
+// oldest that is overdue.
 func (l *link) sweep(f *flow, nowMillis int64) {
-	var kept *call // the last call that stays; abandoning one may remove any behind it
-	for c := f.first; c != nil && c.deadline <= l.now; {
-		switch {
-		case c.done != nil || !c.mayRun():
-			l.abandon(c, nil)
-		case nowMillis-c.firstSent > callLife.Milliseconds():
-			f.closed = true
+	for c := f.timely; c != nil && c.deadline <= l.now; c = f.timely {
+		// Abandoning a call may remove it, and any behind it.
+		if l.abandon(c, nil); c.flow != nil {
+			c.overdue, f.timely = true, c.next
+			f.overdue++
+		}
+	}
+	for c := f.first; c != nil && c.overdue && nowMillis-c.firstSent > callLife.Milliseconds(); c = f.first {
+		if f.closed = true; c == f.hole {
+			l.unnumber(c)
+		} else {
 			l.remove(c)
-		}
-		if c.flow != nil {
-			if kept = c; !c.overdue {
-				c.overdue = true
-				f.overdue++
-			}
-		}
-		if c = f.first; kept != nil {
-			c = kept.next
 		}
 	}
 	l.advance(f)

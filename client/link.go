@@ -102,6 +102,7 @@ func (l *link) report(c *call, o *pipeline.Outcome) {
 		return
 	}
 	err := newError(o.Code, string(o.Body))
+	err.RetryAfter = o.RetryAfter
 	if err.Group, err.Epoch = int(o.Route.Owner), uint32(o.Route.Epoch); o.Code == outcome.UnknownAddress {
 		err.Detail = "no service has the address " + c.flow.target
 	}
@@ -229,9 +230,7 @@ func (l *link) retry() {
 		if f.retryAt > l.now {
 			return false
 		}
-		if f.retryAt = 0; l.conn != nil {
-			l.resend(f)
-		}
+		l.resendRefused(f)
 		return true
 	})
 }

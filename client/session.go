@@ -78,7 +78,9 @@ func (s *Session) start(deadline time.Time, address, method string, body []byte,
 	}
 	client := s.client
 	if !client.reserve(len(method) + len(body)) {
-		done(Reply{}, newError(outcome.Busy, "the client has too many calls in flight"))
+		err := newError(outcome.Busy, "this client has reached its MaxInFlight or MaxInFlightBytes: try again when a call has ended")
+		err.RetryAfter = shortestPause
+		done(Reply{}, err)
 		return nil, nil
 	}
 	payload := append(append(make([]byte, 0, len(method)+len(body)), method...), body...)

@@ -33,6 +33,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 - [call-pipeline](call-pipeline.md): why the Go client doesn't make an HTTP request for each call.
 - [router-resends](router-resends.md): when a gateway sends a call again.
+- [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
 - [overload](overload.md): finishing calls when more are offered than can be.

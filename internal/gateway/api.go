@@ -103,6 +103,7 @@ var apiCodes = map[outcome.Code]connect.Code{
 	outcome.Timeout:         connect.CodeDeadlineExceeded,
 	outcome.Unavailable:     connect.CodeResourceExhausted,
 	outcome.Busy:            connect.CodeResourceExhausted,
+	outcome.Overloaded:      connect.CodeResourceExhausted,
 	outcome.RateLimited:     connect.CodeResourceExhausted,
 	outcome.Gap:             connect.CodeFailedPrecondition,
 	outcome.UnknownSession:  connect.CodeFailedPrecondition,
@@ -121,6 +122,7 @@ func apiError(e ending) *connect.Error {
 	err.Meta().Set("Meridian-Kind", string(p.Kind))
 	err.Meta().Set("Meridian-Code", e.Code.String())
 	err.Meta().Set("Meridian-Retryable", strconv.FormatBool(p.Retryable))
+	setRetryAfter(err.Meta(), e.RetryAfter)
 	setRoute(err.Meta(), e.Route)
 	return err
 }

@@ -12,15 +12,20 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meridian/internal/admission"
 	"meridian/internal/outcome"
 	"meridian/internal/token"
 )
 
 const (
 	// A call takes room for its bytes and for the records that are kept of it, in whole units.
-	roomUnit    = 256
-	tokenRoom   = 512 << 20 / roomUnit
-	gatewayRoom = 1 << 30 / roomUnit
+	roomUnit = 256
+	// gatewayRoom is shared among tokens as an admission.Pool, so one alone can take a fifth of it.
+	gatewayRoom  = 1536 << 20 / roomUnit
+	tokenReserve = 256 << 10 / roomUnit
+
+	// limitRetry is when to try again after a token's limit was reached. Its rate is counted by the second.
+	limitRetry = time.Second
 
 	bearerLife = 10 * time.Minute
 )
@@ -45,6 +50,8 @@ type bearer struct {
 	valid context.Context // ends, with the reason as its cause, when the token expires or is revoked
 	end   context.CancelCauseFunc
 	rate  *rate.Limiter // nil if there is no limit
+
+	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
 	calls, room, open atomic.Int64
 	unsent            atomic.Int64 // bytes of outcomes, in its pipelines
@@ -104,6 +111,8 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
 		}
+		b.tooManyCalls = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may have %d calls in flight", b.InFlight))}
+		b.tooManyBytes = &denial{outcome.RateLimited, b.limitReached("has its share of this gateway's memory in flight")}
 		if b.Rate > 0 {
 			b.rate = rate.NewLimiter(rate.Limit(b.Rate), b.Rate)
 		}
@@ -136,6 +145,13 @@ type denial struct {
 	detail string
 }
 
+func (d *denial) retryAfter() time.Duration {
+	if d.code == outcome.RateLimited {
+		return limitRetry
+	}
+	return 0
+}
+
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
 	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
@@ -146,10 +162,10 @@ func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, 
 	case !b.Role.Allows(needed):
 		d = forbidden(b, needed)
 	case b.rate != nil && !b.rate.Allow():
-		d = &denial{outcome.RateLimited, fmt.Sprintf("this token may make %d requests a second", b.Rate)}
+		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
 	case b.open.Add(int64(w)) > maxOpen:
 		b.leave(w)
-		d = &denial{outcome.RateLimited, "this token has too many requests and pipelines open"}
+		d = &denial{outcome.RateLimited, b.limitReached("has too many requests and pipelines open")}
 	default:
 		return b, nil
 	}
@@ -208,19 +224,19 @@ func (b *bearer) mayCall(method []byte) *denial {
 	return nil
 }
 
-var (
-	tokenIsFull   = &denial{outcome.RateLimited, "this token has too many calls in flight"}
-	gatewayIsFull = &denial{outcome.Busy, "this gateway has too many calls in flight"}
-)
+// limitReached is the detail of a refusal for one of a token's limits.
+func (b *bearer) limitReached(what string) string {
+	return fmt.Sprintf("this token of %q %s: try again in %v", b.Subject, what, limitRetry)
+}
 
-// reserve takes room for one call, which release gives back.
+// reserve takes room for one call, which release gives back. It is always the token that holds most that is refused.
 func (g *Gateway) reserve(b *bearer, room int64) (d *denial) {
-	calls, taken, total := b.calls.Add(1), b.room.Add(room), g.room.Add(room)
-	switch {
-	case calls > int64(b.InFlight) || taken > tokenRoom:
-		d = tokenIsFull
-	case total > gatewayRoom:
-		d = gatewayIsFull
+	calls, held, used := b.calls.Add(1), b.room.Add(room)-room, g.room.Add(room)-room
+	switch pool := (admission.Pool{Size: gatewayRoom, Reserve: tokenReserve, Used: int(used)}); {
+	case calls > int64(b.InFlight):
+		d = b.tooManyCalls
+	case !pool.Admits(int(held), int(room)):
+		d = b.tooManyBytes
 	default:
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
+	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 	"meridian/internal/token"
 )
@@ -159,5 +160,36 @@ func TestLimitsHoldForOneTokenAlone(t *testing.T) {
 			_, metrics := gateway.do(http.MethodGet, "/metrics", g.token(token.Claims{Role: token.View}), "")
 			return strings.Contains(metrics, line+"\n")
 		})
+	}
+}
+
+func TestTokensThatFillTheGatewayLeaveRoomForAnother(t *testing.T) {
+	g := newTestGrid(t)
+	gateway := g.open(0, Config{})
+	newBearer := func(subject string) *bearer {
+		b, err := gateway.bearers.check("Bearer "+g.token(token.Claims{Subject: subject, Role: token.Call}), time.Now())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return b
+	}
+	for i := range 20 {
+		greedy := newBearer(fmt.Sprint("greedy", i))
+		var d *denial
+		for d == nil {
+			d = gateway.reserve(greedy, roomFor(1<<20))
+		}
+		if d.code != outcome.RateLimited || !strings.Contains(d.detail, greedy.Subject) || d.retryAfter() == 0 {
+			t.Fatalf("refused with %+v", d)
+		}
+	}
+	if room := gateway.room.Load(); room > gatewayRoom {
+		t.Errorf("%d units of room are taken", room)
+	}
+	modest := newBearer("modest")
+	for range 1000 {
+		if d := gateway.reserve(modest, roomFor(1<<10)); d != nil {
+			t.Fatalf("refused with %+v", d)
+		}
 	}
 }

@@ -30,7 +30,7 @@ type ending struct {
 }
 
 func (d *denial) ending() ending {
-	return ending{router.Outcome{Code: d.code, Body: []byte(d.detail)}, d.code.Retryable()}
+	return ending{router.Outcome{Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)}, d.code.Retryable()}
 }
 
 func (e *ending) problem() outcome.Problem {
@@ -54,10 +54,10 @@ func check(b *bearer, c *pipeline.Call, identified bool) *denial {
 func routed(c *pipeline.Call, session grid.SessionID) router.Call {
 	timeout := defaultTimeout
 	if c.Timeout != 0 {
-		timeout = time.Duration(min(c.Timeout, uint64(pipeline.MaxTimeout.Milliseconds()))) * time.Millisecond
+		timeout = pipeline.Duration(c.Timeout)
 	}
 	return router.Call{
-		Address: c.Address, Method: c.Method, Body: c.Body, Timeout: timeout,
+		Address: c.Address, Method: c.Method, Body: c.Body, Timeout: timeout, Patience: pipeline.Duration(c.Patience),
 		Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
 		Deadline: grid.Time(min(c.Deadline, pipeline.MaxStamp)) * grid.Time(time.Millisecond),
 	}
@@ -69,13 +69,15 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	if lent {
 		session = g.sessions.take(address, began)
-		c.Number, c.Received, c.FirstSent = session.number, session.number-1, uint64(g.cfg.Router.Now().UnixMilli())
+		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
 	}
 	ended := make(chan router.Outcome, 1)
 	g.cfg.Router.Call([]router.Call{routed(c, session.id)}, func(o router.Outcome) {
 		if lent && o.Code.Ran() {
+			g.sessions.put(address, pooledSession{session.id, session.number + 1, began})
+		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
 			g.sessions.put(address, session)
 		}
 		g.release(b, room)
@@ -109,6 +111,7 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	control.SetWriteDeadline(time.Now().Add(bodyTimeout))
 	setRoute(w.Header(), e.Route)
 	if e.Code != outcome.Replied {
+		setRetryAfter(w.Header(), e.RetryAfter)
 		writeProblem(w, e.problem())
 		return
 	}
@@ -216,6 +219,13 @@ func setRoute(header http.Header, route grid.Route) {
 	}
 }
 
+// setRetryAfter rounds up, since the header counts whole seconds.
+func setRetryAfter(header http.Header, after time.Duration) {
+	if after > 0 {
+		header.Set("Retry-After", strconv.Itoa(int((after+time.Second-1)/time.Second)))
+	}
+}
+
 func writeProblem(w http.ResponseWriter, p outcome.Problem) {
 	w.Header().Set("Content-Type", outcome.ProblemType)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -223,7 +233,9 @@ func writeProblem(w http.ResponseWriter, p outcome.Problem) {
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="meridian"`)
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		w.Header().Set("Retry-After", "1")
+		if w.Header().Get("Retry-After") == "" {
+			setRetryAfter(w.Header(), time.Second)
+		}
 	}
 	w.WriteHeader(p.Status)
 	json.NewEncoder(w).Encode(p)

@@ -11,8 +11,8 @@ import (
 	"meridian/internal/outcome"
 )
 
-// metrics describes one gateway. No label takes its value from a client: there is none for an address, a
-// method or a subject.
+// metrics describes one gateway. No label takes its value from a client: there is none for a method or a
+// subject, and an address is that of a service which exists.
 type metrics struct {
 	registry      *prometheus.Registry
 	calls         [outcome.Codes]prometheus.Counter
@@ -60,7 +60,7 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	add.NewCounterFunc(counter("reroutes_total", "Times that a service turned out to have moved."), func() float64 { return float64(stats().Reroutes) })
 	add.NewGaugeFunc(gauge("leaders", "Groups, the registry among them, whose leader is known."), func() float64 { return float64(stats().Leaders) })
 
-	m.registry.MustRegister(&gridMetrics{gateway: g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(&gridMetrics{gateway: g}, backlogMetrics{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, collector := range g.cfg.Metrics {
 		if err := m.registry.Register(collector); err != nil {
 			return nil, err

@@ -121,7 +121,7 @@ func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 		d = p.gateway.reserve(p.bearer, room)
 	}
 	if d != nil {
-		p.answer(&pipeline.Outcome{Tag: c.Tag, Code: d.code, Body: []byte(d.detail)})
+		p.answer(&pipeline.Outcome{Tag: c.Tag, Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)})
 		return calls
 	}
 	call := routed(c, p.session(c.Session))
@@ -143,7 +143,7 @@ func (p *pipe) session(name []byte) grid.SessionID {
 
 func (p *pipe) takeOutcome(o router.Outcome) {
 	p.gateway.release(p.bearer, int64(o.Tag>>pipeline.TagBits))
-	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, Body: o.Body})
+	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, RetryAfter: o.RetryAfter, Body: o.Body})
 }
 
 func (p *pipe) answer(o *pipeline.Outcome) {

@@ -17,9 +17,9 @@ const (
 )
 
 // A sessionPool lends identities to calls that come without one. A session carries one call at a time, and
-// comes back only if that call has had its turn, so one call's failure never leaves a gap before another's.
-// A session for each call would do as much, but its record would stay in the service for SessionLife; here
-// each call's acknowledgement frees the outcome of the one before.
+// comes back only if that call has had its turn or was refused as overloaded, so one call's failure never
+// leaves a gap before another's. A session for each call would do as much, but its record would stay in the
+// service for SessionLife; here each call's acknowledgement frees the outcome of the one before.
 type sessionPool struct {
 	mu    sync.Mutex
 	idle  map[string][]pooledSession // by address, oldest first
@@ -33,7 +33,7 @@ type pooledSession struct {
 	used   time.Time
 }
 
-// take returns a session with its number already advanced.
+// take returns an idle session, or a new one.
 func (p *sessionPool) take(address string, now time.Time) pooledSession {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -41,12 +41,12 @@ func (p *sessionPool) take(address string, now time.Time) pooledSession {
 		if s := idle[len(idle)-1]; now.Sub(s.used) < pooledLife {
 			p.idle[address] = idle[:len(idle)-1]
 			p.count--
-			return pooledSession{s.id, s.number + 1, now}
+			return s
 		}
 	}
 	var id [16]byte
 	rand.Read(id[:])
-	return pooledSession{grid.SessionID{binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])}, 1, now}
+	return pooledSession{grid.SessionID{binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])}, 0, now}
 }
 
 func (p *sessionPool) put(address string, s pooledSession) {

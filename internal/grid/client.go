@@ -24,8 +24,8 @@ type ClientCall struct {
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent Time
-	Deadline  Time // the wall time after which it is rejected instead of begun, or 0
-	Method    []byte
+	Deadline  Time   // the wall time after which it is rejected instead of begun, or 0
+	Method    []byte // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
 	Body      []byte
 }
 

@@ -92,6 +92,9 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(lifetimes.MaxGapWait.Get()))
 		w.taken(s, &c)
 		s.sweepBy(s.earlyClients[id].until)
+	case len(c.Method) == 0 && c.Deadline >= wall:
+		w.env.Note("call without its body before its deadline")
+		w.refuse(message, grid.Busy)
 	default:
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)

@@ -277,6 +277,16 @@ func TestARefusalNamesItsAttempt(t *testing.T) {
 	g.expect(refused, "[7 2147483648]")
 }
 
+func TestACallWithoutItsBodyNeverRuns(t *testing.T) {
+	g := newBench(t)
+	c := grid.ClientCall{To: a, Epoch: 1, Number: 1, FirstSent: g.now, Deadline: g.now.Add(time.Second)}
+	for _, want := range []string{"1 busy", "1 rejected " + grid.ReasonDeadline} {
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		g.expect(g.told(), want)
+		g.wait(2 * time.Second)
+	}
+}
+
 func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
 	g := newBench(t)
 	g.expect(g.client(1, g.now, "defer"), "")

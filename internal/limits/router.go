@@ -25,6 +25,8 @@ type Router struct {
 	FirstResend Duration `default:"1s" draw:"20ms.."`
 	// LastResend is what that wait doubles to.
 	LastResend Duration `default:"4s" draw:"100ms.."`
+	// TakenResend is the wait before a call is sent again that the service has taken, and whose outcome has not come.
+	TakenResend Duration `default:"8s" draw:"100ms.."`
 	// FrameBytes is the size at which a frame of calls is closed.
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
 	// MaxOpen is how many attempts are remembered for a call that is kept going by one resend after another.
@@ -37,16 +39,19 @@ type Router struct {
 	// MaxSparePayload is the largest buffer that is kept with one.
 	MaxSparePayload Bytes `default:"2KiB" draw:"1B.."`
 
-	// Services that have had no room.
+	// Services that have too much to do.
 
-	// LeastPortion is how many calls are sent to one at a time, at least.
-	LeastPortion Count `default:"16" draw:"1.."`
-	// LongestPause is the most time between portions.
+	// QueueTarget is the wait in a service's queue above which its calls are held at the gateway.
+	QueueTarget Duration `default:"100ms" draw:"1ms..500ms"`
+	// StandingWait is how long the oldest held call may wait before the service's backlog may no longer grow.
+	StandingWait Duration `default:"5s" draw:"20ms.."`
+	// FirstWindow is a service's window after a long outage. A group's refusals shrink none below this: they may be
+	// for one session only, whose call must not hold up all others.
+	FirstWindow Count `default:"16" draw:"1.."`
+	// LongestPause is the most time for which nothing is sent after such a refusal.
 	LongestPause Duration `default:"800ms" draw:"5ms.."`
-	// LastChance is the time before its deadline within which a call is no longer sent.
+	// LastChance is the time before its timeout within which a held call is no longer sent.
 	LastChance Duration `default:"100ms" draw:"1ms.."`
-	// LeastReview keeps a long queue from being walked at every tick.
-	LeastReview Duration `default:"100ms" draw:"1ms..500ms"`
 
 	// Questions.
 

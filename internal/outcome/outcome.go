@@ -41,6 +41,7 @@ const (
 	RateLimited
 	NotFound
 	WrongMethod
+	Overloaded
 )
 
 type meaning struct {
@@ -70,6 +71,7 @@ var meanings = [...]meaning{
 	RateLimited:     {"rate_limited", Refusal, true, http.StatusTooManyRequests, "the token has reached its limit"},
 	NotFound:        {"not_found", Refusal, false, http.StatusNotFound, "there is nothing at this path"},
 	WrongMethod:     {"wrong_method", Refusal, false, http.StatusMethodNotAllowed, "this path takes another HTTP method"},
+	Overloaded:      {"overloaded", Refusal, true, http.StatusServiceUnavailable, "the service has more calls than it can take in time"},
 }
 
 func (c Code) meaning() *meaning {

@@ -57,6 +57,7 @@ type Call struct {
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent uint64 // in milliseconds since 1970
 	Timeout   uint64 // in milliseconds; 0 is the gateway's default
+	Patience  uint64 // in milliseconds: how long the client will go on resending, if that is longer than Timeout
 	Deadline  uint64 // in milliseconds since 1970: if it has not begun by then, it gets a reject; 0 is none
 	Body      []byte
 }
@@ -65,17 +66,22 @@ type Call struct {
 func (c *Call) Append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Uint(b, c.Tag), c.Address), c.Method), c.Session)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Number), c.Received), c.FirstSent), c.Timeout)
-	return wire.Bytes(wire.Uint(b, c.Deadline), c.Body)
+	return wire.Bytes(wire.Uint(wire.Uint(b, c.Patience), c.Deadline), c.Body)
 }
 
 // Read takes the next Call from r.
 func (c *Call) Read(r *wire.Reader) {
 	c.Tag, c.Address, c.Method, c.Session = r.Uint(), r.Bytes(), r.Bytes(), r.Bytes()
 	c.Number, c.Received, c.FirstSent, c.Timeout = r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	c.Deadline, c.Body = r.Uint(), r.Bytes()
+	c.Patience, c.Deadline, c.Body = r.Uint(), r.Uint(), r.Bytes()
 	if c.Tag>>TagBits != 0 {
 		r.Fail()
 	}
+}
+
+// Duration converts a number of milliseconds, up to MaxTimeout.
+func Duration(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, uint64(MaxTimeout.Milliseconds()))) * time.Millisecond
 }
 
 // CheckTarget says what is wrong with a call's address, method or size, if anything is.
@@ -108,21 +114,23 @@ func (c *Call) CheckIdentity() (code outcome.Code, detail string) {
 
 // An Outcome answers the Call with the same tag.
 type Outcome struct {
-	Tag   uint64
-	Code  outcome.Code
-	Route grid.Route // where the call ran; the epoch is 0 if it didn't
-	Body  []byte     // the reply, or else details for a person to read
+	Tag        uint64
+	Code       outcome.Code
+	Route      grid.Route    // where the call ran; the epoch is 0 if it didn't
+	RetryAfter time.Duration // after a refusal for want of capacity, when to try again; to the millisecond
+	Body       []byte        // the reply, or else details for a person to read
 }
 
 // Append encodes o.
 func (o *Outcome) Append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(b, o.Tag), o.Code)
+	b = wire.Uint(wire.Uint(wire.Uint(b, o.Tag), o.Code), o.RetryAfter.Milliseconds())
 	return wire.Bytes(wire.Uint(wire.Uint(b, o.Route.Owner), o.Route.Epoch), o.Body)
 }
 
 // Read takes the next Outcome from r.
 func (o *Outcome) Read(r *wire.Reader) {
 	o.Tag, o.Code = r.Uint(), outcome.Code(min(r.Uint(), 255))
+	o.RetryAfter = Duration(r.Uint())
 	o.Route = grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}
 	o.Body = r.Bytes()
 }

@@ -71,6 +71,7 @@ var errorRules = map[string]errorRule{
 	"rejected":        {"reject", 422, false, Reject},
 	"unavailable":     {"refusal", 503, true, Refusal},
 	"busy":            {"refusal", 503, true, Refusal},
+	"overloaded":      {"refusal", 503, true, Refusal},
 	"rate_limited":    {"refusal", 429, true, Refusal},
 	"gap":             {"refusal", 409, true, Refusal},
 	"unknown_session": {"refusal", 409, false, Refusal},

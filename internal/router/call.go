@@ -22,7 +22,10 @@ type Call struct {
 	FirstSent grid.Time
 	Deadline  grid.Time // the wall time after which it is rejected instead of begun, or 0
 	Timeout   time.Duration
-	Tag       uint64 // comes back in the Outcome
+	// Patience, if it is above Timeout, is how long the caller will go on resending. It decides whether the call would
+	// wait too long. While the call waits in a backlog that is being served, it takes the place of Timeout.
+	Patience time.Duration
+	Tag      uint64 // comes back in the Outcome
 }
 
 // An Outcome ends a Call.
@@ -30,7 +33,9 @@ type Outcome struct {
 	Tag   uint64
 	Code  outcome.Code
 	Route grid.Route // where the call ran, if it did
-	Body  []byte     // the reply, or the reason for a reject; it may be kept, but not changed
+	Body  []byte     // the reply, or the reason for a reject or refusal; it may be kept, but not changed
+	// RetryAfter says when to try again, after a refusal for want of capacity.
+	RetryAfter time.Duration
 	// TurnedAway says that none of this router's attempts has run or will. Another router's may have.
 	TurnedAway bool
 }
@@ -49,14 +54,17 @@ func (r *Router) Call(calls []Call, done func(Outcome)) {
 type waiter struct {
 	done     func(Outcome)
 	tag      uint64
-	deadline time.Duration
+	until    time.Duration // its timeout
+	patience time.Duration // the latest to which that may be put off
 }
 
 type callState uint8
 
 const (
-	queued  callState = iota // to be sent as soon as the service's route, leader and room allow
+	outside callState = iota // not in its service's queue
+	held                     // to be sent as soon as the service's route, leader and window allow
 	flying                   // its latest attempt has had no answer
+	taken                    // it has left the service's queue, and its outcome is still to come
 	closing                  // refused in a way that resending won't cure; other attempts may be open
 )
 
@@ -64,7 +72,6 @@ const (
 type call struct {
 	*flow
 	number    uint64
-	received  uint64
 	firstSent grid.Time
 	deadline  grid.Time
 	payload   []byte // the method and then the body; a copy, so that a slow call pins no one's batch
@@ -72,34 +79,49 @@ type call struct {
 	waiters   []waiter
 	arrived   time.Duration
 
-	state   callState
-	refusal outcome.Code     // what to report if it ends with no attempt open
-	open    []grid.AttemptID // those that have not been turned away, oldest first
-	opened  time.Duration    // none of them was sent before this
-	doubted bool             // an attempt that is not among them may run
-	sent    bool
-	sentAt  time.Duration // of the latest attempt; before the first, of arrival; when closing, of the refusal
-	backoff time.Duration
+	state    callState
+	refusal  outcome.Code // what to report if it ends with no attempt open
+	doubted  bool         // an attempt that is not among the open ones may run
+	sent     bool
+	wasTaken bool
+	open     []grid.AttemptID // those that have not been turned away, oldest first
+	opened   time.Duration    // none of them was sent before this
+	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when
+	backoff  time.Duration
 
-	prev, next *call // in its service's queue
+	place uint64 // in its service's queue
+	due   time.Duration
+	timer *list
+	links [listKinds]link
 }
+
+// inWindow reports whether a call counts in its service's window. One that was taken before costs the service little.
+func (c *call) inWindow() bool { return c.state == flying && !c.wasTaken }
 
 func (r *Router) accept(in *Call, done func(Outcome)) {
 	s := r.service(in.Address)
-	f := r.flow(flowID{s, in.Session})
+	id := flowID{s, in.Session}
+	f := r.flows[id]
 	c := f.call(in.Number)
 	if c == nil {
+		if o, refused := r.turnAway(id, f, in); refused {
+			o.Tag, o.TurnedAway = in.Tag, true
+			done(o)
+			return
+		}
+		if f == nil {
+			f = r.newFlow(id)
+		}
 		c = r.newCall(f, in)
 		r.enqueue(s, c, f.insert(c))
 	} else if c.state == closing {
-		c.state = queued
+		s.setState(c, held)
 	}
-	w := waiter{done, in.Tag, r.now + in.Timeout}
+	f.received = max(f.received, in.Received)
+	w := waiter{done, in.Tag, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
 	c.waiters = append(c.waiters, w)
-	s.due = min(s.due, w.deadline)
-	if c.state == queued && s.reachable() && !s.throttled {
-		r.send(c)
-	}
+	r.reviewBy(c, w.until)
+	r.release(s)
 }
 
 func (r *Router) newCall(f *flow, in *Call) *call {
@@ -109,7 +131,7 @@ func (r *Router) newCall(f *flow, in *Call) *call {
 	} else {
 		c = new(call)
 	}
-	c.flow, c.number, c.received, c.firstSent, c.deadline = f, in.Number, in.Received, in.FirstSent, in.Deadline
+	c.flow, c.number, c.firstSent, c.deadline = f, in.Number, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
 	c.arrived, c.sentAt = r.now, r.now
@@ -123,23 +145,28 @@ func (r *Router) send(c *call) {
 		r.counts.resends.Add(1)
 	}
 	r.counts.attempts.Add(1)
-	if t, late := r.cfg.Timeline, r.now-c.arrived; late > time.Millisecond && c == s.first {
+	if t, late := r.cfg.Timeline, r.now-c.arrived; late > time.Millisecond && c == s.calls.first {
 		t.Add(timeline.Span{Kind: timeline.Resent, Start: t.Now().Add(-late), Service: s.id})
 	}
-	c.state, c.sent, c.sentAt = flying, true, r.now
-	s.due = min(s.due, r.now+c.backoff)
+	method, body := c.payload[:c.methodLen], c.payload[c.methodLen:]
+	if s.window.Limited() && !c.sent && r.pastDeadline(c) {
+		// It only has to use up its number. If the group's clock disagrees, it is refused and sent again in full.
+		method, body = nil, nil
+	}
+	s.setState(c, flying)
+	c.sent, c.sentAt = true, r.now
 
 	if len(g.frame) == 0 {
 		g.frame = append(g.frame, byte(grid.FrameCalls))
 	}
 	attempt := grid.ClientCall{
 		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c),
-		Session: c.session, Number: c.number, Received: c.received, FirstSent: c.firstSent,
-		Deadline: c.deadline, Method: c.payload[:c.methodLen],
+		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
+		Deadline: c.deadline, Method: method,
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
 	var buffer [112 + grid.MaxMethodBytes]byte
-	head, body := attempt.Append(buffer[:0]), c.payload[c.methodLen:]
+	head := attempt.Append(buffer[:0])
 	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
 	if r.limits.FrameBytes.Reached(len(g.frame)) {
 		r.sendFrame(g)
@@ -183,10 +210,16 @@ func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 	if a.Status >= grid.Expired && (c == nil || !slices.Contains(c.open, a.Attempt)) {
 		from.lateAttempt, from.lateAt = a.Attempt, r.now
 	}
+	backlog := s.backlog()
 	if c != nil {
 		r.settle(c, a)
 	}
+	if from == s.group && (a.Status < grid.Expired || a.Status == grid.Taken) {
+		s.answeredAt = r.now // also if it has only answered a call again: it is working through its queue
+		r.pace(s, a.Wait, s.backlog() < backlog)
+	}
 	r.learnRoute(s, a.Route)
+	r.release(s)
 }
 
 func (r *Router) settle(c *call, a *grid.Answer) {
@@ -198,6 +231,12 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 	case grid.NoReply:
 		r.answered(c, outcome.NoReply, a)
 	case grid.Taken:
+		if c.state == flying && slices.Contains(c.open, a.Attempt) {
+			r.acknowledged(c)
+			c.service.setState(c, taken)
+			c.sentAt = r.now
+			r.reviewBy(c, r.now+r.limits.TakenResend.Get())
+		}
 	default:
 		if c.closeAttempt(a.Attempt) {
 			r.turnedAway(c, a)
@@ -222,23 +261,28 @@ func (r *Router) turnedAway(c *call, a *grid.Answer) {
 		r.refuse(c, outcome.BadStamp)
 	}
 	if c.state == closing && len(c.open) == 0 {
-		r.finish(c, Outcome{Code: c.verdict()})
+		r.giveUp(c)
 	}
 }
 
-func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
+func (r *Router) acknowledged(c *call) {
 	s := c.service
 	// The outcome may be that of the oldest attempt. Taking it for the latest would make all that was sent in
 	// between look overtaken, and each of those resends would do the same in its turn.
 	s.answeredAt, s.reached = r.now, max(s.reached, c.opened)
-	s.answers, s.hadRoom = s.answers+1, true
+	s.pause = 0
+}
+
+func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
+	r.acknowledged(c)
 	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()})
 }
 
 func (r *Router) retryLater(c *call, why outcome.Code) {
 	if c.state != closing {
-		c.state, c.refusal = queued, why
-		r.throttle(c.service)
+		c.refusal = why
+		c.service.setState(c, held)
+		r.backAway(c.service)
 	}
 }
 
@@ -249,7 +293,7 @@ func (r *Router) gap(c *call, why outcome.Code) {
 	} else {
 		r.refuse(c, why)
 	}
-	c.service.hadRoom = true
+	c.service.pause = 0 // it has taken a call from its queue, if only to find that the call was early
 }
 
 // closingWait is how long a refused call waits for its other attempts to be turned away too.
@@ -259,41 +303,67 @@ func (r *Router) closingWait() time.Duration {
 
 func (r *Router) refuse(c *call, why outcome.Code) {
 	if c.state != closing {
-		c.state, c.refusal, c.sentAt = closing, why, r.now
-		c.service.due = min(c.service.due, r.now+r.closingWait())
+		c.service.setState(c, closing)
+		c.refusal, c.sentAt = why, r.now
+		r.reviewBy(c, r.now+r.closingWait())
 	}
 }
 
 func (c *call) mayRun() bool { return len(c.open) > 0 || c.doubted }
 
-// verdict is all that can be said of a call that has no outcome.
-func (c *call) verdict() outcome.Code {
-	if c.mayRun() {
-		return outcome.Timeout
+// giveUp ends a call that has no outcome, with all that can be said of it.
+func (r *Router) giveUp(c *call) {
+	switch s := c.service; {
+	case c.mayRun():
+		r.finish(c, Outcome{Code: outcome.Timeout})
+	case c.refusal == outcome.Busy, c.refusal == outcome.Unavailable && s.window.Limited() && !r.down(s.group):
+		r.finish(c, r.refusal(s, outcome.Busy, s.pause))
+	default:
+		r.finish(c, Outcome{Code: c.refusal})
 	}
-	return c.refusal
 }
 
-// expire dismisses the waiters whose time is up, and returns the earliest deadline of the rest. If there
-// are none, the call is finished.
-func (r *Router) expire(c *call) (next time.Duration, live bool) {
-	next = never
-	for _, w := range c.waiters {
-		if w.deadline > r.now {
-			next = min(next, w.deadline)
+func (r *Router) reviewBy(c *call, at time.Duration) {
+	if c.timer == nil || at < c.due {
+		r.timers.set(c, at)
+	}
+}
+
+// review is called when a call's timer is due. It dismisses the waiters whose time is up, and ends the call with the
+// last of them. It resends a call that was taken long ago, whose outcome may have been lost.
+func (r *Router) review(c *call) {
+	s, due := c.service, never
+	// A call that left a backlog which is being served would only be sent again, and its session would wait for it.
+	served := s.window.Limited() && s.pause == 0 && !r.down(s.group)
+	for i := range c.waiters {
+		w := &c.waiters[i]
+		if served && w.until <= r.now {
+			w.until = min(w.patience, r.now+r.limits.StandingWait.Get())
+		}
+		if w.until > r.now {
+			due = min(due, w.until)
 		}
 	}
-	if next == never || c.state == closing && r.now-c.sentAt >= r.closingWait() {
-		r.finish(c, Outcome{Code: c.verdict()})
-		return never, false
+	if due == never || c.state == closing && r.now-c.sentAt >= r.closingWait() {
+		r.giveUp(c)
+		return
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
-		if w.deadline <= r.now {
+		if w.until <= r.now {
 			w.done(Outcome{Tag: w.tag, Code: outcome.Timeout}) // not a refusal: the others keep it going
 		}
-		return w.deadline <= r.now
+		return w.until <= r.now
 	})
-	return next, true
+	switch {
+	case c.state == closing:
+		due = min(due, c.sentAt+r.closingWait())
+	case c.state != taken || !s.reachable(): // it is resent when the group has a leader again
+	case r.limits.TakenResend.Reached(r.now - c.sentAt):
+		r.send(c)
+	default:
+		due = min(due, c.sentAt+r.limits.TakenResend.Get())
+	}
+	r.timers.set(c, due)
 }
 
 func (r *Router) finish(c *call, o Outcome) {
@@ -301,6 +371,7 @@ func (r *Router) finish(c *call, o Outcome) {
 	r.cfg.Timeline.Call(0, c.service.id, r.now-c.arrived)
 	c.service.remove(c)
 	r.leaveFlow(c)
+	r.timers.stop(c)
 	for _, w := range c.waiters {
 		o.Tag = w.tag
 		w.done(o)

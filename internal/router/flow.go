@@ -14,7 +14,8 @@ import (
 // can't run before the one that can.
 type flow struct {
 	flowID
-	calls []*call
+	calls    []*call
+	received uint64 // the highest that any of them has brought: a call that has been held passes on the latest
 }
 
 type flowID struct {
@@ -22,12 +23,8 @@ type flowID struct {
 	session grid.SessionID
 }
 
-// flow returns a flow, which is new if it has no calls. A call must then be inserted.
-func (r *Router) flow(id flowID) *flow {
-	f := r.flows[id]
-	if f != nil {
-		return f
-	}
+// newFlow returns a flow with no calls. One must then be inserted.
+func (r *Router) newFlow(id flowID) (f *flow) {
 	if n := len(r.spareFlows); n > 0 {
 		f, r.spareFlows = r.spareFlows[n-1], r.spareFlows[:n-1]
 	} else {

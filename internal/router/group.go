@@ -22,6 +22,7 @@ type group struct {
 
 	path   path
 	heard  time.Duration // from the leader, or when the group last had no work
+	backAt time.Duration // when it last came back from being down
 	probed time.Duration
 	wanted bool // some work waits for the group; each tick finds this out afresh
 
@@ -35,6 +36,11 @@ type group struct {
 func (g *group) leads(index uint16) bool { return g.leader.Known && g.leader.Index == index }
 
 func (g *group) usable() bool { return g.leader.Known && !g.suspect }
+
+// down reports whether a group has no leader, or one that has been silent for longer than a busy one would be.
+func (r *Router) down(g *group) bool {
+	return !g.usable() || r.now-g.heard >= r.limits.RelayAfter.Get()
+}
 
 func (g *group) leaderNode() grid.NodeID { return grid.NodeID{Group: g.id, Index: g.leader.Index} }
 
@@ -97,7 +103,7 @@ func (r *Router) takeHint(g *group, from uint16, by grid.Path, hint grid.Leaders
 		if !wasUsable {
 			r.counts.leaders.Add(1)
 		}
-		g.suspect, g.heard = false, r.now
+		g.suspect, g.heard, g.backAt = false, r.now, r.now
 		r.resendGroup(g)
 	case g.leads(from) && !claims:
 		r.suspect(g)
@@ -122,12 +128,14 @@ func (r *Router) resendGroup(g *group) {
 	var backlogs []backlog
 	for _, s := range r.active {
 		if s.group == g {
-			backlogs = append(backlogs, backlog{s, s.waitingBytes()})
+			backlogs = append(backlogs, backlog{s, s.bytes})
 		}
 	}
 	slices.SortStableFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.bytes, b.bytes) })
 	for _, b := range backlogs {
-		r.resendService(b.service)
+		r.holdAgain(b.service)
+		r.resumeGently(b.service)
+		r.release(b.service)
 	}
 	for _, e := range r.waiting {
 		if e.done != nil && e.leaderOf == g {

@@ -88,10 +88,10 @@ func (r *Router) notFound(s *service, certain bool) {
 	s.lookingUp = false
 	if certain && s.id == 0 {
 		// A call that came after the question may have come after the service's creation too.
-		for s.first != nil && s.first.sentAt <= s.lookedUp {
-			r.finish(s.first, Outcome{Code: outcome.UnknownAddress})
+		for s.calls.first != nil && s.calls.first.sentAt <= s.lookedUp {
+			r.finish(s.calls.first, Outcome{Code: outcome.UnknownAddress})
 		}
-		if s.first != nil {
+		if s.calls.first != nil {
 			r.lookUp(s)
 		}
 	}
@@ -100,7 +100,7 @@ func (r *Router) notFound(s *service, certain bool) {
 
 // forgetIfUnknown keeps invented addresses from filling the router's memory.
 func (r *Router) forgetIfUnknown(s *service) {
-	if s.id == 0 && s.first == nil && !s.lookingUp && r.byAddress[s.address] == s {
+	if s.id == 0 && s.calls.first == nil && !s.lookingUp && r.byAddress[s.address] == s {
 		delete(r.byAddress, s.address)
 	}
 }

@@ -10,6 +10,9 @@
 //     are always in the order of their numbers.
 //   - A refusal is reported only if every attempt has been turned away by name.
 //
+// It is also where an overloaded service's backlog waits, and is refused: see overload.go. A call that is only waiting
+// costs no time.
+//
 // All methods may be called from any goroutine. Callbacks run on the router's lane, and must not block.
 // The router holds what it is given until its timeout: callers bound how much that is.
 package router
@@ -65,6 +68,8 @@ type Router struct {
 	spareFlows []*flow
 	spare      []*call
 	attempt    grid.AttemptID // the latest; it starts at random, so that those of an earlier life are not ours
+	timers     timers
+	holes      holes
 	lookups    lookups
 	history    history
 
@@ -88,6 +93,7 @@ func New(cfg Config, w world.World) *Router {
 		attempt:   grid.AttemptID(w.Random()),
 		exchanges: map[uint64]*exchange{},
 	}
+	r.timers.grain = r.limits.TickEvery.Get()
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
 	r.after(0, func() {
 		r.group(grid.Registry)
@@ -123,6 +129,9 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 		g := r.group(from.Group)
 		if g.retired {
 			return
+		}
+		if g.leads(from.Index) && r.down(g) {
+			g.backAt = r.now
 		}
 		switch content := frame[1:]; grid.FrameKind(frame[0]) {
 		case grid.FrameLeader:
@@ -192,6 +201,9 @@ func (r *Router) flush() {
 // tick is the only timer that work needs, however much there is.
 func (r *Router) tick() {
 	r.ticking = false
+	for c := r.timers.next(r.now); c != nil; c = r.timers.next(r.now) {
+		r.review(c)
+	}
 	r.tendServices()
 	r.tendExchanges()
 	for _, g := range r.ordered {
@@ -201,6 +213,7 @@ func (r *Router) tick() {
 
 // survey probes every group, so that each replica has a recent reading of this gateway's clock.
 func (r *Router) survey() {
+	r.holes.age()
 	for _, g := range r.ordered {
 		r.probe(g)
 	}

@@ -243,7 +243,7 @@ func TestAnOvertakenCallIsResent(t *testing.T) {
 func TestAServiceThatLeftADeadGroupIsFound(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2)
-	s.pass(defaults.Router.FirstResend.Get() + 2*defaults.Router.LeastReview.Get())
+	s.pass(defaults.Router.FirstResend.Get() + 2*defaults.Router.TickEvery.Get())
 	s.attempts()
 	s.resolved(row("a", 1, 2))
 	s.wantAttempts("1/0@2[2]")

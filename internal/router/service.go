@@ -14,19 +14,20 @@ type service struct {
 	route   grid.Route
 	group   *group // the owner; nil until it is resolved
 
-	first, last *call
-	listed      bool          // in Router.active
-	due         time.Duration // no call needs attention before this
+	calls    list  // each has a place that is no lower than that of the one before it
+	flying   list  // in the order of their latest attempts
+	heldFrom *call // no call before this one is held; nil if none is
+	held     int   // calls in that state
+	sent     int   // calls that are flying or taken
+	bytes    int   // of all calls' methods and bodies
+	listed   bool  // in Router.active
 
-	answeredAt time.Duration // when the latest outcome came
-	reached    time.Duration // its outcomes show that it has come to what was sent at this time
+	answeredAt time.Duration // when it last acknowledged a call
+	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
 
-	// A service that has had no room is throttled: its queued calls go in portions, until none is left.
-	throttled bool
-	pause     time.Duration // between portions
-	releaseAt time.Duration
-	answers   int  // since the last portion
-	hadRoom   bool // since then, it has taken a call from its mailbox, if only to find that the call was early
+	load
+	refused     uint64
+	lastRefusal Outcome
 
 	lookingUp bool
 	lookedUp  time.Duration
@@ -46,29 +47,16 @@ func (r *Router) service(address []byte) *service {
 
 func (s *service) reachable() bool { return s.group != nil && s.group.usable() }
 
-// waitingBytes returns the size of the methods and bodies of the calls in its queue.
-func (s *service) waitingBytes() (bytes int) {
-	for c := s.first; c != nil; c = c.next {
-		bytes += len(c.payload)
-	}
-	return bytes
-}
-
-// enqueue puts a call in its service's queue, before another or, if that is nil, at the end.
+// enqueue puts a new call in its service's queue, before another or, if that is nil, at the end.
 func (r *Router) enqueue(s *service, c, next *call) {
-	if s.first == nil {
-		s.due = never
+	if next != nil {
+		c.place = next.place
+	} else if last := s.calls.last; last != nil {
+		c.place = last.place + 1
 	}
-	if c.next = next; next == nil {
-		c.prev, s.last = s.last, c
-	} else {
-		c.prev, next.prev = next.prev, c
-	}
-	if c.prev == nil {
-		s.first = c
-	} else {
-		c.prev.next = c
-	}
+	s.calls.insert(byArrival, c, next)
+	s.bytes += len(c.payload)
+	s.setState(c, held)
 	if !s.listed {
 		s.listed = true
 		r.active = append(r.active, s)
@@ -76,19 +64,55 @@ func (r *Router) enqueue(s *service, c, next *call) {
 }
 
 func (s *service) remove(c *call) {
-	if c.prev == nil {
-		s.first = c.next
-	} else {
-		c.prev.next = c.next
+	if s.setState(c, outside); s.heldFrom == c {
+		s.heldFrom = c.links[byArrival].next
 	}
-	if c.next == nil {
-		s.last = c.prev
-	} else {
-		c.next.prev = c.prev
+	s.bytes -= len(c.payload)
+	if s.calls.remove(byArrival, c); s.calls.first == nil {
+		s.load = load{}
 	}
-	if s.first == nil {
-		s.throttled = false
+}
+
+// setState is the only way to change a call's state, and keeps the service's lists and counts true.
+func (s *service) setState(c *call, state callState) {
+	switch c.state {
+	case held:
+		if s.held--; s.held == 0 {
+			s.heldFrom = nil
+		}
+	case flying:
+		s.flying.remove(bySending, c)
+		if s.sent--; c.inWindow() {
+			s.window.Out--
+		}
+	case taken:
+		s.sent--
 	}
+	switch c.state = state; state {
+	case held:
+		s.held++
+		if from := s.heldFrom; from == nil || c.place < from.place || c.links[byArrival].next == from {
+			s.heldFrom = c
+		} else if c.place == from.place && c != from && c.links[byArrival].prev != from {
+			s.heldFrom = s.calls.first // which of the two comes first is not known
+		}
+	case flying:
+		s.flying.insert(bySending, c, nil)
+		if s.sent++; c.inWindow() {
+			s.window.Out++
+		}
+	case taken:
+		s.sent++
+		c.wasTaken = true
+	}
+}
+
+// firstHeld needs some call to be held.
+func (s *service) firstHeld() *call {
+	for s.heldFrom.state != held {
+		s.heldFrom = s.heldFrom.links[byArrival].next
+	}
+	return s.heldFrom
 }
 
 // learnRoute follows a service to a newer owner at once: this is on the path of a move's stall.
@@ -101,87 +125,48 @@ func (r *Router) learnRoute(s *service, route grid.Route) {
 		s.waits.watch(r.now)
 	}
 	s.route, s.group = route, r.group(route.Owner)
-	r.resendService(s)
+	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
+	// owner had no room says nothing of the new one.
+	if r.measureAfresh(s); s.pause > 0 {
+		s.window.Size = 0
+	}
+	r.holdAgain(s)
+	r.release(s)
 }
 
-func (r *Router) resendService(s *service) {
-	s.throttled = false
-	for c := s.first; c != nil; c = c.next {
-		if c.state == closing {
-			continue
-		}
-		if c.state = queued; s.reachable() {
-			r.send(c)
-		}
-	}
-}
-
-func (r *Router) throttle(s *service) {
-	if !s.throttled {
-		s.throttled, s.pause, s.releaseAt, s.answers, s.hadRoom = true, r.limits.TickEvery.Get(), r.now, 0, false
-	}
-}
-
-// release sends a throttled service twice what it has answered since the last portion. So a full mailbox
-// costs its group a bounded share of wasted attempts, and one that has emptied is soon fed at full rate. The pause
-// between portions grows only while the service takes nothing from its mailbox.
-func (r *Router) release(s *service) {
-	if !s.hadRoom {
-		s.pause = r.limits.LongestPause.Clamp(2 * s.pause)
-	} else {
-		s.pause = r.limits.TickEvery.Get()
-	}
-	portion, sent := max(r.limits.LeastPortion.Use(), 2*s.answers), 0
-	for c := s.first; c != nil && sent < portion; c = c.next {
-		// An attempt just before the deadline would only turn a clean refusal into a doubt.
-		if c.state == queued && !r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].deadline-r.now) {
-			r.send(c)
-			sent++
+// holdAgain holds again the calls that have been sent, so that release sends them again.
+func (r *Router) holdAgain(s *service) {
+	for c := s.calls.first; s.sent > 0; c = c.links[byArrival].next {
+		if c.state == flying || c.state == taken {
+			s.setState(c, held)
 		}
 	}
-	s.answers, s.hadRoom, s.releaseAt = 0, false, r.now+s.pause
-	// A service that answers, and has caught up, is let go. One that only bounces keeps its long pause.
-	s.throttled = sent == portion || s.pause > r.limits.TickEvery.Get()
+	s.paused, s.pause = false, 0
 }
 
+// tendServices takes constant time for each service, apart from the calls that it sends.
 func (r *Router) tendServices() {
 	r.active = slices.DeleteFunc(r.active, func(s *service) bool {
-		if s.first != nil && s.due <= r.now {
-			r.review(s)
-		}
-		if s.first == nil {
+		if s.calls.first == nil {
 			s.listed = false
 			r.forgetIfUnknown(s)
 			return true
-		}
-		if s.throttled && s.reachable() && (s.releaseAt <= r.now || s.hadRoom) {
-			r.release(s)
 		}
 		if s.group != nil {
 			s.group.wanted = true
 		}
 		if !s.reachable() {
 			r.lookUpAgain(s)
+			return false
 		}
+		for s.flying.first != nil && r.seemsLost(s.flying.first) {
+			s.flying.first.backoff = r.backOff(s.flying.first.backoff)
+			r.send(s.flying.first)
+		}
+		s.paused = s.paused && s.pause > 0 && r.now < s.resumeAt
+		r.release(s)
 		return false
 	})
-}
-
-// review ends the calls whose time is up, and resends those that seem lost.
-func (r *Router) review(s *service) {
-	due := never
-	for c, next := s.first, (*call)(nil); c != nil; c = next {
-		next = c.next
-		deadline, live := r.expire(c)
-		switch due = min(due, deadline); {
-		case live && c.state == closing:
-			due = min(due, c.sentAt+r.closingWait())
-		case live && c.state == flying:
-			r.resendIfLost(c)
-			due = min(due, c.sentAt+c.backoff)
-		}
-	}
-	s.due = max(due, r.now+r.limits.LeastReview.Use())
 }
 
 // backOff returns the wait that follows one after which something had to be sent again.
@@ -190,22 +175,19 @@ func (r *Router) backOff(wait time.Duration) time.Duration {
 	return r.limits.LastResend.Clamp(2 * wait)
 }
 
-// resendIfLost tells loss from overload. A mailbox is served in order, so while a service is answering
-// calls that were sent no later than this one, this one is only waiting, and a resend would add to the load.
-func (r *Router) resendIfLost(c *call) {
+// seemsLost tells loss from overload. A service's queue is served in order, so while it is acknowledging calls that
+// were sent no later than this one, this one is only waiting, and so are all that were sent after it. A resend would
+// add to the load. So would one to a group that is down, which finds the first attempt when it comes back.
+func (r *Router) seemsLost(c *call) bool {
 	s := c.service
-	if r.now-c.sentAt < c.backoff || !s.reachable() {
-		return
+	if r.now-c.sentAt < c.backoff {
+		return false
 	}
-	silent, overtaken := r.now-s.answeredAt >= c.backoff && !r.behindOldAttempts(c), s.reached > c.sentAt
-	if !silent && !overtaken {
-		return
-	}
+	silent := r.now-max(s.answeredAt, s.group.backAt) >= c.backoff && !r.behindOldAttempts(c)
 	if silent {
 		r.lookUpAgain(s) // it may have moved, from a group that has since died
 	}
-	c.backoff = r.backOff(c.backoff)
-	r.send(c)
+	return (silent || s.reached > c.sentAt) && !r.down(s.group)
 }
 
 // behindOldAttempts reports whether a call's group is still turning away attempts that were sent before the call's

@@ -1,0 +1,215 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"meridian/internal/admission"
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+)
+
+// A service that can't keep up has about QueueTarget of work in its group. The router holds the rest, where waiting
+// costs least, and refuses at the tail of that queue what would wait too long. A service with no window is never
+// refused a call, and neither is one whose group is down: how fast it will be served then is not known.
+
+// load is what the router knows of a service's backlog: the calls that are held, and those in the window.
+type load struct {
+	window  admission.Window
+	queue   admission.Queue // it is measured only while the window is limited
+	ceiling admission.Ceiling
+
+	paused   bool // the service has had no room, so nothing is sent until resumeAt
+	resumeAt time.Duration
+	pause    time.Duration // the next one; 0 if the service has taken a call since the last
+}
+
+func (s *service) backlog() int { return s.held + s.window.Out }
+
+// measureAfresh forgets how fast a service was, and for how long its calls have waited.
+func (r *Router) measureAfresh(s *service) {
+	s.queue.Begin(r.now)
+	s.ceiling = admission.Ceiling{}
+}
+
+func (r *Router) shrink(s *service, least int) {
+	if !s.window.Limited() {
+		r.measureAfresh(s)
+	}
+	s.window.Shrink(least)
+}
+
+// pace takes the wait that a service's owner has reported. First says that the report was the first acknowledgement
+// of a call.
+func (r *Router) pace(s *service, wait time.Duration, first bool) {
+	if first && s.window.Limited() {
+		s.ceiling.Serve(r.standing(s))
+		s.queue.Serve(r.now)
+	}
+	if r.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
+		r.shrink(s, 1)
+	} else if first {
+		s.window.Grow(s.held)
+	}
+}
+
+// backAway reacts to a refusal by a service's group. The pause grows while the service takes nothing.
+func (r *Router) backAway(s *service) {
+	r.shrink(s, r.limits.FirstWindow.Use())
+	if !s.paused {
+		s.paused, s.resumeAt = true, r.now+s.pause
+		s.pause = r.limits.LongestPause.Clamp(max(2*s.pause, r.limits.TickEvery.Get()))
+	}
+}
+
+// resumeGently gives a service a window after a long outage. Its backlog may be many seconds of work, and a leader that
+// was only paused still has the first attempts.
+func (r *Router) resumeGently(s *service) {
+	if c := s.calls.first; c != nil && r.now-c.arrived >= r.limits.LongSilence.Get() && s.held > r.limits.FirstWindow.Get() && !s.window.Limited() {
+		r.shrink(s, r.limits.FirstWindow.Use())
+	}
+}
+
+// release sends the held calls that the service's route, leader and window allow.
+func (r *Router) release(s *service) {
+	for s.held > 0 && s.window.Open() && !s.paused && s.reachable() {
+		switch c := s.firstHeld(); {
+		case !s.window.Limited() || c.mayRun():
+			r.send(c)
+		case r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].patience - r.now):
+			// An attempt just before the timeout would only turn a clean refusal into a doubt.
+			r.giveUp(c)
+		case r.pastDeadline(c) && c == c.flow.calls[len(c.flow.calls)-1]:
+			// No later number waits for this one, so the group needn't hear of it.
+			r.leaveHole(c.flowID, c.number)
+			r.finish(c, r.refusal(s, outcome.Overloaded, 0))
+		default:
+			r.send(c)
+		}
+	}
+}
+
+func (r *Router) pastDeadline(c *call) bool { return c.deadline != 0 && r.wall.Now() > c.deadline }
+
+// standing reports whether the oldest held call has waited too long, since the service's group last came back.
+func (r *Router) standing(s *service) bool {
+	if s.queue.Since < s.group.backAt {
+		r.measureAfresh(s)
+	}
+	if s.held == 0 {
+		s.ceiling = admission.Ceiling{}
+		return false
+	}
+	return r.limits.StandingWait.Reached(r.now - max(s.firstHeld().arrived, s.queue.Since))
+}
+
+// turnAway decides whether a new call is refused, and if so says how.
+func (r *Router) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool) {
+	s := id.service
+	if !s.window.Limited() && r.holes.none() {
+		return o, false
+	}
+	hole := r.holes.find(id)
+	if hole != 0 && (in.Number == hole || in.Received >= hole) {
+		r.holes.remove(id)
+		hole = 0
+	}
+	if f != nil && f.calls[len(f.calls)-1].number > in.Number {
+		return o, false // calls that have been accepted wait for this one
+	}
+	behindHole := hole != 0 && in.Number > hole
+	if excess, overloaded := r.overloaded(s, in); overloaded {
+		if !behindHole {
+			r.leaveHole(id, in.Number)
+		}
+		return r.refusal(s, outcome.Overloaded, excess), true
+	}
+	return Outcome{Code: outcome.Gap}, behindHole
+}
+
+// overloaded reports whether a new call would wait too long, and by about how much.
+func (r *Router) overloaded(s *service, in *Call) (excess time.Duration, overloaded bool) {
+	if !s.window.Limited() || r.down(s.group) {
+		return 0, false
+	}
+	left := max(in.Timeout, in.Patience)
+	if in.Deadline != 0 {
+		left = min(left, max(0, in.Deadline.Sub(r.wall.Now())))
+	}
+	standing := r.standing(s)
+	wait := s.queue.Wait(r.now, s.backlog())
+	// The other half is for the estimate's error, and for the call itself.
+	return wait - min(left/2, r.limits.StandingWait.Get()), !s.ceiling.Admits(s.backlog(), standing) || wait > left/2
+}
+
+// refusal counts and describes a refusal for want of a service's capacity. A flood of them shares one description.
+func (r *Router) refusal(s *service, code outcome.Code, retryAfter time.Duration) Outcome {
+	s.refused++
+	grain := r.limits.QueueTarget.Get()
+	retryAfter = max(grain, retryAfter.Round(grain))
+	if o := &s.lastRefusal; o.Code != code || o.RetryAfter != retryAfter {
+		what := "has more calls than it can take in time"
+		if code == outcome.Busy {
+			what = "has had no room for the call"
+		}
+		detail := fmt.Appendf(nil, "the service %q %s: try again in %v", s.address, what, retryAfter)
+		*o = Outcome{Code: code, RetryAfter: retryAfter, Body: detail}
+	}
+	return s.lastRefusal
+}
+
+// holes has the number that was last refused to each flow. The higher numbers that are already on their way can't run
+// before it, so they are refused too, until it comes again. This only saves time: had they gone to the group, they
+// would wait there for MaxGapWait and then be refused. So a hole is forgotten at the second survey after it was left.
+type holes struct{ recent, older map[flowID]uint64 }
+
+func (h *holes) none() bool { return len(h.recent)+len(h.older) == 0 }
+
+func (h *holes) find(id flowID) uint64 { return cmp.Or(h.recent[id], h.older[id]) }
+
+func (h *holes) remove(id flowID) {
+	delete(h.recent, id)
+	delete(h.older, id)
+}
+
+func (h *holes) age() { h.recent, h.older = nil, h.recent }
+
+func (r *Router) leaveHole(id flowID, number uint64) {
+	if r.holes.recent == nil {
+		r.holes.recent = map[flowID]uint64{}
+	}
+	r.holes.recent[id] = number
+}
+
+// A Backlog describes a service whose calls one gateway holds back, or has refused.
+type Backlog struct {
+	Address string
+	Service grid.ServiceID
+	Held    int           // calls that wait at the gateway, for the window or for a leader
+	Window  int           // how many may be in the service's queue; 0 if there is no limit
+	Wait    time.Duration // about how long a new call would wait, if there is a window
+	Refused uint64        // calls that were refused as overloaded or busy, since the gateway began
+}
+
+// Backlogs gives done the services that have calls held or have had calls refused, those that hold most first.
+func (r *Router) Backlogs(done func([]Backlog)) {
+	r.do(func() {
+		var backlogs []Backlog
+		for _, s := range r.byID {
+			if s.held == 0 && s.refused == 0 {
+				continue
+			}
+			b := Backlog{Address: s.address, Service: s.id, Held: s.held, Window: s.window.Size, Refused: s.refused}
+			if s.window.Limited() {
+				b.Wait = s.queue.Wait(r.now, s.backlog())
+			}
+			backlogs = append(backlogs, b)
+		}
+		slices.SortFunc(backlogs, func(a, b Backlog) int {
+			return cmp.Or(cmp.Compare(b.Held, a.Held), cmp.Compare(b.Refused, a.Refused), cmp.Compare(a.Service, b.Service))
+		})
+		done(backlogs)
+	})
+}
