@@ -81,6 +81,7 @@ because what a seed does changes with the code.
 | a review | Replicas that lacked an arriving service's copy counted toward commits, and dropped their states at the takeover. So did a holder that fell behind the log. One lost disk, or cut links alone, could leave a group with no state. | No log is cut beyond what a majority has applied, no newer state is given up, and the source keeps its copy until then. | `TestAMoveSurvivesOneLostDiskWhileOtherHoldersLag`, `TestCutsAloneDoNotLeaveAGroupWithoutAState` |
 | a user, on full disks | A replica that could not write a checkpoint took no more entries, and kept its state after the group had shrunk. With three such, one restart stopped a group of seven. | It erases its state once that is older than the stable index. [full-disks.md](full-disks.md#a-replica-that-stayed-full) has this and eight more causes. | `TestAFullMinorityDoesNotKeepARestartedPeerOut`, `TestAStarvedReplicaOfAQuietGroupErasesItsState`, `e2e/fulldisk` |
 | a user, on full disks | A wiped replica could not make its folders or its store, and exited or stopped again and again. | It waits, and `status` says why. | `e2e/fulldisk`: `TestAWipedReplicaOnAFullDiskWaitsAndSaysWhy` |
+| disks of 8 GiB | A catch-up went on fetching a service that had been deleted, for 51 s. | It begins again when a new image is far smaller than the rest of the old. | `TestACatchUpDropsItsImageOnceTheGroupHasShrunk` |
 | a test on a busy machine | A restart in the middle of a catch-up gave the old state's space away, and doubled the reserve. | The space is held until the replica has caught up. | `diskspace`: `TestHeldSpaceOutlastsARestartAndCanBeWritten` |
 | a test on a busy machine | One full replica and a moment's silence of another had calls rejected. | The leader waits up to 5 s for the silent one. | `TestAShortSilenceBesideAFullReplicaHasNoCallRejected` |
 | real processes | Four of seven clocks were two days fast for 35 s. The group followed them, its services' time stayed ahead for a month, and `status` said healthy. | A large jump needs the gateways' clocks too, and `status` reports a group's or a service's wrong time: see [wrong-clocks](wrong-clocks.md#a-jump-needs-the-gateways). | `TestAGroupTakesNoJumpOnItsReplicasWordAlone`, here and in `internal/e2e` |

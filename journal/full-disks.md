@@ -96,6 +96,11 @@ of the leader's tables would, since those hold garbage.
 **A wrong guess.** After a catch-up had run out of space I first ended its pause if the group had shrunk since the failure. But the deletion often
 comes before the failure, as the image is older, and healing took 20 s. The group's size is now compared with the largest since the catch-up began.
 
+**Only the real size showed this.** On 8 GiB, three replicas were fetching an image of 5 GiB when the service was deleted. They went on for
+51 s, until they ran out of space, and their peers kept the deleted tables pinned for 40 s more, as their disks were not quite low. Now a
+catch-up begins again when the group's size is under half of what it still has to fetch, and an idle image goes after 5 s if it alone
+keeps more than the group now holds.
+
 ## What is left
 
 - Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in

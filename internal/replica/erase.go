@@ -23,7 +23,8 @@ type erasure struct {
 	advice     *control.SpaceAdvice
 	adviceTerm uint64
 
-	catchUpAt time.Duration // when the last catch-up began
+	catchUpAt    time.Duration // when the last catch-up began
+	fetchedBytes int64         // by all those before it
 	// After a catch-up has run out of space, the next waits until retryAt, or until the group has shrunk.
 	retryAt      time.Duration
 	largestBytes int64 // that the group has had since that catch-up began
@@ -44,12 +45,26 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 		d.largestBytes = needed
 		base, _ := r.log.Base()
 		r.restore(max(base, machine.FirstIndex), "its disk had been full")
+	case r.state.restoring && !r.state.erased && r.spaceAdvice() != nil:
+		if fetched, _ := r.puller.CatchUpProgress(); needed < (d.largestBytes-(fetched-d.fetchedBytes))/2-usage.Batch() {
+			r.puller.Lane.Do(r.beginCatchUpAgain)
+		}
+	}
+}
+
+// beginCatchUpAgain is called on the puller's lane when the group has shrunk so much that a new image is far smaller
+// than the rest of the old one.
+func (r *Replica) beginCatchUpAgain() {
+	if r.puller.AbandonImage() {
+		r.cfg.Event("catch-up begun again for a smaller state")
+		r.control.Do(r.erase)
 	}
 }
 
 // onNoSpace takes the puller's word that a catch-up has run out of space, on its lane. The leader's figure is only
 // a lower bound, so that may happen again and again. Each try copies all that fits, so a long one means a long pause.
 func (r *Replica) onNoSpace() {
+	r.discardDamaged()
 	r.control.Do(func() {
 		d, now, limits := &r.disk, r.world.Elapsed(), &r.cfg.Limits.Transfer
 		r.cfg.Log.Warn("the disk has no space for a peer's state")
@@ -63,7 +78,6 @@ func (r *Replica) erase() {
 	r.cfg.Event("state erased for lack of disk space")
 	r.leaveState()
 	r.reopenState("", func(func()) {
-		r.discardDamaged()
 		if err := r.store.Erase(); err != nil {
 			r.fail(err)
 		}
@@ -74,6 +88,9 @@ func (r *Replica) erase() {
 // leaveState comes before the state is erased or replaced. On a disk that is low, another program must not get its space.
 func (r *Replica) leaveState() {
 	r.disk.catchUpAt = r.world.Elapsed()
+	if r.disk.fetchedBytes, _ = r.puller.CatchUpProgress(); !r.state.restoring {
+		r.disk.largestBytes = 0
+	}
 	if r.space.Usage().Low() {
 		r.space.Hold()
 	}
@@ -86,7 +103,7 @@ func (r *Replica) leaveState() {
 // index. So if a majority has space, that replica is told to stop applying, and an entry is made for it to miss.
 func (f *facts) adviseOnSpace(to int, s *control.Standing) {
 	r := f.r
-	if to == int(r.cfg.Self.Index) || r.state.restoring || !s.Starved && s.Applied != 0 {
+	if to == int(r.cfg.Self.Index) || r.state.restoring || r.disk.credit == nil || !s.Starved && s.Applied != 0 {
 		return
 	}
 	advice := &control.SpaceAdvice{StateBytes: r.disk.storedBytes, FallBehind: s.Starved && f.short(to)}

@@ -34,14 +34,17 @@ func (r *Replica) measureDisk() {
 	a.lane.Do(func() {
 		written, unsaved, known := a.countWrites()
 		starved, stored := a.starved, int64(0)
-		if a.host != nil && a.leader != nil {
+		if a.host != nil {
 			stored = a.host.StoredBytes()
 		}
 		r.chore.Do(func() {
-			next, borrowed := r.store.CompactionSpace()
+			next, borrowed, pinned := r.store.CompactionSpace()
 			r.space.ExpectCompaction(next)
 			usage := r.space.Measure()
 			r.store.RetryCompactions()
+			if usage.Low() || pinned > stored+usage.Batch() {
+				r.server.Lane.Do(func() { r.server.UnpinIdle(&r.limits.SpacePatience) })
+			}
 			var credit *control.DiskCredit
 			if available := usage.Available + borrowed - unsaved; known {
 				credit = &control.DiskCredit{Limit: written + available, Available: available, Reserve: usage.Reserve, Compaction: usage.Compaction}
@@ -75,9 +78,6 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	r.reviewErasure(usage)
 	r.truncateLog()
-	if usage.Low() {
-		r.server.Lane.Do(func() { r.server.UnpinIdle(&r.limits.SpacePatience) })
-	}
 	switch {
 	case r.state.erased && !usage.Allows(diskspace.Checkpoint):
 		r.log.KeepSpareBytes(0) // the log takes no entries until there is space, and nothing else is left to free

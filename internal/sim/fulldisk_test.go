@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/limits"
+	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -104,6 +105,27 @@ func TestAStarvedReplicaOfAQuietGroupErasesItsState(t *testing.T) {
 		s.expectEvent("checkpoint waited for disk space")
 		s.expectEvent("state erased for lack of disk space")
 		full.disk.SetFree(simdisk.Capacity)
+	})
+}
+
+func TestACatchUpDropsItsImageOnceTheGroupHasShrunk(t *testing.T) {
+	shape := cramped(1, 3)
+	shape.tuning = func() replica.Tuning {
+		slow := shortLog()
+		slow.CopyBytesPerSecond = 8 << 10
+		return slow
+	}
+	story(t, shape, func(s *simulation) {
+		hog, laggard := s.deployOn(0)[0], s.follower(s.groups[0])
+		laggard.kill()
+		s.hoard(hog, 100)
+		laggard.start()
+		s.expectEvent("shared image pinned")
+		s.pass(3 * time.Second)
+		s.delete(hog)
+		deleted := s.Now()
+		s.awaitReady(laggard)
+		s.expect(s.Now()-deleted < 10*time.Second, "the catch-up went on for %v", s.Now()-deleted)
 	})
 }
 

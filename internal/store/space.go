@@ -65,12 +65,12 @@ func (s *Store) tableBytes() int64 {
 	return maxTableBytes
 }
 
-// CompactionSpace returns two amounts of disk space. Next is what compacting the newest tables may take: their own
+// CompactionSpace returns three amounts of disk space. Next is what compacting the newest tables may take: their own
 // size, and that of the level which they are merged into. It grows while compactions are behind. Borrowed is what
-// compactions hold now and are about to give back. Background lanes may ask.
-func (s *Store) CompactionSpace() (next, borrowed int64) {
+// compactions hold now and are about to give back. Pinned is what only snapshots keep. Background lanes may ask.
+func (s *Store) CompactionSpace() (next, borrowed, pinned int64) {
 	if s.compactions.space == nil || s.enter() != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	defer s.leave()
 	s.compactions.mu.Lock()
@@ -81,6 +81,8 @@ func (s *Store) CompactionSpace() (next, borrowed int64) {
 	s.mu.Lock()
 	if len(s.snapshots) == 0 { // a snapshot may keep them for long
 		replaced += m.Table.ZombieSize
+	} else {
+		pinned = int64(m.Table.ZombieSize)
 	}
 	s.mu.Unlock()
 
@@ -91,7 +93,7 @@ func (s *Store) CompactionSpace() (next, borrowed int64) {
 			break
 		}
 	}
-	return m.Levels[0].TablesSize + base, max(borrowed, int64(replaced))
+	return m.Levels[0].TablesSize + base, max(borrowed, int64(replaced)), pinned
 }
 
 // maxPostponedSublevels bounds how many more tables a read may have to look at because compactions are postponed.

@@ -72,6 +72,15 @@ func (p *Puller) Restore(atLeast, fresh uint64, done func()) {
 	p.run()
 }
 
+// AbandonImage ends a catch-up that has begun to read an image, and reports whether there was one.
+func (p *Puller) AbandonImage() bool {
+	reading := len(p.pulls) == 1 && p.pulls[0].image.Pin != 0
+	if reading {
+		p.Close()
+	}
+	return reading
+}
+
 // requestImage comes before each fetch of a new image. A shared one takes a commit, and a group may be unable to
 // commit until this replica has caught up, so it is waited for only a while.
 func (p *Puller) requestImage(l *pull) {

@@ -214,8 +214,8 @@ func (s *Server) expireLater(m *image) {
 	})
 }
 
-// UnpinIdle ends the leases of the catch-ups' images that nobody has asked for lately, on Lane. It is for a disk
-// that is low on space, where an image keeps what has been deleted since.
+// UnpinIdle ends the leases of the catch-ups' images that nobody has asked for lately, on Lane. An image keeps
+// what has been deleted since, so this is for a disk that is low on space, or a group that has shrunk.
 func (s *Server) UnpinIdle(idle *limits.Duration) {
 	for _, m := range slices.Clone(s.images) {
 		if !m.exported && idle.Reached(s.World.Elapsed()-m.renewedAt) {
