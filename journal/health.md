@@ -43,3 +43,15 @@ time is saved by having independent failures at once, each with pages of its own
 For false alarms, the status was read twice a second during a bench of 3 groups of 3 on 6 cores, with one group overloaded and 16
 moves, one of 200 MiB. Up to 125,001 calls waited in that group, the longest for 46 s. All 153 readings were `healthy`. This has not
 been tried on a grid of full size.
+
+## Showing who is refused
+
+An overloaded group now refuses calls, and is healthy. So refusals are a list of their own in the status, and no problem.
+
+A refusal often happens far from its cause: in a caller's handler on another group, or at a gateway. Counting it where it happens is
+simplest, but in `noisy-neighbour` that would name 600 blameless callers and none of the 20 flooded services. So each is counted against
+the service whose limit was reached, and the gateway that is asked adds up all groups' counts and its own. The price is that `top` asks
+every group, even about one, and waits 0.7 s for a group that is down.
+
+The rates are those of the last second. Smoothed like the CPU figures, they would go on naming a service for some 15 s after a flood.
+Only services that were refused have counters, so a calm call costs nothing more.

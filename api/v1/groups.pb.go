@@ -147,9 +147,11 @@ func (Problem) EnumDescriptor() ([]byte, []int) {
 type TopRequest_By int32
 
 const (
-	TopRequest_BY_CPU   TopRequest_By = 0
-	TopRequest_BY_CALLS TopRequest_By = 1
-	TopRequest_BY_BYTES TopRequest_By = 2
+	TopRequest_BY_CPU     TopRequest_By = 0
+	TopRequest_BY_CALLS   TopRequest_By = 1
+	TopRequest_BY_BYTES   TopRequest_By = 2
+	TopRequest_BY_MEMORY  TopRequest_By = 3
+	TopRequest_BY_REFUSED TopRequest_By = 4
 )
 
 // Enum value maps for TopRequest_By.
@@ -158,11 +160,15 @@ var (
 		0: "BY_CPU",
 		1: "BY_CALLS",
 		2: "BY_BYTES",
+		3: "BY_MEMORY",
+		4: "BY_REFUSED",
 	}
 	TopRequest_By_value = map[string]int32{
-		"BY_CPU":   0,
-		"BY_CALLS": 1,
-		"BY_BYTES": 2,
+		"BY_CPU":     0,
+		"BY_CALLS":   1,
+		"BY_BYTES":   2,
+		"BY_MEMORY":  3,
+		"BY_REFUSED": 4,
 	}
 )
 
@@ -190,7 +196,7 @@ func (x TopRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TopRequest_By.Descriptor instead.
 func (TopRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type StatusRequest struct {
@@ -248,6 +254,7 @@ type StatusResponse struct {
 	Autopilot     bool                   `protobuf:"varint,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
 	Stuck         []string               `protobuf:"bytes,7,rep,name=stuck,proto3" json:"stuck,omitempty"`                                      // the lines of all groups, those of the worst groups first
 	Condition     Condition              `protobuf:"varint,40,opt,name=condition,proto3,enum=meridian.v1.Condition" json:"condition,omitempty"` // of the worst group
+	Refusing      []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                               // the lines of all groups
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +345,13 @@ func (x *StatusResponse) GetCondition() Condition {
 	return Condition_CONDITION_UNSPECIFIED
 }
 
+func (x *StatusResponse) GetRefusing() []string {
+	if x != nil {
+		return x.Refusing
+	}
+	return nil
+}
+
 type GroupStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`    // its number, or "registry"
@@ -350,6 +364,7 @@ type GroupStatus struct {
 	Stuck         []string               `protobuf:"bytes,8,rep,name=stuck,proto3" json:"stuck,omitempty"`     // its problems in words, worst first, and then whatever else it waits for
 	Draining      bool                   `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	Problems      []Problem              `protobuf:"varint,40,rep,packed,name=problems,proto3,enum=meridian.v1.Problem" json:"problems,omitempty"` // each kind once, worst first
+	Refusing      []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                                  // in words, the few of its services whose calls are refused most
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +465,13 @@ func (x *GroupStatus) GetDraining() bool {
 func (x *GroupStatus) GetProblems() []Problem {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetRefusing() []string {
+	if x != nil {
+		return x.Refusing
 	}
 	return nil
 }
@@ -591,11 +613,16 @@ type GroupLoad struct {
 	OldCopies      uint32                 `protobuf:"varint,8,opt,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"` // left by moves, and not yet freed
 	Version        uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`                      // of its table
 	// Counted since the replica that answered has started.
-	Calls         uint64 `protobuf:"varint,10,opt,name=calls,proto3" json:"calls,omitempty"`
-	Rejects       uint64 `protobuf:"varint,11,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	Forwarded     uint64 `protobuf:"varint,12,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Calls           uint64               `protobuf:"varint,10,opt,name=calls,proto3" json:"calls,omitempty"`
+	Rejects         uint64               `protobuf:"varint,11,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Forwarded       uint64               `protobuf:"varint,12,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	WaitingMemory   *Usage               `protobuf:"bytes,13,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`       // bytes of the messages that wait for its services
+	RecordMemory    *Usage               `protobuf:"bytes,14,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`          // bytes of their unanswered calls, deferred replies, sessions and timers
+	BackloggedCalls *Usage               `protobuf:"bytes,15,opt,name=backlogged_calls,json=backloggedCalls,proto3" json:"backlogged_calls,omitempty"` // their unanswered calls to services that have a long wait
+	LongestWait     *durationpb.Duration `protobuf:"bytes,16,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`             // that a further call to any of them may expect in the group
+	Refused         *Refusals            `protobuf:"bytes,17,opt,name=refused,proto3" json:"refused,omitempty"`                                        // on account of its services
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupLoad) Reset() {
@@ -712,6 +739,156 @@ func (x *GroupLoad) GetForwarded() uint64 {
 	return 0
 }
 
+func (x *GroupLoad) GetWaitingMemory() *Usage {
+	if x != nil {
+		return x.WaitingMemory
+	}
+	return nil
+}
+
+func (x *GroupLoad) GetRecordMemory() *Usage {
+	if x != nil {
+		return x.RecordMemory
+	}
+	return nil
+}
+
+func (x *GroupLoad) GetBackloggedCalls() *Usage {
+	if x != nil {
+		return x.BackloggedCalls
+	}
+	return nil
+}
+
+func (x *GroupLoad) GetLongestWait() *durationpb.Duration {
+	if x != nil {
+		return x.LongestWait
+	}
+	return nil
+}
+
+func (x *GroupLoad) GetRefused() *Refusals {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+// Usage is how much is held of something that is limited.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Held  int64                  `protobuf:"varint,1,opt,name=held,proto3" json:"held,omitempty"`
+	// For a group, the size of its pool. For a service, its present share of that, which shrinks as the pool fills.
+	Limit         int64 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_api_v1_groups_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Usage) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Usage) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// Refusals counts the calls that were turned away in the last second, for want of time or memory.
+type Refusals struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PerSecond float64                `protobuf:"fixed64,1,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	// The same by cause, without those that are zero:
+	//
+	//	gateway   clients' calls that the gateway which was asked has refused; other gateways' are not counted
+	//	busy      attempts at clients' calls for which the group had no room; gateways try those again
+	//	backlog   calls that were refused in their callers' handlers, because the service has too many waiting
+	//	shed      calls and replies from other services that came when it was over its share of memory
+	//	deadline  calls whose deadline had passed when their turn came
+	//	no_room   its own calls, deferred replies and timers for which there was no room
+	ByCause       map[string]float64 `protobuf:"bytes,2,rep,name=by_cause,json=byCause,proto3" json:"by_cause,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusals) Reset() {
+	*x = Refusals{}
+	mi := &file_api_v1_groups_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusals) ProtoMessage() {}
+
+func (x *Refusals) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_groups_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
+func (*Refusals) Descriptor() ([]byte, []int) {
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Refusals) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
+func (x *Refusals) GetByCause() map[string]float64 {
+	if x != nil {
+		return x.ByCause
+	}
+	return nil
+}
+
 // A Backlog is what another group has not yet acknowledged.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -724,7 +901,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_api_v1_groups_proto_msgTypes[5]
+	mi := &file_api_v1_groups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +913,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[5]
+	mi := &file_api_v1_groups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +926,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Backlog) GetTo() string {
@@ -785,7 +962,7 @@ type TopRequest struct {
 
 func (x *TopRequest) Reset() {
 	*x = TopRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[6]
+	mi := &file_api_v1_groups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +974,7 @@ func (x *TopRequest) String() string {
 func (*TopRequest) ProtoMessage() {}
 
 func (x *TopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[6]
+	mi := &file_api_v1_groups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +987,7 @@ func (x *TopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopRequest.ProtoReflect.Descriptor instead.
 func (*TopRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TopRequest) GetGroup() uint32 {
@@ -851,7 +1028,7 @@ type TopResponse struct {
 
 func (x *TopResponse) Reset() {
 	*x = TopResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[7]
+	mi := &file_api_v1_groups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1040,7 @@ func (x *TopResponse) String() string {
 func (*TopResponse) ProtoMessage() {}
 
 func (x *TopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[7]
+	mi := &file_api_v1_groups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1053,7 @@ func (x *TopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopResponse.ProtoReflect.Descriptor instead.
 func (*TopResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TopResponse) GetServices() []*ServiceLoad {
@@ -900,14 +1077,19 @@ type ServiceLoad struct {
 	Busy           float64                `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"` // the share of its group's time that it would use if it could
 	CallsPerSecond float64                `protobuf:"fixed64,4,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
 	Bytes          int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Waiting        int64                  `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting        int64                  `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`                                 // messages, in its group
+	WaitingMemory  *Usage                 `protobuf:"bytes,7,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"` // as in GroupLoad
+	RecordMemory   *Usage                 `protobuf:"bytes,8,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`
+	Wait           *durationpb.Duration   `protobuf:"bytes,9,opt,name=wait,proto3" json:"wait,omitempty"`                                            // that a further call may expect, in its group or at the gateway that was asked
+	HeldAtGateway  int64                  `protobuf:"varint,10,opt,name=held_at_gateway,json=heldAtGateway,proto3" json:"held_at_gateway,omitempty"` // calls that wait at that gateway
+	Refused        *Refusals              `protobuf:"bytes,11,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_api_v1_groups_proto_msgTypes[8]
+	mi := &file_api_v1_groups_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1101,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[8]
+	mi := &file_api_v1_groups_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1114,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ServiceLoad) GetAddress() string {
@@ -977,6 +1159,41 @@ func (x *ServiceLoad) GetWaiting() int64 {
 	return 0
 }
 
+func (x *ServiceLoad) GetWaitingMemory() *Usage {
+	if x != nil {
+		return x.WaitingMemory
+	}
+	return nil
+}
+
+func (x *ServiceLoad) GetRecordMemory() *Usage {
+	if x != nil {
+		return x.RecordMemory
+	}
+	return nil
+}
+
+func (x *ServiceLoad) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *ServiceLoad) GetHeldAtGateway() int64 {
+	if x != nil {
+		return x.HeldAtGateway
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetRefused() *Refusals {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 type DirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -985,7 +1202,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[9]
+	mi := &file_api_v1_groups_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1214,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[9]
+	mi := &file_api_v1_groups_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1227,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{11}
 }
 
 type DirectoryResponse struct {
@@ -1024,7 +1241,7 @@ type DirectoryResponse struct {
 
 func (x *DirectoryResponse) Reset() {
 	*x = DirectoryResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[10]
+	mi := &file_api_v1_groups_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1253,7 @@ func (x *DirectoryResponse) String() string {
 func (*DirectoryResponse) ProtoMessage() {}
 
 func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[10]
+	mi := &file_api_v1_groups_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1266,7 @@ func (x *DirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryResponse.ProtoReflect.Descriptor instead.
 func (*DirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DirectoryResponse) GetGroups() []*Group {
@@ -1085,7 +1302,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_v1_groups_proto_msgTypes[11]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1314,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[11]
+	mi := &file_api_v1_groups_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1327,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1153,7 +1370,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1382,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[12]
+	mi := &file_api_v1_groups_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1395,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Replica) GetGroup() string {
@@ -1219,7 +1436,7 @@ type AddGroupRequest struct {
 
 func (x *AddGroupRequest) Reset() {
 	*x = AddGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1448,7 @@ func (x *AddGroupRequest) String() string {
 func (*AddGroupRequest) ProtoMessage() {}
 
 func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[13]
+	mi := &file_api_v1_groups_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1461,7 @@ func (x *AddGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupRequest.ProtoReflect.Descriptor instead.
 func (*AddGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddGroupRequest) GetGroup() uint32 {
@@ -1270,7 +1487,7 @@ type AddGroupResponse struct {
 
 func (x *AddGroupResponse) Reset() {
 	*x = AddGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1499,7 @@ func (x *AddGroupResponse) String() string {
 func (*AddGroupResponse) ProtoMessage() {}
 
 func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[14]
+	mi := &file_api_v1_groups_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1512,7 @@ func (x *AddGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddGroupResponse.ProtoReflect.Descriptor instead.
 func (*AddGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddGroupResponse) GetAdded() bool {
@@ -1316,7 +1533,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1545,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[15]
+	mi := &file_api_v1_groups_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1558,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetGroup() uint32 {
@@ -1370,7 +1587,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1599,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[16]
+	mi := &file_api_v1_groups_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1612,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainResponse) GetPlan() *PlanResponse {
@@ -1438,7 +1655,7 @@ type RetireGroupRequest struct {
 
 func (x *RetireGroupRequest) Reset() {
 	*x = RetireGroupRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1667,7 @@ func (x *RetireGroupRequest) String() string {
 func (*RetireGroupRequest) ProtoMessage() {}
 
 func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[17]
+	mi := &file_api_v1_groups_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1680,7 @@ func (x *RetireGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupRequest.ProtoReflect.Descriptor instead.
 func (*RetireGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetireGroupRequest) GetGroup() uint32 {
@@ -1488,7 +1705,7 @@ type RetireGroupResponse struct {
 
 func (x *RetireGroupResponse) Reset() {
 	*x = RetireGroupResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1717,7 @@ func (x *RetireGroupResponse) String() string {
 func (*RetireGroupResponse) ProtoMessage() {}
 
 func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[18]
+	mi := &file_api_v1_groups_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1730,7 @@ func (x *RetireGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireGroupResponse.ProtoReflect.Descriptor instead.
 func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
 }
 
 type SetReplicaRequest struct {
@@ -1525,7 +1742,7 @@ type SetReplicaRequest struct {
 
 func (x *SetReplicaRequest) Reset() {
 	*x = SetReplicaRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1754,7 @@ func (x *SetReplicaRequest) String() string {
 func (*SetReplicaRequest) ProtoMessage() {}
 
 func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[19]
+	mi := &file_api_v1_groups_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1767,7 @@ func (x *SetReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetReplicaRequest) GetReplica() *Replica {
@@ -1568,7 +1785,7 @@ type SetReplicaResponse struct {
 
 func (x *SetReplicaResponse) Reset() {
 	*x = SetReplicaResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1797,7 @@ func (x *SetReplicaResponse) String() string {
 func (*SetReplicaResponse) ProtoMessage() {}
 
 func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[20]
+	mi := &file_api_v1_groups_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1810,7 @@ func (x *SetReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
 }
 
 type TrustDisksRequest struct {
@@ -1605,7 +1822,7 @@ type TrustDisksRequest struct {
 
 func (x *TrustDisksRequest) Reset() {
 	*x = TrustDisksRequest{}
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1834,7 @@ func (x *TrustDisksRequest) String() string {
 func (*TrustDisksRequest) ProtoMessage() {}
 
 func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[21]
+	mi := &file_api_v1_groups_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1847,7 @@ func (x *TrustDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksRequest.ProtoReflect.Descriptor instead.
 func (*TrustDisksRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrustDisksRequest) GetGroup() string {
@@ -1649,7 +1866,7 @@ type TrustDisksResponse struct {
 
 func (x *TrustDisksResponse) Reset() {
 	*x = TrustDisksResponse{}
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1878,7 @@ func (x *TrustDisksResponse) String() string {
 func (*TrustDisksResponse) ProtoMessage() {}
 
 func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_groups_proto_msgTypes[22]
+	mi := &file_api_v1_groups_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1891,7 @@ func (x *TrustDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDisksResponse.ProtoReflect.Descriptor instead.
 func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_groups_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_groups_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrustDisksResponse) GetReplicas() []uint32 {
@@ -1690,7 +1907,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xaa\x02\n" +
+	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xc6\x02\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1699,7 +1916,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\rmoves_running\x18\x05 \x01(\rR\fmovesRunning\x12\x1c\n" +
 	"\tautopilot\x18\x06 \x01(\bR\tautopilot\x12\x14\n" +
 	"\x05stuck\x18\a \x03(\tR\x05stuck\x124\n" +
-	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\"\x8d\x03\n" +
+	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\x12\x1a\n" +
+	"\brefusing\x18) \x03(\tR\brefusing\"\xa9\x03\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x124\n" +
@@ -1710,7 +1928,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\abacklog\x18\a \x03(\v2\x14.meridian.v1.BacklogR\abacklog\x12\x14\n" +
 	"\x05stuck\x18\b \x03(\tR\x05stuck\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x120\n" +
-	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblemsB\t\n" +
+	"\bproblems\x18( \x03(\x0e2\x14.meridian.v1.ProblemR\bproblems\x12\x1a\n" +
+	"\brefusing\x18) \x03(\tR\brefusingB\t\n" +
 	"\a_leader\"\xb3\x02\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
@@ -1729,7 +1948,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"free_bytes\x18\n" +
 	" \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
-	"lastRepair\"\xd2\x02\n" +
+	"lastRepair\"\xf4\x04\n" +
 	"\tGroupLoad\x12\x12\n" +
 	"\x04busy\x18\x01 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x02 \x01(\x01R\x0ecallsPerSecond\x12\x1a\n" +
@@ -1744,33 +1963,57 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x05calls\x18\n" +
 	" \x01(\x04R\x05calls\x12\x18\n" +
 	"\arejects\x18\v \x01(\x04R\arejects\x12\x1c\n" +
-	"\tforwarded\x18\f \x01(\x04R\tforwarded\"\\\n" +
+	"\tforwarded\x18\f \x01(\x04R\tforwarded\x129\n" +
+	"\x0ewaiting_memory\x18\r \x01(\v2\x12.meridian.v1.UsageR\rwaitingMemory\x127\n" +
+	"\rrecord_memory\x18\x0e \x01(\v2\x12.meridian.v1.UsageR\frecordMemory\x12=\n" +
+	"\x10backlogged_calls\x18\x0f \x01(\v2\x12.meridian.v1.UsageR\x0fbackloggedCalls\x12<\n" +
+	"\flongest_wait\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vlongestWait\x12/\n" +
+	"\arefused\x18\x11 \x01(\v2\x15.meridian.v1.RefusalsR\arefused\"1\n" +
+	"\x05Usage\x12\x12\n" +
+	"\x04held\x18\x01 \x01(\x03R\x04held\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\"\xa4\x01\n" +
+	"\bRefusals\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x01 \x01(\x01R\tperSecond\x12=\n" +
+	"\bby_cause\x18\x02 \x03(\v2\".meridian.v1.Refusals.ByCauseEntryR\abyCause\x1a:\n" +
+	"\fByCauseEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\\\n" +
 	"\aBacklog\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12+\n" +
-	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xbf\x01\n" +
+	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xde\x01\n" +
 	"\n" +
 	"TopRequest\x12\x19\n" +
 	"\x05group\x18\x01 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12*\n" +
 	"\x02by\x18\x03 \x01(\x0e2\x1a.meridian.v1.TopRequest.ByR\x02by\x12\x1c\n" +
-	"\taddresses\x18\x04 \x03(\tR\taddresses\",\n" +
+	"\taddresses\x18\x04 \x03(\tR\taddresses\"K\n" +
 	"\x02By\x12\n" +
 	"\n" +
 	"\x06BY_CPU\x10\x00\x12\f\n" +
 	"\bBY_CALLS\x10\x01\x12\f\n" +
-	"\bBY_BYTES\x10\x02B\b\n" +
+	"\bBY_BYTES\x10\x02\x12\r\n" +
+	"\tBY_MEMORY\x10\x03\x12\x0e\n" +
+	"\n" +
+	"BY_REFUSED\x10\x04B\b\n" +
 	"\x06_group\"e\n" +
 	"\vTopResponse\x124\n" +
 	"\bservices\x18\x01 \x03(\v2\x18.meridian.v1.ServiceLoadR\bservices\x12 \n" +
-	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\xab\x01\n" +
+	"\vunreachable\x18\x02 \x03(\rR\vunreachable\"\xa7\x03\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04busy\x18\x03 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x04 \x01(\x01R\x0ecallsPerSecond\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\awaiting\x18\x06 \x01(\x03R\awaiting\"\x12\n" +
+	"\awaiting\x18\x06 \x01(\x03R\awaiting\x129\n" +
+	"\x0ewaiting_memory\x18\a \x01(\v2\x12.meridian.v1.UsageR\rwaitingMemory\x127\n" +
+	"\rrecord_memory\x18\b \x01(\v2\x12.meridian.v1.UsageR\frecordMemory\x12-\n" +
+	"\x04wait\x18\t \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12&\n" +
+	"\x0fheld_at_gateway\x18\n" +
+	" \x01(\x03R\rheldAtGateway\x12/\n" +
+	"\arefused\x18\v \x01(\v2\x15.meridian.v1.RefusalsR\arefused\"\x12\n" +
 	"\x10DirectoryRequest\"\x8b\x01\n" +
 	"\x11DirectoryResponse\x12*\n" +
 	"\x06groups\x18\x01 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x120\n" +
@@ -1842,7 +2085,7 @@ func file_api_v1_groups_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_groups_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_v1_groups_proto_goTypes = []any{
 	(Condition)(0),                // 0: meridian.v1.Condition
 	(Problem)(0),                  // 1: meridian.v1.Problem
@@ -1852,49 +2095,62 @@ var file_api_v1_groups_proto_goTypes = []any{
 	(*GroupStatus)(nil),           // 5: meridian.v1.GroupStatus
 	(*ReplicaStatus)(nil),         // 6: meridian.v1.ReplicaStatus
 	(*GroupLoad)(nil),             // 7: meridian.v1.GroupLoad
-	(*Backlog)(nil),               // 8: meridian.v1.Backlog
-	(*TopRequest)(nil),            // 9: meridian.v1.TopRequest
-	(*TopResponse)(nil),           // 10: meridian.v1.TopResponse
-	(*ServiceLoad)(nil),           // 11: meridian.v1.ServiceLoad
-	(*DirectoryRequest)(nil),      // 12: meridian.v1.DirectoryRequest
-	(*DirectoryResponse)(nil),     // 13: meridian.v1.DirectoryResponse
-	(*Group)(nil),                 // 14: meridian.v1.Group
-	(*Replica)(nil),               // 15: meridian.v1.Replica
-	(*AddGroupRequest)(nil),       // 16: meridian.v1.AddGroupRequest
-	(*AddGroupResponse)(nil),      // 17: meridian.v1.AddGroupResponse
-	(*DrainRequest)(nil),          // 18: meridian.v1.DrainRequest
-	(*DrainResponse)(nil),         // 19: meridian.v1.DrainResponse
-	(*RetireGroupRequest)(nil),    // 20: meridian.v1.RetireGroupRequest
-	(*RetireGroupResponse)(nil),   // 21: meridian.v1.RetireGroupResponse
-	(*SetReplicaRequest)(nil),     // 22: meridian.v1.SetReplicaRequest
-	(*SetReplicaResponse)(nil),    // 23: meridian.v1.SetReplicaResponse
-	(*TrustDisksRequest)(nil),     // 24: meridian.v1.TrustDisksRequest
-	(*TrustDisksResponse)(nil),    // 25: meridian.v1.TrustDisksResponse
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
-	(*PlanResponse)(nil),          // 28: meridian.v1.PlanResponse
+	(*Usage)(nil),                 // 8: meridian.v1.Usage
+	(*Refusals)(nil),              // 9: meridian.v1.Refusals
+	(*Backlog)(nil),               // 10: meridian.v1.Backlog
+	(*TopRequest)(nil),            // 11: meridian.v1.TopRequest
+	(*TopResponse)(nil),           // 12: meridian.v1.TopResponse
+	(*ServiceLoad)(nil),           // 13: meridian.v1.ServiceLoad
+	(*DirectoryRequest)(nil),      // 14: meridian.v1.DirectoryRequest
+	(*DirectoryResponse)(nil),     // 15: meridian.v1.DirectoryResponse
+	(*Group)(nil),                 // 16: meridian.v1.Group
+	(*Replica)(nil),               // 17: meridian.v1.Replica
+	(*AddGroupRequest)(nil),       // 18: meridian.v1.AddGroupRequest
+	(*AddGroupResponse)(nil),      // 19: meridian.v1.AddGroupResponse
+	(*DrainRequest)(nil),          // 20: meridian.v1.DrainRequest
+	(*DrainResponse)(nil),         // 21: meridian.v1.DrainResponse
+	(*RetireGroupRequest)(nil),    // 22: meridian.v1.RetireGroupRequest
+	(*RetireGroupResponse)(nil),   // 23: meridian.v1.RetireGroupResponse
+	(*SetReplicaRequest)(nil),     // 24: meridian.v1.SetReplicaRequest
+	(*SetReplicaResponse)(nil),    // 25: meridian.v1.SetReplicaResponse
+	(*TrustDisksRequest)(nil),     // 26: meridian.v1.TrustDisksRequest
+	(*TrustDisksResponse)(nil),    // 27: meridian.v1.TrustDisksResponse
+	nil,                           // 28: meridian.v1.Refusals.ByCauseEntry
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*PlanResponse)(nil),          // 31: meridian.v1.PlanResponse
 }
 var file_api_v1_groups_proto_depIdxs = []int32{
-	26, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
+	29, // 0: meridian.v1.StatusRequest.now:type_name -> google.protobuf.Timestamp
 	5,  // 1: meridian.v1.StatusResponse.groups:type_name -> meridian.v1.GroupStatus
 	0,  // 2: meridian.v1.StatusResponse.condition:type_name -> meridian.v1.Condition
 	0,  // 3: meridian.v1.GroupStatus.condition:type_name -> meridian.v1.Condition
 	6,  // 4: meridian.v1.GroupStatus.replicas:type_name -> meridian.v1.ReplicaStatus
 	7,  // 5: meridian.v1.GroupStatus.load:type_name -> meridian.v1.GroupLoad
-	8,  // 6: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
+	10, // 6: meridian.v1.GroupStatus.backlog:type_name -> meridian.v1.Backlog
 	1,  // 7: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
-	27, // 8: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
-	2,  // 9: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
-	11, // 10: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
-	14, // 11: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
-	15, // 12: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
-	28, // 13: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
-	15, // 14: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 8: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
+	8,  // 9: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
+	8,  // 10: meridian.v1.GroupLoad.backlogged_calls:type_name -> meridian.v1.Usage
+	30, // 11: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
+	9,  // 12: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
+	28, // 13: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry
+	30, // 14: meridian.v1.Backlog.age:type_name -> google.protobuf.Duration
+	2,  // 15: meridian.v1.TopRequest.by:type_name -> meridian.v1.TopRequest.By
+	13, // 16: meridian.v1.TopResponse.services:type_name -> meridian.v1.ServiceLoad
+	8,  // 17: meridian.v1.ServiceLoad.waiting_memory:type_name -> meridian.v1.Usage
+	8,  // 18: meridian.v1.ServiceLoad.record_memory:type_name -> meridian.v1.Usage
+	30, // 19: meridian.v1.ServiceLoad.wait:type_name -> google.protobuf.Duration
+	9,  // 20: meridian.v1.ServiceLoad.refused:type_name -> meridian.v1.Refusals
+	16, // 21: meridian.v1.DirectoryResponse.groups:type_name -> meridian.v1.Group
+	17, // 22: meridian.v1.DirectoryResponse.replicas:type_name -> meridian.v1.Replica
+	31, // 23: meridian.v1.DrainResponse.plan:type_name -> meridian.v1.PlanResponse
+	17, // 24: meridian.v1.SetReplicaRequest.replica:type_name -> meridian.v1.Replica
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_groups_proto_init() }
@@ -1904,14 +2160,14 @@ func file_api_v1_groups_proto_init() {
 	}
 	file_api_v1_moves_proto_init()
 	file_api_v1_groups_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_v1_groups_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_v1_groups_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_groups_proto_rawDesc), len(file_api_v1_groups_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

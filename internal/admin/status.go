@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,7 +17,6 @@ import (
 )
 
 const (
-	defaultTop = 20
 	// electionTime is how long a group whose replicas answer is given to elect a leader, before it is called down.
 	electionTime = 2 * time.Second
 	electionPoll = 100 * time.Millisecond
@@ -72,9 +70,11 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 		askerAhead = r.Msg.Now.AsTime().Sub(s.cfg.Router.Now())
 	}
 	groups, survey := s.knownGroups(ctx)
+	refused := refusedOf(s.backlogs(ctx))
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
 		o := s.observe(ctx, g)
 		o.At = o.At.Add(askerAhead)
+		o.AtGateway = slices.DeleteFunc(slices.Clone(refused), func(r *control.Refused) bool { return r.Owner != g.Group })
 		return o
 	})
 	if survey == nil && observed[len(groups)].HasQuorum() { // the registry was electing a leader
@@ -116,54 +116,4 @@ func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation
 // groupStatus judges one group by itself.
 func (s *Server) groupStatus(ctx context.Context, g *apiv1.Group) *apiv1.GroupStatus {
 	return health.Judge([]health.Observation{s.observe(ctx, g)}, nil).Groups[0]
-}
-
-// Top lists the busiest services.
-func (s *Server) Top(ctx context.Context, r *connect.Request[apiv1.TopRequest]) (*connect.Response[apiv1.TopResponse], error) {
-	limit := cmp.Or(r.Msg.Limit, uint32(len(r.Msg.Addresses)), defaultTop)
-	loads, err := s.topLoads(ctx, r.Msg, limit)
-	if err != nil {
-		return nil, err
-	}
-	top := new(apiv1.TopResponse)
-	for _, group := range slices.Sorted(maps.Keys(loads)) {
-		if loads[group] == nil {
-			top.Unreachable = append(top.Unreachable, group)
-		}
-		for _, l := range loads[group].GetTop() {
-			top.Services = append(top.Services, &apiv1.ServiceLoad{
-				Address: l.Address, Group: group, Busy: l.Busy, CallsPerSecond: l.CallsPerSecond, Bytes: l.Bytes, Waiting: l.Waiting,
-			})
-		}
-	}
-	slices.SortStableFunc(top.Services, func(a, b *apiv1.ServiceLoad) int {
-		switch r.Msg.By {
-		case apiv1.TopRequest_BY_CALLS:
-			return cmp.Compare(b.CallsPerSecond, a.CallsPerSecond)
-		case apiv1.TopRequest_BY_BYTES:
-			return cmp.Compare(b.Bytes, a.Bytes)
-		}
-		return cmp.Compare(b.Busy, a.Busy)
-	})
-	top.Services = top.Services[:min(len(top.Services), int(limit))]
-	return connect.NewResponse(top), nil
-}
-
-func (s *Server) topLoads(ctx context.Context, q *apiv1.TopRequest, limit uint32) (map[uint32]*control.Load, error) {
-	if len(q.Addresses) > 0 {
-		return s.loadsOf(ctx, q.Addresses)
-	}
-	known, _ := s.knownGroups(ctx)
-	var groups []uint32
-	for _, g := range known {
-		if q.Group == nil || q.GetGroup() == g.Group {
-			groups = append(groups, g.Group)
-		}
-	}
-	if q.Group != nil && len(groups) == 0 {
-		return nil, errorf(connect.CodeNotFound, "there is no group %d", q.GetGroup())
-	}
-	// A group ranks only by CPU.
-	question := &control.LoadQuestion{Busiest: limit, All: q.By != apiv1.TopRequest_BY_CPU}
-	return s.loads(ctx, groups, func(uint32) *control.LoadQuestion { return question }), nil
 }

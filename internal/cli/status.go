@@ -31,7 +31,8 @@ Status exits with 0 whenever it has an answer; with --check, only if all is heal
 CPU is the share of its time that a group spends running calls: near 100%, calls queue.
 WAITING counts the calls that have not run yet: a group that is more than a second
 behind is "queueing". BACKLOG is what other groups have not yet taken from it, with
-the age of the oldest.`,
+the age of the oldest. A group is "refusing" if calls were turned away in the last
+second on account of its services; the few that are refused most are named.`,
 		Example: `  meridian status
   meridian status registry
   meridian status --watch
@@ -114,7 +115,8 @@ func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
 		fmt.Fprintf(w, "\n%s at table version %d; %s running, %d queued; autopilot %s\n",
 			counted(int(s.Services), "service"), s.Version, counted(int(s.MovesRunning), "move"), s.MovesQueued, onOff(s.Autopilot))
 	}
-	writeStuck(w, s.Stuck)
+	writeLines(w, "Waiting", s.Stuck)
+	writeLines(w, "Refused", s.Refusing)
 }
 
 func writeGroups(w io.Writer, groups ...*apiv1.GroupStatus) {
@@ -146,6 +148,7 @@ func groupNotes(g *apiv1.GroupStatus) (notes phrases) {
 	l := g.Load
 	// More than a second's calls behind. Its CPU may not show it, if it waits for its disks or its network.
 	notes.addIf(float64(l.GetWaiting()) > max(l.GetCallsPerSecond(), 100), "queueing")
+	notes.addIf(len(g.Refusing) > 0, "refusing")
 	for _, p := range g.Problems {
 		notes = append(notes, strings.ReplaceAll(word(p), "_", " "))
 	}
@@ -192,67 +195,32 @@ func writeGroup(w io.Writer, g *apiv1.GroupStatus) {
 		}
 		t.flush()
 	}
-	writeStuck(w, g.Stuck)
+	if l := g.Load; l != nil && g.Name != "registry" {
+		fmt.Fprintln(w)
+		writePools(w, l)
+	}
+	writeLines(w, "Waiting", g.Stuck)
+	writeLines(w, "Refused", g.Refusing)
 }
 
-func writeStuck(w io.Writer, stuck []string) {
-	if len(stuck) > 0 {
-		fmt.Fprintln(w, "\nWaiting:")
+func writePools(w io.Writer, l *apiv1.GroupLoad) {
+	t := newTable(w, "POOL", "FULL", "HELD", "SIZE")
+	row := func(name string, u *apiv1.Usage, text func(int64) string) {
+		t.row(name, barText(fullness(u), 10)+" "+percentText(fullness(u)), text(u.GetHeld()), text(u.GetLimit()))
 	}
-	for _, s := range stuck {
-		fmt.Fprintln(w, " ", printable(s))
-	}
-}
-
-func topCommand() *cobra.Command {
-	var request apiv1.TopRequest
-	var group groupFlag
-	var by string
-	var watch bool
-	orders := map[string]apiv1.TopRequest_By{
-		"cpu": apiv1.TopRequest_BY_CPU, "calls": apiv1.TopRequest_BY_CALLS, "bytes": apiv1.TopRequest_BY_BYTES,
-	}
-	cmd := &cobra.Command{
-		Use:   "top [ADDRESS...]",
-		Short: "Show the busiest services, by CPU, calls or bytes",
-		Long: `Top ranks services by what they have done over the last few seconds. CPU is the share
-of its group's time that a service would use if it could, so on an overloaded group
-the shares add up to more than 100%.`,
-		Example: `  meridian top --group 0
-  meridian top --by bytes --limit 5 --watch`,
-		ValidArgsFunction: completeAddresses,
-		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			order, ok := orders[by]
-			if !ok {
-				return fmt.Errorf("--by %s: give cpu, calls or bytes", by)
-			}
-			request.By, request.Group, request.Addresses = order, group.number, args
-			return r.watch(ctx, watch, func() error {
-				top, err := ask(ctx, r, r.api.Top, &request)
-				if err != nil {
-					return err
-				}
-				return r.print(top, func(w io.Writer) { writeTop(w, top) })
-			})
-		}),
-	}
-	group.add(cmd, "group", "only the services of this group")
-	cmd.Flags().StringVar(&by, "by", "cpu", "rank by cpu, calls or bytes")
-	cmd.Flags().Uint32VarP(&request.Limit, "limit", "n", 20, "show this many")
-	cmd.Flags().BoolVarP(&watch, "watch", "w", false, "show it again every second")
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("by",
-		cobra.FixedCompletions([]string{"cpu", "calls", "bytes"}, cobra.ShellCompDirectiveNoFileComp)))
-	return cmd
-}
-
-func writeTop(w io.Writer, top *apiv1.TopResponse) {
-	t := newTable(w, "SERVICE", "GROUP", "CPU", "CALLS/S", "STATE", "WAITING")
-	for _, s := range top.Services {
-		t.row(s.Address, s.Group, barText(s.Busy, 10)+" "+percentText(s.Busy),
-			countText(s.CallsPerSecond), sizeText(s.Bytes), countText(float64(s.Waiting)))
-	}
+	row("waiting messages", l.WaitingMemory, sizeText)
+	row("records", l.RecordMemory, sizeText)
+	row("calls to backlogged services", l.BackloggedCalls, func(n int64) string { return countText(float64(n)) })
 	t.flush()
-	for _, g := range top.Unreachable {
-		fmt.Fprintf(w, "Group %d doesn't answer, and is left out: see \"meridian status %d\".\n", g, g)
+}
+
+func fullness(u *apiv1.Usage) float64 { return float64(u.GetHeld()) / float64(max(1, u.GetLimit())) }
+
+func writeLines(w io.Writer, heading string, lines []string) {
+	if len(lines) > 0 {
+		fmt.Fprintf(w, "\n%s:\n", heading)
+	}
+	for _, s := range lines {
+		fmt.Fprintln(w, " ", printable(s))
 	}
 }

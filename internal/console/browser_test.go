@@ -43,6 +43,7 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 
 	p.click(`.tile[data-on="0"]`)
 	p.shows("#replicas", "leader")
+	p.shows("#replicas", "Waiting messages")
 	p.click(`#services tr[data-on="busy"]`)
 	p.do(chromedp.SendKeys("#search", "cart-2999"))
 	p.shows("#scope", "11 services found")
@@ -62,6 +63,9 @@ func TestAnOperatorMovesServicesInABrowser(t *testing.T) {
 	if at, err := api.Where(t.Context(), connect.NewRequest(&apiv1.WhereRequest{Address: "busy"})); err != nil || at.Msg.Group != 1 {
 		t.Fatalf("busy is at %v, %v", at, err)
 	}
+
+	p.click(`[data-do="measure"][data-on="refused"]`)
+	p.shows("#services", "Refused/s")
 
 	// With its destination dead, a move stays where it can be cancelled.
 	p.must(g.Group(0)[0].Kill())

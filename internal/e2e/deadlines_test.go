@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,5 +40,17 @@ func TestACallPastItsDeadlineIsRejected(t *testing.T) {
 	u.step("from a service", func(u user) {
 		u.prints("call asker ask 1ns", "too late")
 		u.prints("call asker ask 1h", "102")
+	})
+	u.step("and the operator sees whose calls", func(u user) {
+		shows := func(line, phrase string) {
+			u.waitUntil(line+" shows "+phrase, func() bool {
+				u.post("/v1/call/visits/add", "1", "Meridian-Deadline", "1")
+				return strings.Contains(u.run("%s", line), phrase)
+			})
+		}
+		shows("status", "group 0: visits is refused")
+		shows("top --by refused --limit 1", " deadline")
+		u.mentions("status 0", "healthy", "waiting messages")
+		u.waitUntil("status no longer names it", func() bool { return !strings.Contains(u.run("status"), "refus") })
 	})
 }

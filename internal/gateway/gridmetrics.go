@@ -19,7 +19,7 @@ import (
 const statusLife = time.Second
 
 // gridMetrics turns the grid's status into metrics, so that one gateway is enough to scrape. Every gateway
-// reports the same grid: aggregate them with max. The only labels are the group and the kind of problem.
+// reports the same grid: aggregate them with max. No label names a service.
 type gridMetrics struct {
 	gateway *Gateway
 
@@ -108,5 +108,12 @@ func (s sample) group(g *apiv1.GroupStatus) {
 		s.gauge("group_services_leaving", "Services that are moving away.", float64(l.Leaving))
 		s.gauge("group_services_arriving", "Services that are moving here.", float64(l.Arriving))
 		s.gauge("group_old_copies", "Copies left by moves, and not yet freed.", float64(l.OldCopies))
+		s.gauge("group_longest_wait_seconds", "The longest wait that a further call to one of its services may expect in the group.", l.LongestWait.AsDuration().Seconds())
+		for pool, u := range map[string]*apiv1.Usage{"waiting_memory": l.WaitingMemory, "record_memory": l.RecordMemory, "backlogged_calls": l.BackloggedCalls} {
+			s.with("pool", pool).gauge("group_pool_used_ratio", "How full a pool is that the group's services share.", float64(u.GetHeld())/float64(max(1, u.GetLimit())))
+		}
+		for _, cause := range health.Causes() {
+			s.with("cause", cause).gauge("group_refused_per_second", "Calls turned away in the last second on account of the group's services.", l.Refused.GetByCause()[cause])
+		}
 	}
 }

@@ -100,6 +100,7 @@ func Judge(observed []Observation, survey *request.Survey) *apiv1.StatusResponse
 	for _, g := range v.groups {
 		status.Groups = append(status.Groups, g.status())
 	}
+	v.addRefusals(status)
 	byCondition := func(a, b *apiv1.GroupStatus) int { return worstFirst(a.Condition, b.Condition) }
 	for _, g := range slices.SortedStableFunc(slices.Values(status.Groups), byCondition) {
 		status.Condition = cmp.Or(status.Condition, g.Condition)

@@ -19,6 +19,8 @@ type Observation struct {
 	At       time.Time         // when they were asked, by the clock of whoever wants the status
 	// Relayed is the leader's answer by way of another node, if the gateway can't reach the leader itself.
 	Relayed *control.Health
+	// AtGateway is what the gateway itself has refused of the calls to the group's services.
+	AtGateway []*control.Refused
 }
 
 // HasQuorum reports whether a majority of the replicas follow a leader: by their own word or, if the gateway has
@@ -109,5 +111,11 @@ func describeLoad(l *control.Load) *apiv1.GroupLoad {
 		Busy: l.Busy, CallsPerSecond: l.CallsPerSecond, Services: l.Services, Bytes: l.Bytes, Waiting: l.Waiting,
 		Leaving: l.Leaving, Arriving: l.Arriving, OldCopies: l.OldCopies, Version: l.Version,
 		Calls: l.Calls, Rejects: l.Rejects, Forwarded: l.Forwarded,
+		WaitingMemory: describePool(l.WaitingMemory), RecordMemory: describePool(l.RecordMemory), BackloggedCalls: describePool(l.BackloggedCalls),
+		LongestWait: durationpb.New(time.Duration(l.LongestWaitNanos)),
 	}
+}
+
+func describePool(p *control.Pool) *apiv1.Usage {
+	return &apiv1.Usage{Held: p.GetUsed(), Limit: p.GetSize()}
 }

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -59,6 +60,9 @@ func (w *crew) refuse(message []byte, status grid.Status) {
 		r := &w.host.rows[c.To]
 		if a.Route = r.Route; r.service != nil {
 			a.Wait = r.service.clientsWait()
+		}
+		if status == grid.Busy {
+			w.countRefusal(c.To, control.Refused_BUSY)
 		}
 	}
 	w.tell(c.Gateway, &a)

@@ -52,6 +52,7 @@ type crew struct {
 	posted, steps int64  // messages that are waiting, about; and that the last round took
 	stepFuel      int64  // lately
 	rejects       uint64
+	refused       map[refusal]int // since the last sample
 	observed      observations
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -79,6 +80,7 @@ type stagedTimer struct {
 func (w *crew) runCall(s *service, m sandbox.Message, from *asker, deadline grid.Time) int64 {
 	if deadline != 0 && deadline < w.env.Wall() {
 		w.env.Note("past its deadline")
+		w.countRefusal(s.id, control.Refused_DEADLINE)
 		w.rejects++
 		w.conclude(s, from, grid.Rejected, []byte(grid.ReasonDeadline))
 		return 0
@@ -291,6 +293,11 @@ func (t *handler) Call(address, method, body, onOutcome, context []byte, by int6
 		return sandbox.ErrTooLarge
 	case t.full(len(t.calls), body) || !w.hasRoom(t.service, p, deadline, t.sent):
 		w.env.Note("no room for a call")
+		if w.tooBusy(&w.host.rows[to], deadline) {
+			w.countRefusal(to, control.Refused_BACKLOG)
+		} else {
+			w.countRefusal(t.service.id, control.Refused_NO_ROOM)
+		}
 		return sandbox.ErrNoRoom
 	}
 	if len(onOutcome) > 0 {
@@ -332,6 +339,7 @@ func (t *handler) Reply(body []byte) error {
 
 func (t *handler) Defer() (uint64, error) {
 	if t.asker == nil || !t.service.mayDefer() {
+		t.service.crew.countRefusal(t.service.id, control.Refused_NO_ROOM)
 		return 0, errTickets
 	}
 	t.ticket = ticketID(t.service.lastTicket + 1)
@@ -361,6 +369,7 @@ func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
 		return errTimers
 	}
 	if held := t.service.timerBytes; !replaces && !t.service.mayRecord(held, held, timerBytes) {
+		t.service.crew.countRefusal(t.service.id, control.Refused_NO_ROOM)
 		return errTimers
 	}
 	if !replaces && !t.service.crew.diskAllows(diskspace.Write) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/admission"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/sandbox"
@@ -25,6 +26,8 @@ type meters struct {
 	calls, forwarded uint64
 	fuel             int64
 	busy             float64
+	refusals         uint64
+	refused          []*control.Refused // in the last period
 }
 
 // Work returns about how long all handlers have run since the host was loaded.
@@ -55,6 +58,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 		fuel += s.meter.fuel
 	}
 	h.sampleBlocked(period, fuel > 1)
+	h.sampleRefused(period)
 	for s := range h.services {
 		m := &s.meter
 		waiting := s.mail.len() + s.clients.len()
@@ -96,6 +100,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		Version: h.version, Busy: h.meters.busy, Stuck: h.stuck(), Blocked: h.blocked.longest(),
 		Leaving: uint32(len(h.departures)), Arriving: uint32(len(h.arrivals)), OldCopies: uint32(len(h.oldCopies)),
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
+		Refusals: h.meters.refusals, Refused: h.meters.refused,
+		WaitingMemory: describePool(h.waitingPool()), RecordMemory: describePool(h.recordPool()),
+		BackloggedCalls: describePool(h.round.backlogged), // as of the last round, since it takes one to change that
 	}
 	for _, w := range h.crews {
 		load.Rejects += w.rejects
@@ -106,6 +113,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	var listed []*service
 	for s := range h.services {
 		load.Waiting += s.waiting()
+		load.LongestWaitNanos = max(load.LongestWaitNanos, int64(s.expectedWait()))
 		if !s.deleted {
 			load.Services++
 			load.Bytes += s.data.Bytes
@@ -130,9 +138,19 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Top = append(load.Top, &control.ServiceLoad{
 			Service: uint32(s.id), Address: h.rows[s.id].address, Busy: s.meter.demand,
 			CallsPerSecond: s.meter.callsPerSecond, Bytes: s.data.Bytes, Waiting: s.waiting(),
+			WaitingBytes: int64(s.mailBytes), RecordBytes: int64(s.chargedBytes), WaitNanos: int64(s.expectedWait()),
 		})
 	}
 	return load
+}
+
+func describePool(p admission.Pool) *control.Pool {
+	return &control.Pool{Used: int64(p.Used), Size: int64(p.Size), Share: int64(max(p.Share(), p.Reserve))}
+}
+
+// expectedWait is that in the slower of the service's two mailboxes.
+func (s *service) expectedWait() time.Duration {
+	return max(s.mail.wait(s.crew.env.Now), s.clients.wait(s.crew.env.Now))
 }
 
 func (s *service) waiting() int64 {

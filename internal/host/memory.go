@@ -4,6 +4,7 @@ import (
 	"meridian/internal/admission"
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/limits"
 )
 
@@ -98,6 +99,7 @@ func (h *Host) fit(message []byte, held int) []byte {
 	default:
 		m.Body = m.Body[:keptReplyBytes]
 	}
+	h.desk().countRefusal(m.To, control.Refused_SHED)
 	return m.Append(nil)
 }
 

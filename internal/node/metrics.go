@@ -89,6 +89,9 @@ func (s sheet) load(l *control.Load) {
 	s.gauge("replica_old_copies", "Copies left by moves, and not yet freed.", float64(l.OldCopies))
 	s.counter("replica_calls_total", "Calls that the replica has run.", l.Calls)
 	s.counter("replica_rejects_total", "Calls that the replica has rejected.", l.Rejects)
+	s.counter("replica_refusals_total", "Calls that the replica has turned away for want of time or memory.", l.Refusals)
+	s.gauge("replica_waiting_bytes", "Memory that is charged for waiting messages.", float64(l.WaitingMemory.GetUsed()))
+	s.gauge("replica_record_bytes", "Memory that is charged for unanswered calls, deferred replies, sessions and timers.", float64(l.RecordMemory.GetUsed()))
 	s.counter("replica_forwarded_total", "Messages sent on to a service's new owner.", l.Forwarded)
 }
 

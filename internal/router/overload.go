@@ -146,7 +146,7 @@ func (r *Router) overloaded(s *service, in *Call) (excess time.Duration, overloa
 
 // refusal counts and describes a refusal for want of a service's capacity. A flood of them shares one description.
 func (r *Router) refusal(s *service, code outcome.Code, retryAfter time.Duration) Outcome {
-	s.refused++
+	s.refused.add(r.now)
 	grain := r.limits.QueueTarget.Get()
 	retryAfter = max(grain, retryAfter.Round(grain))
 	if o := &s.lastRefusal; o.Code != code || o.RetryAfter != retryAfter {
@@ -185,12 +185,37 @@ func (r *Router) leaveHole(id flowID, number uint64) {
 
 // A Backlog describes a service whose calls one gateway holds back, or has refused.
 type Backlog struct {
-	Address string
-	Service grid.ServiceID
-	Held    int           // calls that wait at the gateway, for the window or for a leader
-	Window  int           // how many may be in the service's queue; 0 if there is no limit
-	Wait    time.Duration // about how long a new call would wait, if there is a window
-	Refused uint64        // calls that were refused as overloaded or busy, since the gateway began
+	Address       string
+	Service       grid.ServiceID
+	Owner         grid.GroupID
+	Held          int           // calls that wait at the gateway, for the window or for a leader
+	Window        int           // how many may be in the service's queue; 0 if there is no limit
+	Wait          time.Duration // about how long a new call would wait, if there is a window
+	Refused       uint64        // calls that were refused as overloaded or busy, since the gateway began
+	RefusedLately uint64        // those of the last whole second
+}
+
+// A secondCount counts events, and remembers how many fell in the latest two seconds.
+type secondCount struct {
+	total, current, previous uint64
+	second                   time.Duration // the start of the current one
+}
+
+func (c *secondCount) add(now time.Duration) {
+	if second := now.Truncate(time.Second); second != c.second {
+		c.current, c.previous, c.second = 0, c.lastSecond(now), second
+	}
+	c.total, c.current = c.total+1, c.current+1
+}
+
+func (c *secondCount) lastSecond(now time.Duration) uint64 {
+	switch now.Truncate(time.Second) - c.second {
+	case 0:
+		return c.previous
+	case time.Second:
+		return c.current
+	}
+	return 0
 }
 
 // Backlogs gives done the services that have calls held or have had calls refused, those that hold most first.
@@ -198,10 +223,11 @@ func (r *Router) Backlogs(done func([]Backlog)) {
 	r.do(func() {
 		var backlogs []Backlog
 		for _, s := range r.byID {
-			if s.held == 0 && s.refused == 0 {
+			if s.held == 0 && s.refused.total == 0 {
 				continue
 			}
-			b := Backlog{Address: s.address, Service: s.id, Held: s.held, Window: s.window.Size, Refused: s.refused}
+			b := Backlog{Address: s.address, Service: s.id, Held: s.held, Window: s.window.Size, Refused: s.refused.total}
+			b.Owner, b.RefusedLately = s.route.Owner, s.refused.lastSecond(r.now)
 			if s.window.Limited() {
 				b.Wait = s.queue.Wait(r.now, s.backlog())
 			}

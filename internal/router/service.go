@@ -26,7 +26,7 @@ type service struct {
 	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
 
 	load
-	refused     uint64
+	refused     secondCount
 	lastRefusal Outcome
 
 	lookingUp bool

@@ -1,19 +1,25 @@
 // The grid as a whole: its totals, the heat map, and one group's replicas.
 
-import { does, figures, h, render } from "./dom.js";
+import { does, figures, h, meter, render } from "./dom.js";
 import { compact, count, counted, ms, num, percent, size, time, word } from "./format.js";
 
-// What the heat map and the list of services can be coloured and ranked by. Only CPU has a natural
+export const fullness = (usage) => num(usage?.held) / Math.max(1, num(usage?.limit));
+
+// What the heat map and the list of services can be coloured and ranked by. Only CPU and memory have a natural
 // full scale; the others are drawn against the largest.
 export const measures = {
-  cpu: { title: "CPU", by: "BY_CPU", field: "busy", text: percent, full: 1 },
-  calls: { title: "Calls/s", by: "BY_CALLS", field: "callsPerSecond", text: compact },
-  bytes: { title: "Bytes", by: "BY_BYTES", field: "bytes", text: size },
+  cpu: { title: "CPU", by: "BY_CPU", of: (load) => load.busy, text: percent, full: 1 },
+  calls: { title: "Calls/s", by: "BY_CALLS", of: (load) => load.callsPerSecond, text: compact },
+  bytes: { title: "Bytes", by: "BY_BYTES", of: (load) => load.bytes, text: size },
+  memory: { title: "Memory", by: "BY_MEMORY", of: (load) => Math.max(fullness(load.waitingMemory), fullness(load.recordMemory)), text: percent, full: 1 },
+  refused: { title: "Refused/s", by: "BY_REFUSED", of: (load) => load.refused?.perSecond, text: compact },
 };
 
 export const serving = (status) => (status?.groups ?? []).filter((g) => g.name !== "registry");
 
-const sum = (groups, field) => groups.reduce((total, g) => total + num(g.load?.[field]), 0);
+const measured = (g, measure) => num(g.load && measure.of(g.load));
+
+const sum = (groups, measure) => groups.reduce((total, g) => total + measured(g, measure), 0);
 
 // tone is the class of the text about a group, or the grid. The gateway judges the condition; the page only shows it.
 const tone = ({ condition }) => ({ healthy: "good", degraded: "warn" })[word(condition)] ?? "bad";
@@ -26,12 +32,14 @@ const lineTone = (g) => (failing(g) ? "bad" : "warn");
 export function showTotals({ status, trouble }) {
   const groups = serving(status);
   const healthy = groups.filter((g) => word(g.condition) === "healthy").length;
+  const refused = sum(groups, measures.refused);
   render("totals", status && figures([
     ["Worst group", h(`span.${tone(status)}`, {}, word(status.condition))],
     ["Healthy groups", h(healthy === groups.length ? "span" : "span.warn", {}, `${healthy} of ${groups.length}`)],
     ["Services", count(status.services)],
-    ["Calls a second", count(sum(groups, "callsPerSecond"))],
-    ["State", size(sum(groups, "bytes"))],
+    ["Calls a second", count(sum(groups, measures.calls))],
+    ["Refused a second", h(refused > 0 ? "span.warn" : "span", {}, count(refused))],
+    ["State", size(sum(groups, measures.bytes))],
     ["Table version", count(status.version)],
     ["Autopilot", status.autopilot ? "on" : "off"],
   ]));
@@ -41,13 +49,14 @@ export function showTotals({ status, trouble }) {
   render("alerts",
     trouble && h("p.bad", {}, `${trouble} What you see may be out of date.`),
     stuck.slice(0, shown).map((text, i) => h(i < grave ? "p.bad" : "p.warn", {}, text)),
-    stuck.length > shown && h("p.warn", {}, `${stuck.length - shown} more: choose a group to see what it waits for.`));
+    stuck.length > shown && h("p.warn", {}, `${stuck.length - shown} more: choose a group to see what it waits for.`),
+    status?.refusing && h("p.warn", {}, status.refusing[0]));
 }
 
 export function showHeatmap({ status, measure, group }) {
   const m = measures[measure];
   const groups = serving(status);
-  const full = m.full ?? Math.max(1, ...groups.map((g) => num(g.load?.[m.field])));
+  const full = m.full ?? Math.max(1, ...groups.map((g) => measured(g, m)));
   render("measures", Object.entries(measures).map(([name, { title }]) =>
     h("button", { ...does("measure", name), "aria-pressed": `${name === measure}` }, title)));
 
@@ -69,8 +78,8 @@ export function showHeatmap({ status, measure, group }) {
 const queues = (load) => num(load?.waiting) > Math.max(num(load?.callsPerSecond), 100);
 
 function tile(g, measure, full, chosen) {
-  const value = num(g.load?.[measure.field]);
-  const queueing = measure.full && queues(g.load);
+  const value = measured(g, measure);
+  const queueing = measure === measures.cpu && queues(g.load);
   const heat = queueing ? 1 : Math.min(value / full, 1);
   const condition = word(g.condition);
   const leaving = num(g.load?.leaving), arriving = num(g.load?.arriving);
@@ -78,11 +87,11 @@ function tile(g, measure, full, chosen) {
     ...does("group", g.name),
     style: `--share:${heat.toFixed(3)}`,
     "aria-pressed": `${chosen}`,
-    title: [`Group ${g.name}: ${condition}, ${counted(g.load?.waiting, "call")} waiting`, ...(g.stuck ?? [])].join("\n"),
+    title: [`Group ${g.name}: ${condition}, ${counted(g.load?.waiting, "call")} waiting`, ...(g.stuck ?? []), ...(g.refusing ?? [])].join("\n"),
   },
   h("span.name", {}, h("span", {}, h("span.wide", {}, "Group "), g.name),
     h("span", {}, leaving > 0 && `↑${leaving}`, arriving > 0 && ` ↓${arriving}`, g.draining && " draining")),
-  queueing && h("span.queue", {}, "queueing"),
+  (queueing || g.refusing) && h("span.queue", {}, [queueing && "queueing", g.refusing && "refusing"].filter(Boolean).join(", ")),
   h("b", {}, failing(g) ? condition : measure.text(value)),
   h("span.wide", {}, g.load && `${counted(g.load.services, "service")} · ${compact(g.load.callsPerSecond)} calls/s`),
   dots(g));
@@ -107,8 +116,14 @@ export function showReplicas({ status, group }) {
       g.load && `${counted(g.load.waiting, "call")} waiting · `,
       backlog.length === 0 ? "no stream backlog"
         : `streams hold ${size(backlogBytes)}; the oldest, to ${backlog[0].to}, for ${time(ms(backlog[0].age))}`),
+    g.load && group !== "registry" && h("p.pools.quiet", {},
+      pool("Waiting messages", g.load.waitingMemory, size), pool("Records", g.load.recordMemory, size),
+      pool("Calls to backlogged services", g.load.backloggedCalls, count)),
     (g.stuck ?? []).slice(0, 5).map((text) => h(`p.${lineTone(g)}`, {}, text)));
 }
+
+const pool = (name, usage, text) =>
+  h("span", { title: `${text(usage?.held)} of ${text(usage?.limit)}` }, name, meter(fullness(usage)), percent(fullness(usage)));
 
 const lag = (r, newest) => (num(r.applied) === newest ? `at ${count(newest)}` : `${count(newest - num(r.applied))} behind`);
 

@@ -2,8 +2,8 @@
 
 import { ask } from "./api.js";
 import { $, does, empty, h, meter, render } from "./dom.js";
-import { count, counted, num, percent, size } from "./format.js";
-import { measures } from "./groups.js";
+import { count, counted, ms, num, percent, size, time } from "./format.js";
+import { fullness, measures } from "./groups.js";
 
 const rows = 50;
 
@@ -45,7 +45,8 @@ export function showServices({ list, group, search, chosen }) {
         checked: services.every((s) => chosen.has(s.address)),
       })),
       h("th", {}, "Service"), h("th.n", {}, "Group"), h("th.n.load", {}, "CPU"),
-      h("th.n", {}, "Calls/s"), h("th.n", {}, "State"), h("th.n", {}, "Waiting"))),
+      h("th.n", {}, "Calls/s"), h("th.n", {}, "State"), h("th.n", {}, "Waiting"), h("th.n", {}, "Wait"),
+      h("th.n", {}, "Memory"), h("th.n", {}, "Refused/s"))),
     h("tbody", {}, services.map((s) => row(s, most, chosen.has(s.address)))))));
 
   render("chosen", chosen.size > 0 && [
@@ -67,4 +68,18 @@ const row = (s, most, chosen) => h("tr", { ...does("choose", s.address), "aria-s
   h("td.n.load", {}, meter(num(s.busy) / most, "accent"), h("span", {}, percent(s.busy))),
   h("td.n", {}, count(s.callsPerSecond)),
   h("td.n", {}, size(s.bytes)),
-  h("td.n", {}, count(s.waiting)));
+  h("td.n", { title: `${count(s.waiting)} in its group, ${count(s.heldAtGateway)} at this gateway` }, count(num(s.waiting) + num(s.heldAtGateway))),
+  h("td.n", {}, ms(s.wait) >= 1 ? time(ms(s.wait)) : "–"),
+  memory(s),
+  h(s.refused ? "td.n.warn" : "td.n", { title: causes(s.refused) }, s.refused ? count(s.refused.perSecond) : "–"));
+
+// memory shows what a service holds in both pools, and how near it is to its share of the one in which it is nearer.
+function memory({ waitingMemory, recordMemory }) {
+  const held = num(waitingMemory?.held) + num(recordMemory?.held);
+  const share = Math.max(fullness(waitingMemory), fullness(recordMemory));
+  const line = (name, usage) => `${name}: ${size(usage?.held)} of a share of ${size(usage?.limit)}`;
+  return h(share >= 0.5 ? "td.n.warn" : "td.n", { title: `${line("waiting messages", waitingMemory)}\n${line("records", recordMemory)}` },
+    held > 0 ? size(held) : "–", share >= 0.01 && h("span.quiet", {}, ` ${percent(share)}`));
+}
+
+const causes = (refused) => Object.entries(refused?.byCause ?? {}).map(([cause, n]) => `${cause.replace("_", " ")}: ${count(n)}`).join("\n");

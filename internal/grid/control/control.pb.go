@@ -122,6 +122,65 @@ func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20, 0}
 }
 
+// The public API has these names in lower case, and describes them.
+type Refused_Cause int32
+
+const (
+	Refused_GATEWAY  Refused_Cause = 0
+	Refused_BUSY     Refused_Cause = 1
+	Refused_BACKLOG  Refused_Cause = 2
+	Refused_SHED     Refused_Cause = 3
+	Refused_DEADLINE Refused_Cause = 4
+	Refused_NO_ROOM  Refused_Cause = 5
+)
+
+// Enum value maps for Refused_Cause.
+var (
+	Refused_Cause_name = map[int32]string{
+		0: "GATEWAY",
+		1: "BUSY",
+		2: "BACKLOG",
+		3: "SHED",
+		4: "DEADLINE",
+		5: "NO_ROOM",
+	}
+	Refused_Cause_value = map[string]int32{
+		"GATEWAY":  0,
+		"BUSY":     1,
+		"BACKLOG":  2,
+		"SHED":     3,
+		"DEADLINE": 4,
+		"NO_ROOM":  5,
+	}
+)
+
+func (x Refused_Cause) Enum() *Refused_Cause {
+	p := new(Refused_Cause)
+	*p = x
+	return p
+}
+
+func (x Refused_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_grid_control_control_proto_enumTypes[2].Descriptor()
+}
+
+func (Refused_Cause) Type() protoreflect.EnumType {
+	return &file_internal_grid_control_control_proto_enumTypes[2]
+}
+
+func (x Refused_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Refused_Cause.Descriptor instead.
+func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39, 0}
+}
+
 type BlockedService_Cause int32
 
 const (
@@ -161,11 +220,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_grid_control_control_proto_enumTypes[2].Descriptor()
+	return file_internal_grid_control_control_proto_enumTypes[3].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_grid_control_control_proto_enumTypes[2]
+	return &file_internal_grid_control_control_proto_enumTypes[3]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -174,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3336,14 +3395,20 @@ type Load struct {
 	OldCopies      uint32                 `protobuf:"varint,9,opt,name=old_copies,json=oldCopies,proto3" json:"old_copies,omitempty"` // not yet freed
 	Top            []*ServiceLoad         `protobuf:"bytes,10,rep,name=top,proto3" json:"top,omitempty"`                              // busiest first
 	// Counted since this replica started.
-	Calls         uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
-	Rejects       uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	Forwarded     uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	Stuck         []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                   // whatever else an operator should know, in words
-	Blocked       []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                               // the few that have been blocked longest, longest first
-	CalendarLead  *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Calls            uint64            `protobuf:"varint,11,opt,name=calls,proto3" json:"calls,omitempty"`
+	Rejects          uint64            `protobuf:"varint,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Forwarded        uint64            `protobuf:"varint,13,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Stuck            []string          `protobuf:"bytes,14,rep,name=stuck,proto3" json:"stuck,omitempty"`                                   // whatever else an operator should know, in words
+	Blocked          []*BlockedService `protobuf:"bytes,40,rep,name=blocked,proto3" json:"blocked,omitempty"`                               // the few that have been blocked longest, longest first
+	CalendarLead     *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
+	WaitingMemory    *Pool             `protobuf:"bytes,70,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`
+	RecordMemory     *Pool             `protobuf:"bytes,71,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`
+	BackloggedCalls  *Pool             `protobuf:"bytes,72,opt,name=backlogged_calls,json=backloggedCalls,proto3" json:"backlogged_calls,omitempty"`
+	LongestWaitNanos int64             `protobuf:"varint,73,opt,name=longest_wait_nanos,json=longestWaitNanos,proto3" json:"longest_wait_nanos,omitempty"` // that any of its services expects
+	Refused          []*Refused        `protobuf:"bytes,74,rep,name=refused,proto3" json:"refused,omitempty"`                                              // in the last second, most first
+	Refusals         uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -3488,6 +3553,178 @@ func (x *Load) GetCalendarLead() *CalendarLead {
 	return nil
 }
 
+func (x *Load) GetWaitingMemory() *Pool {
+	if x != nil {
+		return x.WaitingMemory
+	}
+	return nil
+}
+
+func (x *Load) GetRecordMemory() *Pool {
+	if x != nil {
+		return x.RecordMemory
+	}
+	return nil
+}
+
+func (x *Load) GetBackloggedCalls() *Pool {
+	if x != nil {
+		return x.BackloggedCalls
+	}
+	return nil
+}
+
+func (x *Load) GetLongestWaitNanos() int64 {
+	if x != nil {
+		return x.LongestWaitNanos
+	}
+	return 0
+}
+
+func (x *Load) GetRefused() []*Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *Load) GetRefusals() uint64 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+// A Pool is an admission.Pool.
+type Pool struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Used          int64                  `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Share         int64                  `protobuf:"varint,3,opt,name=share,proto3" json:"share,omitempty"` // how much one service may hold, as things stand
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pool) Reset() {
+	*x = Pool{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pool) ProtoMessage() {}
+
+func (x *Pool) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pool.ProtoReflect.Descriptor instead.
+func (*Pool) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Pool) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *Pool) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Pool) GetShare() int64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+// Refused says how often calls were turned away for one cause, and on account of which service.
+type Refused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // empty for the sum of the services that aren't named
+	Owner         uint32                 `protobuf:"varint,2,opt,name=owner,proto3" json:"owner,omitempty"`    // the service's group, which need not be the one that refused
+	Cause         Refused_Cause          `protobuf:"varint,3,opt,name=cause,proto3,enum=meridian.control.Refused_Cause" json:"cause,omitempty"`
+	PerSecond     float64                `protobuf:"fixed64,4,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refused) Reset() {
+	*x = Refused{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refused) ProtoMessage() {}
+
+func (x *Refused) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refused.ProtoReflect.Descriptor instead.
+func (*Refused) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Refused) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Refused) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *Refused) GetCause() Refused_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Refused_GATEWAY
+}
+
+func (x *Refused) GetPerSecond() float64 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 // A CalendarLead describes the services whose calendars are ahead of their group's wall time.
 type CalendarLead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3500,7 +3737,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3749,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3762,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -3563,7 +3800,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3812,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3825,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3634,13 +3871,16 @@ type ServiceLoad struct {
 	CallsPerSecond float64                `protobuf:"fixed64,4,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
 	Bytes          int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Waiting        int64                  `protobuf:"varint,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	WaitingBytes   int64                  `protobuf:"varint,7,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"` // of Load.waiting_memory
+	RecordBytes    int64                  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // of Load.record_memory
+	WaitNanos      int64                  `protobuf:"varint,9,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`          // that a further call may expect
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3892,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3905,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3710,6 +3950,27 @@ func (x *ServiceLoad) GetWaiting() int64 {
 	return 0
 }
 
+func (x *ServiceLoad) GetWaitingBytes() int64 {
+	if x != nil {
+		return x.WaitingBytes
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetRecordBytes() int64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
+func (x *ServiceLoad) GetWaitNanos() int64 {
+	if x != nil {
+		return x.WaitNanos
+	}
+	return 0
+}
+
 type ExportPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Image         uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
@@ -3723,7 +3984,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3996,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +4009,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4059,7 +4320,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\x95\x04\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\xd3\x06\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -4078,7 +4339,30 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tforwarded\x18\r \x01(\x04R\tforwarded\x12\x14\n" +
 	"\x05stuck\x18\x0e \x03(\tR\x05stuck\x12:\n" +
 	"\ablocked\x18( \x03(\v2 .meridian.control.BlockedServiceR\ablocked\x12C\n" +
-	"\rcalendar_lead\x18\x1e \x01(\v2\x1e.meridian.control.CalendarLeadR\fcalendarLead\"Z\n" +
+	"\rcalendar_lead\x18\x1e \x01(\v2\x1e.meridian.control.CalendarLeadR\fcalendarLead\x12=\n" +
+	"\x0ewaiting_memory\x18F \x01(\v2\x16.meridian.control.PoolR\rwaitingMemory\x12;\n" +
+	"\rrecord_memory\x18G \x01(\v2\x16.meridian.control.PoolR\frecordMemory\x12A\n" +
+	"\x10backlogged_calls\x18H \x01(\v2\x16.meridian.control.PoolR\x0fbackloggedCalls\x12,\n" +
+	"\x12longest_wait_nanos\x18I \x01(\x03R\x10longestWaitNanos\x123\n" +
+	"\arefused\x18J \x03(\v2\x19.meridian.control.RefusedR\arefused\x12\x1a\n" +
+	"\brefusals\x18K \x01(\x04R\brefusals\"D\n" +
+	"\x04Pool\x12\x12\n" +
+	"\x04used\x18\x01 \x01(\x03R\x04used\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x03R\x05share\"\xe1\x01\n" +
+	"\aRefused\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\rR\x05owner\x125\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x1f.meridian.control.Refused.CauseR\x05cause\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x04 \x01(\x01R\tperSecond\"P\n" +
+	"\x05Cause\x12\v\n" +
+	"\aGATEWAY\x10\x00\x12\b\n" +
+	"\x04BUSY\x10\x01\x12\v\n" +
+	"\aBACKLOG\x10\x02\x12\b\n" +
+	"\x04SHED\x10\x03\x12\f\n" +
+	"\bDEADLINE\x10\x04\x12\v\n" +
+	"\aNO_ROOM\x10\x05\"Z\n" +
 	"\fCalendarLead\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\rR\bservices\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -4095,14 +4379,18 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x01\x12\x10\n" +
 	"\fOUT_OF_ORDER\x10\x02\x12\x11\n" +
 	"\rUNKNOWN_ROUTE\x10\x03\x12\r\n" +
-	"\tDISK_FULL\x10#\"\xaf\x01\n" +
+	"\tDISK_FULL\x10#\"\x96\x02\n" +
 	"\vServiceLoad\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04busy\x18\x03 \x01(\x01R\x04busy\x12(\n" +
 	"\x10calls_per_second\x18\x04 \x01(\x01R\x0ecallsPerSecond\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\awaiting\x18\x06 \x01(\x03R\awaiting\"|\n" +
+	"\awaiting\x18\x06 \x01(\x03R\awaiting\x12#\n" +
+	"\rwaiting_bytes\x18\a \x01(\x03R\fwaitingBytes\x12!\n" +
+	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\x1d\n" +
+	"\n" +
+	"wait_nanos\x18\t \x01(\x03R\twaitNanos\"|\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
@@ -4123,108 +4411,116 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_grid_control_control_proto_rawDescData
 }
 
-var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
-	(BlockedService_Cause)(0), // 2: meridian.control.BlockedService.Cause
-	(*Message)(nil),           // 3: meridian.control.Message
-	(*Rows)(nil),              // 4: meridian.control.Rows
-	(*Row)(nil),               // 5: meridian.control.Row
-	(*Retire)(nil),            // 6: meridian.control.Retire
-	(*Module)(nil),            // 7: meridian.control.Module
-	(*ModuleReady)(nil),       // 8: meridian.control.ModuleReady
-	(*Begin)(nil),             // 9: meridian.control.Begin
-	(*Begun)(nil),             // 10: meridian.control.Begun
-	(*Expect)(nil),            // 11: meridian.control.Expect
-	(*Pace)(nil),              // 12: meridian.control.Pace
-	(*Ready)(nil),             // 13: meridian.control.Ready
-	(*Mirror)(nil),            // 14: meridian.control.Mirror
-	(*Changes)(nil),           // 15: meridian.control.Changes
-	(*Seal)(nil),              // 16: meridian.control.Seal
-	(*Prepared)(nil),          // 17: meridian.control.Prepared
-	(*Left)(nil),              // 18: meridian.control.Left
-	(*Settled)(nil),           // 19: meridian.control.Settled
-	(*Release)(nil),           // 20: meridian.control.Release
-	(*Abort)(nil),             // 21: meridian.control.Abort
-	(*Failed)(nil),            // 22: meridian.control.Failed
-	(*Progress)(nil),          // 23: meridian.control.Progress
-	(*Backlogged)(nil),        // 24: meridian.control.Backlogged
-	(*Facts)(nil),             // 25: meridian.control.Facts
-	(*DiskCredit)(nil),        // 26: meridian.control.DiskCredit
-	(*Standing)(nil),          // 27: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 28: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 29: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 30: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 31: meridian.control.Timeline
-	(*Addresses)(nil),         // 32: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 33: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 34: meridian.control.ExportQuestion
-	(*Report)(nil),            // 35: meridian.control.Report
-	(*Health)(nil),            // 36: meridian.control.Health
-	(*Clock)(nil),             // 37: meridian.control.Clock
-	(*GatewayClock)(nil),      // 38: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 39: meridian.control.Backlog
-	(*Load)(nil),              // 40: meridian.control.Load
-	(*CalendarLead)(nil),      // 41: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 42: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 43: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 44: meridian.control.ExportPage
+	(Refused_Cause)(0),        // 2: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0), // 3: meridian.control.BlockedService.Cause
+	(*Message)(nil),           // 4: meridian.control.Message
+	(*Rows)(nil),              // 5: meridian.control.Rows
+	(*Row)(nil),               // 6: meridian.control.Row
+	(*Retire)(nil),            // 7: meridian.control.Retire
+	(*Module)(nil),            // 8: meridian.control.Module
+	(*ModuleReady)(nil),       // 9: meridian.control.ModuleReady
+	(*Begin)(nil),             // 10: meridian.control.Begin
+	(*Begun)(nil),             // 11: meridian.control.Begun
+	(*Expect)(nil),            // 12: meridian.control.Expect
+	(*Pace)(nil),              // 13: meridian.control.Pace
+	(*Ready)(nil),             // 14: meridian.control.Ready
+	(*Mirror)(nil),            // 15: meridian.control.Mirror
+	(*Changes)(nil),           // 16: meridian.control.Changes
+	(*Seal)(nil),              // 17: meridian.control.Seal
+	(*Prepared)(nil),          // 18: meridian.control.Prepared
+	(*Left)(nil),              // 19: meridian.control.Left
+	(*Settled)(nil),           // 20: meridian.control.Settled
+	(*Release)(nil),           // 21: meridian.control.Release
+	(*Abort)(nil),             // 22: meridian.control.Abort
+	(*Failed)(nil),            // 23: meridian.control.Failed
+	(*Progress)(nil),          // 24: meridian.control.Progress
+	(*Backlogged)(nil),        // 25: meridian.control.Backlogged
+	(*Facts)(nil),             // 26: meridian.control.Facts
+	(*DiskCredit)(nil),        // 27: meridian.control.DiskCredit
+	(*Standing)(nil),          // 28: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 29: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 30: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 31: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 32: meridian.control.Timeline
+	(*Addresses)(nil),         // 33: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 34: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 35: meridian.control.ExportQuestion
+	(*Report)(nil),            // 36: meridian.control.Report
+	(*Health)(nil),            // 37: meridian.control.Health
+	(*Clock)(nil),             // 38: meridian.control.Clock
+	(*GatewayClock)(nil),      // 39: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 40: meridian.control.Backlog
+	(*Load)(nil),              // 41: meridian.control.Load
+	(*Pool)(nil),              // 42: meridian.control.Pool
+	(*Refused)(nil),           // 43: meridian.control.Refused
+	(*CalendarLead)(nil),      // 44: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 45: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 46: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 47: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
-	4,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	7,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	8,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	9,  // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	10, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	11, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	13, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	15, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	17, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	18, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	19, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	20, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	21, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	22, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	23, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	12, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	6,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	14, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	24, // 18: meridian.control.Message.backlogged:type_name -> meridian.control.Backlogged
-	5,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	8,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	9,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	10, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	11, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	12, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	14, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	16, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	18, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	19, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	20, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	21, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	22, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	23, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	24, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	25, // 18: meridian.control.Message.backlogged:type_name -> meridian.control.Backlogged
+	6,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	16, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	16, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	16, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	17, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	17, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	17, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	23, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	26, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	23, // 27: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	26, // 28: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	28, // 29: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	32, // 30: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	33, // 31: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	34, // 32: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	30, // 33: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	4,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	36, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
-	40, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
-	44, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	31, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	39, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	37, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	38, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	37, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	43, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	42, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	41, // 45: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	2,  // 46: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	24, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	27, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	24, // 27: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	27, // 28: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	29, // 29: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	33, // 30: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	34, // 31: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	35, // 32: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	31, // 33: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	37, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
+	41, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
+	47, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	32, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	40, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	38, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	39, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	38, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	46, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	45, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	44, // 45: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	42, // 46: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	42, // 47: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	42, // 48: meridian.control.Load.backlogged_calls:type_name -> meridian.control.Pool
+	43, // 49: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	2,  // 50: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 51: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4269,8 +4565,8 @@ func file_internal_grid_control_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   42,
+			NumEnums:      4,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
