@@ -101,6 +101,9 @@ comes before the failure, as the image is older, and healing took 20 s. The grou
 catch-up begins again when the group's size is under half of what it still has to fetch, and an idle image goes after 5 s if it alone
 keeps more than the group now holds.
 
+**The log's spare segments** were bounded by the reserve only while the disk was low. In 1 run of 3 under a very heavy load, three replicas
+kept 120 MiB of them for good, on disks of 512 MiB. The bound now always holds. With a full-sized reserve it is the 128 MiB that it was.
+
 ## What is left
 
 - Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in

@@ -40,11 +40,12 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	switch needed := r.spaceAdvice().GetStateBytes(); {
 	case d.starvedLong && r.state.fed < r.node.Stable():
 		r.cfg.Log.Warn("erasing the state, which the group no longer needs, because the disk is full", "index", r.state.applied)
+		r.lastRepair = "its disk was full"
 		r.erase()
 	case r.state.erased && usage.Spare(diskspace.CatchUp) > needed && (now >= d.retryAt || needed < d.largestBytes/8*7):
 		d.largestBytes = needed
 		base, _ := r.log.Base()
-		r.restore(max(base, machine.FirstIndex), "its disk had been full")
+		r.restore(max(base, machine.FirstIndex), r.lastRepair)
 	case r.state.restoring && !r.state.erased && r.spaceAdvice() != nil:
 		if fetched, _ := r.puller.CatchUpProgress(); needed < (d.largestBytes-(fetched-d.fetchedBytes))/2-usage.Batch() {
 			r.puller.Lane.Do(r.beginCatchUpAgain)

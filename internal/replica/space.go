@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"meridian/internal/diskspace"
 	"meridian/internal/grid/control"
 )
@@ -78,13 +76,10 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	r.reviewErasure(usage)
 	r.truncateLog()
-	switch {
-	case r.state.erased && !usage.Allows(diskspace.Checkpoint):
+	if r.state.erased && !usage.Allows(diskspace.Checkpoint) {
 		r.log.KeepSpareBytes(0) // the log takes no entries until there is space, and nothing else is left to free
-	case usage.Low() || r.state.erased:
+	} else {
 		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
-	default:
-		r.log.KeepSpareBytes(math.MaxInt64)
 	}
 	if !usage.Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
 		r.applier.needCheckpoint(r.state.checkpoint + 1)
