@@ -49,3 +49,25 @@ For the 20 s after a long step was put right, status called every group healthy 
 The first long steps also reported thousands of calls with no outcome. That was the check's mistake: the Go client returns `bad_stamp`
 and does not resend, and a call that was never accepted is owed no outcome. Such a refusal now ends the call, and is a violation unless a clock was
 wrong in the minute before.
+
+## Aiming at a move's copy
+
+`f5dafe7` passed this check, although one lost disk during a move could destroy the destination group. No random fault had left three
+replicas without a copy and then put three others behind the log. So those steps are now a scenario, and each new scenario was first run against that build.
+
+**Holding a move between its verification and its freeze.** The two are milliseconds apart, and pausing a move also stops its copy. But a source doesn't
+freeze while it can't reach the registry. So the scenario cuts that link during a slow copy, waits, and then pauses the move so that it doesn't time out.
+
+**Finding the copy on the disk.** A block of ballast now contains its service's address, and each scenario moves a service that its group has never had. So the
+check searches the files for one block's bytes, and needs to know nothing of their format.
+
+These versions passed on the faulty build, and so showed nothing:
+
+| version | why it passed |
+|---|---|
+| The holders lag, but stay within the log | They keep their states and copies. It takes 384 MiB of calls to put them behind the log |
+| The replicas that are to lack the copy are cut off from everything, which spares the group's 20 s of waiting for them | With a short log they fall behind it, and get the copy with a peer's state |
+| The last holder stays cut off until the commit | Without it the group can't save the last changes, and the move is aborted |
+| It waits until 95% is reported as copied | The last report may be less. The move timed out before the fault, so a scenario whose move has ended early now fails |
+| A minority's disks fill while the operators order moves | A full replica misses a move, drops its state, and so has room again |
+| The callers retry for 30 s after the disks are full | The full replicas fall behind the log, with the same effect. It is kept as `full-retried`, since it takes another path than `full-minority` |

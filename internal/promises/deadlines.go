@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "meridian/api/v1"
 )
@@ -62,7 +63,7 @@ func (r *run) expectOutcomes(fault string) {
 func (r *run) status(ctx context.Context) *apiv1.StatusResponse {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	resp, err := r.api[0].Status(ctx, connect.NewRequest(&apiv1.StatusRequest{}))
+	resp, err := r.api[0].Status(ctx, connect.NewRequest(&apiv1.StatusRequest{Now: timestamppb.Now()}))
 	if err != nil {
 		return nil
 	}
@@ -74,7 +75,10 @@ func (r *run) watchStatus(stop context.Context) {
 	unwell := func(g *apiv1.GroupStatus) bool { return g.Condition != apiv1.Condition_CONDITION_HEALTHY }
 	for sleep(stop, statusInterval) {
 		if status := r.status(stop); status != nil {
-			s := Status{r.now(), len(status.Stuck) == 0 && !slices.ContainsFunc(status.Groups, unwell)}
+			s := Status{At: r.now(), Healthy: len(status.Stuck) == 0 && !slices.ContainsFunc(status.Groups, unwell)}
+			for _, g := range status.Groups {
+				s.Groups = append(s.Groups, !unwell(g))
+			}
 			r.write(func(rec *Record) {
 				rec.Statuses, r.report.Backlog = append(rec.Statuses, s), max(r.report.Backlog, largestBacklog(status, ""))
 			})

@@ -56,7 +56,7 @@ var (
 
 // FaultNames returns the names that Options.Faults takes.
 func FaultNames() (names []string) {
-	for _, f := range slices.Concat(groupFaults, []fault{gatewayFault, gridFault}, scenarios) {
+	for _, f := range slices.Concat(groupFaults, []fault{gatewayFault, gridFault}, scenarios, lastScenarios) {
 		if !slices.Contains(names, f.name) {
 			names = append(names, f.name)
 		}

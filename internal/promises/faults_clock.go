@@ -4,23 +4,26 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 )
 
-// setClocks steps the nodes' clocks, until the fault ends.
-func (t *target) setClocks(offset time.Duration, nodes ...*node) {
+// setClocks steps the nodes' clocks, until putRight is called or the fault ends.
+func (t *target) setClocks(offset time.Duration, nodes ...*node) (putRight func()) {
 	var period int
 	t.write(func(rec *Record) {
 		period, rec.WrongClocks = len(rec.WrongClocks), append(rec.WrongClocks, Period{t.now(), never})
 	})
 	t.strike(fmt.Sprint("step by ", offset, " the clocks of"), nodes, func(n *node) error { return n.SetClock(offset) })
-	t.undo = append(t.undo, func() {
+	putRight = sync.OnceFunc(func() {
 		t.strike("put right the clocks of", nodes, func(n *node) error { return n.SetClock(0) })
 		t.write(func(rec *Record) { rec.WrongClocks[period].To = t.now() + clockLimit })
 	})
+	t.undo = append(t.undo, putRight)
+	return putRight
 }
 
 // expectClockNamed expects status to say of one of the nodes that its clock is wrong.
@@ -44,6 +47,32 @@ func clocksAhead(t *target) {
 // clocksStayWrong returns a fault that leaves them wrong for so long that a node can't take it for a glitch.
 func clocksStayWrong(offset time.Duration) func(*target) {
 	return func(t *target) { stepMostMachines(t, offset, 30*time.Second) }
+}
+
+// clocksDaysAhead steps the clocks of most of one group two days forward, for longer than a node ignores a step. Once
+// the group has had its time to heal, no service's time may be wrong, wherever it has moved meanwhile.
+func clocksDaysAhead(t *target) {
+	leader, followers := t.roles()
+	nodes := append(followers[:t.minority()], leader)
+	putRight := t.setClocks(48*time.Hour, nodes...)
+	sleep(t.alive, 35*time.Second)
+	t.expectClockNamed(nodes...)
+	putRight()
+	right := t.now() + t.limit(healingLimit)
+	t.expectHealing(func(time.Duration) {})
+	sleep(t.alive, right-t.now())
+	t.write(func(rec *Record) { rec.RightTimes = append(rec.RightTimes, Period{right, t.now() + spell}) })
+	sleep(t.alive, spell)
+	t.expect(Deadline{Name: "clocks-days-ahead: calls are served as before", From: right, Limit: outcomeLimit})
+}
+
+// clocksAllAhead steps all clocks of a group and of the gateways forward, so that the group can't know better. Its services
+// may then stay ahead, and status must show that for as long. The step is too small to have the clients' stamps refused.
+func clocksAllAhead(t *target) {
+	putRight := t.setClocks(3*time.Minute, slices.Concat(t.nodes(), t.grid.Group(grid.Gateways))...)
+	sleep(t.alive, 35*time.Second)
+	putRight()
+	sleep(t.alive, healingLimit+t.limit(statusLimit)) // status must go on showing it when no clock is wrong any more
 }
 
 // stepMostMachines steps the clocks of a majority with the target's leader. A machine has one replica of each group.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // diskFaults need Options.DiskBytes.
-var diskFaults = []string{"full-disk", "shrink-disk"}
+var diskFaults = []string{"full-disk", "shrink-disk", "full-minority", "full-retried"}
 
 const (
 	roomShrunk = 64 << 20 // bytes that are free on each disk once it has shrunk under a move
@@ -22,16 +23,16 @@ const (
 	retryTime    = 30 * time.Second // for which the callers go on once their writes are rejected
 )
 
-// shrinkDisks leaves so many bytes free on each of the group's disks, until the fault ends. With again, it
+// shrinkDisks leaves so many bytes free on each of the nodes' disks, until the fault ends. With again, it
 // also takes what the replicas free beyond that, as another program on their machines might.
-func (t *target) shrinkDisks(free int64, again bool) {
+func (t *target) shrinkDisks(free int64, again bool, nodes ...*node) {
 	var period int
 	t.write(func(rec *Record) {
 		period, rec.FullDisks = len(rec.FullDisks), append(rec.FullDisks, Period{t.now(), never})
 	})
 	ctx, cancel := context.WithCancel(t.alive)
 	var takers sync.WaitGroup
-	t.strike(fmt.Sprintf("leave %d MiB free on", free>>20), t.nodes(), func(n *node) error {
+	t.strike(fmt.Sprintf("leave %d MiB free on", free>>20), nodes, func(n *node) error {
 		size := t.DiskBytes
 		shrink := func() error {
 			smaller := size - max(0, n.FreeBytes()-free)
@@ -52,7 +53,7 @@ func (t *target) shrinkDisks(free int64, again bool) {
 	t.undo = append(t.undo, func() {
 		cancel()
 		takers.Wait()
-		t.strike("restore the disks of", t.nodes(), func(n *node) error { return n.ResizeDisk(t.DiskBytes) })
+		t.strike("restore the disks of", nodes, func(n *node) error { return n.ResizeDisk(t.DiskBytes) })
 		t.write(func(rec *Record) { rec.FullDisks[period].To = t.now() + t.limit(outcomeLimit) })
 	})
 }
@@ -65,7 +66,7 @@ func fullDisk(t *target) {
 	for _, address := range []string{kept, deleted} {
 		t.awaitMove(t.orderMove(address, t.id), nil) // the order is refused if it is there already
 	}
-	t.shrinkDisks(t.DiskBytes/4, false)
+	t.shrinkDisks(t.DiskBytes/4, false, t.nodes()...)
 	t.startReader()
 	hoard := func(address string) (stop func()) {
 		return t.startLoad(load{service: address, window: hoardCallers, script: always("hoard", fmt.Sprint(hoardBytes))})
@@ -97,6 +98,65 @@ func fullDisk(t *target) {
 	t.expectServed("full-disk: reads are answered", ReadProbe, t.struck, outcomeLimit)
 }
 
+// fullMinority writes 1 MiB a call until a minority, whose disks are smaller, can't keep up. With retries it goes on until
+// the writes are rejected, and long after. Then the service is deleted, a healthy replica is restarted, and a full one
+// is wiped, on a disk that another program fills until it has started. The group must heal with its disks as small as they are.
+//
+// The operators order nothing meanwhile: a replica that missed a move would drop its state, and so get its space back.
+func fullMinority(t *target, retries bool) {
+	hoard := t.byKind[kindHoard][t.hoardsUsed]
+	t.hoardsUsed++
+	t.stopOperators()
+	t.awaitMove(t.orderMove(hoard, t.id), nil)
+	nodes := t.shuffled()
+	full, healthy := nodes[:t.minority()], nodes[t.minority():]
+	t.shrinkDisks(t.DiskBytes/8, false, full...)
+	t.shrinkDisks(t.DiskBytes*5/8, false, healthy...)
+	stop := t.startLoad(load{service: hoard, window: 2 * hoardCallers, script: always("hoard", fmt.Sprint(hoardBytes))})
+	keepingUp := slices.Clone(full)
+	starved := func(status *apiv1.StatusResponse) bool {
+		keepingUp = slices.DeleteFunc(keepingUp, func(n *node) bool {
+			return strings.Contains(status.Groups[t.id].Replicas[n.ID.Index].WaitingFor, "disk space, without which")
+		})
+		return len(keepingUp) == 0
+	}
+	if !t.awaitStatus(patience, starved) {
+		t.broken(HonestStatus, "%s: status never said that %v wait for disk space; %v MiB are free", t.fault, nodeIDs(keepingUp), t.freeMiB())
+		return
+	}
+	if retries {
+		if !t.awaitCall(patience, func(c *Call, o *Attempt) bool { return c.Service == hoard && o.Result == Reject }) {
+			t.broken(Progress, "no write to group %s was rejected within %v, so its disks were never seen to be full", t.name, patience)
+			return
+		}
+		sleep(t.alive, retryTime)
+	}
+	t.logf("%s:   before the deletion %v MiB are free", t.name, t.freeMiB())
+	t.write(func(rec *Record) { rec.Services[hoard].Doomed = t.now() })
+	if _, err := invoke(t.alive, t.run, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: hoard}); err != nil {
+		t.broken(Progress, "group %s, whose disks are full, didn't delete %s: %v", t.name, hoard, err)
+	}
+	stop()
+	t.hold(spell)
+	t.kill(healthy[0])
+	t.restart(healthy[0])
+	t.hold(spell)
+	t.logf("%s:   after the deletion %v MiB are free", t.name, t.freeMiB())
+
+	t.wipe(full[0])
+	t.strike("take every free byte of", full[:1], func(n *node) error { return n.FillDisk(0) })
+	t.restart(full[0])
+	t.hold(spell)
+	t.strike("free", full[:1], (*node).UnfillDisk)
+	t.expectHealing(func(limit time.Duration) {
+		anchor := t.byKind[kindAnchor][t.id]
+		if !t.awaitCall(limit, func(c *Call, o *Attempt) bool { return c.Service == anchor && c.Method == "note" && o.Result == Reply }) {
+			t.broken(Progress, "%s: group %s takes no writes after %v; %v MiB are free", t.fault, t.name, limit, t.freeMiB())
+		}
+	})
+	t.logf("%s:   in the end %v MiB are free", t.name, t.freeMiB())
+}
+
 // shrinkDisk takes nearly all free space from a group while the largest service is copied to it, and the rest when
 // that move has ended, which may be either way. The group must answer reads throughout.
 func shrinkDisk(t *target) {
@@ -104,7 +164,7 @@ func shrinkDisk(t *target) {
 	destination.asPartOf(t, func() {
 		destination.startReader()
 		m = t.awaitMove(m, func(m *apiv1.Move) bool { return m.Copied > 0 })
-		destination.shrinkDisks(roomShrunk, true)
+		destination.shrinkDisks(roomShrunk, true, destination.nodes()...)
 		m = t.awaitMove(m, nil)
 		t.logf("%s:   the move is %v (%s), and %v MiB are free", t.name, m.GetPhase(), m.GetAbortReason(), destination.freeMiB())
 		destination.strike("take every free byte of", destination.nodes(), func(n *node) error { return n.FillDisk(0) })

@@ -26,7 +26,7 @@ type havoc struct {
 	close   func()
 	stuck   atomic.Bool // a replica hasn't recovered, so one more blow might be too many
 
-	hoardsUsed int // by the scenarios so far, which run one at a time
+	hoardsUsed, moversUsed int // by the scenarios so far, which run one at a time
 
 	mu      sync.Mutex
 	held    map[grid.NodeID]bool // down on purpose
@@ -48,6 +48,7 @@ type target struct {
 	name   string
 	rng    *rand.Rand
 	busy   sync.Mutex
+	fault  string        // the name of the current one
 	struck time.Duration // when the current fault began to hurt
 	timed  bool          // no other fault overlaps the current one, so it is held to its time limits
 	undo   []func()      // what must be done to end the current fault, beyond healing the target's nodes
@@ -158,7 +159,7 @@ func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 		return
 	}
 	t.logf("%s: %s", t.name, f.name)
-	t.struck = 0
+	t.fault, t.struck = f.name, 0
 	f.deal(t)
 	for _, undo := range t.undo {
 		undo()

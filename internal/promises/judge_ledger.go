@@ -77,6 +77,10 @@ func (j *judge) witness(l *ledger) {
 	j.departures(l)
 	j.timers(l)
 	j.ballast(l)
+	j.times(l)
+	if l.service.Kind == kindAnchor {
+		j.shownTimes(l)
+	}
 }
 
 // clientCall checks a client's call against the ledger, and returns where it had its turn, if that is known.

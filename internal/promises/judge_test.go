@@ -116,7 +116,19 @@ func (s *story) stall(healthy func(second int) bool) {
 	s.add("stalled", "n", "get", "", Attempt{Result: Reply, Body: "5", Epoch: 1})
 	s.got("stalled").Ended += 15 * time.Second
 	for i := range 16 {
-		s.Statuses = append(s.Statuses, Status{time.Duration(i) * time.Second, healthy(i)})
+		s.Statuses = append(s.Statuses, Status{At: time.Duration(i) * time.Second, Healthy: healthy(i)})
+	}
+}
+
+// runAhead makes a an anchor whose time is two days ahead for 15 s, in each of which status says whether its group is healthy.
+func (s *story) runAhead(healthy func(second int) bool) {
+	s.Services["a"].Kind, s.Start = kindAnchor, s.grid.Now().Add(-48*time.Hour)
+	s.named["first"].Client, s.named["third"].Client = HTTPProbe, HTTPProbe
+	s.got("third").Sent += 15 * time.Second
+	s.got("third").Ended += 15 * time.Second
+	s.got("look again").Ended += 15 * time.Second
+	for i := range 16 {
+		s.Statuses = append(s.Statuses, Status{At: time.Duration(i) * time.Second, Groups: []bool{healthy(i)}})
 	}
 }
 
@@ -142,6 +154,15 @@ func TestAFaultlessRecordPasses(t *testing.T) {
 	s.expect(Deadline{Client: HTTPProbe})
 	s.add("in doubt", "n", "add", "7", Attempt{Result: Doubt})
 	s.named["in doubt"].Session = ""
+	if violations := Judge(s.Record); len(violations) > 0 {
+		t.Fatal(violations)
+	}
+}
+
+func TestAWrongTimePassesWhileStatusShowsIt(t *testing.T) {
+	s := tell(t)
+	s.runAhead(func(second int) bool { return second < 8 })
+	s.RightTimes = []Period{{time.Hour, 2 * time.Hour}}
 	if violations := Judge(s.Record); len(violations) > 0 {
 		t.Fatal(violations)
 	}
@@ -190,6 +211,11 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a timer is lost", Timers, func(s *story) { s.append("b", witness.Entry{Kind: witness.Set, ID: "x", Detail: "1"}) }},
 		{"a cancelled timer fires", Timers, func(s *story) { s.append("b", witness.Entry{Kind: witness.Fired, ID: "x-decoy"}) }},
 		{"the clock goes back", Clock, func(s *story) { s.Services["b"].Ledger[1].Time-- }},
+		{"a service's time stays ahead", Clock, func(s *story) {
+			s.runAhead(func(int) bool { return false })
+			s.RightTimes = []Period{{10 * time.Second, time.Hour}}
+		}},
+		{"a group whose time is wrong is healthy", HonestStatus, func(s *story) { s.runAhead(func(int) bool { return true }) }},
 		{"a block misses a change", Whole, func(s *story) { s.Services["a"].Ballast[2]++ }},
 		{"two groups share an epoch", OneOwner, func(s *story) { s.got("third").Group = 0 }},
 		{"the source runs on after the commit", OneOwner, func(s *story) { s.got("third").Group, s.got("third").Epoch = 0, 1 }},

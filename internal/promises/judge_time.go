@@ -13,6 +13,7 @@ const (
 	failoverLimit = 3 * time.Second  // for a restarted group to serve, and for calls to get around a cut link
 	leaderLimit   = time.Second      // for calls to be served when their group has lost its leader
 	clockLimit    = time.Minute      // from when a wrong clock is put right until calls are served as before
+	healingLimit  = 30 * time.Second // for a group to be whole again after it has lost copies, disk space or its time
 	freeingLimit  = time.Minute      // from a deletion or a move's end until its space can be used again
 	statusLimit   = 10 * time.Second // for status to report a group that is down or stuck, or a wrong clock
 )
@@ -97,6 +98,58 @@ func (j *judge) statuses() {
 				reported[i] = true
 				j.broken(HonestStatus, "status said that all was well from %v to %v, while this call waited: %v", from, to, c)
 			}
+		}
+	}
+}
+
+// A service's time may differ by so much from that of the call which it runs.
+const (
+	rightTime = 10 * time.Second // where it must be right
+	wrongTime = time.Minute      // before status must show it
+)
+
+// offset returns how far a service's time was from the true time when it ran a call, if it did and replied.
+func (j *judge) offset(l *ledger, c *Call) (offset time.Duration, known bool) {
+	position, o := l.ran[c.ID], c.outcome()
+	if position == 0 || o == nil {
+		return 0, false
+	}
+	at := j.timeOf(l.at(position))
+	return at - min(max(at, c.sent()), o.Ended), true
+}
+
+// times checks that a service's time was right when it had to be.
+func (j *judge) times(l *ledger) {
+	for _, c := range j.calls[l.address] {
+		if offset, _ := j.offset(l, c); offset.Abs() > rightTime && (Period{c.sent(), c.sent()}).overlapsAny(j.RightTimes) {
+			j.broken(Clock, "the time of %s was still off by %v, after all clocks had been right for %v: %v", l.address, offset, healingLimit, c)
+			return
+		}
+	}
+}
+
+// shownTimes checks that status didn't call an anchor's group healthy for longer than StatusLimit while the anchor's time was wrong.
+func (j *judge) shownTimes(l *ledger) {
+	var wrong []Period // from one call of the probe to another, with none between them whose time was right
+	extends := false
+	for _, c := range j.calls[l.address] {
+		switch offset, known := j.offset(l, c); {
+		case !known || c.Client != HTTPProbe:
+		case offset.Abs() <= wrongTime:
+			extends = false
+		case extends:
+			wrong[len(wrong)-1].To = c.sent()
+		default:
+			wrong, extends = append(wrong, Period{c.outcome().Ended, c.sent()}), true
+		}
+	}
+	since, group := never, int(l.service.Home)
+	for _, s := range j.Statuses {
+		if group >= len(s.Groups) || !s.Groups[group] || !(Period{s.At, s.At}).overlapsAny(wrong) {
+			since = never
+		} else if since = min(since, s.At); s.At-since > j.StatusLimit {
+			j.broken(HonestStatus, "status called group %d healthy from %v to %v, while the time of %s was off by over %v", group, since, s.At, l.address, wrongTime)
+			return
 		}
 	}
 }

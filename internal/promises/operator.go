@@ -50,7 +50,9 @@ func (r *run) operate(stop context.Context) {
 		all.Go(func() {
 			rng := r.random(fmt.Sprint("operator", i))
 			for n := 0; sleep(stop, upTo(rng, 600*time.Millisecond)); n++ {
+				r.orders.RLock()
 				r.order(rng, fmt.Sprint("order-", i, "-", n))
+				r.orders.RUnlock()
 			}
 		})
 	}

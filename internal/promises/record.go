@@ -23,6 +23,7 @@ type Record struct {
 	Deadlines   []Deadline
 	FullDisks   []Period      // in which some group's disks were made to be nearly full
 	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
+	RightTimes  []Period      // in which every service's time must be right
 	Statuses    []Status      // in the order of asking
 	StatusLimit time.Duration // how long a call may wait while status says that all is well
 }
@@ -34,6 +35,7 @@ const (
 	kindMortal  = "mortal" // a witness that is deleted during the run, so its ledger is never read
 	kindBulk    = "bulk"   // a witness that never moves, and is one end of the heavy traffic between groups
 	kindHoard   = "hoard"  // a witness that fills its group's disks, and is then moved away or deleted
+	kindMover   = "mover"  // a witness that one scenario fills, and moves to a group that has never had it
 	kindCounter = "counter"
 	kindBank    = "bank"
 )
@@ -58,7 +60,7 @@ type Service struct {
 
 // hasLedger reports whether the service is a witness whose ledger is read at the end.
 func (s *Service) hasLedger() bool {
-	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard
+	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard || s.Kind == kindMover
 }
 
 // mayBeDeleted reports whether the service's ledger may be gone by the end.
@@ -195,7 +197,8 @@ type Deadline struct {
 // A Status is an answer to "how is the grid?".
 type Status struct {
 	At      time.Duration
-	Healthy bool // it called each group healthy, and listed nothing as waiting
+	Healthy bool   // it called each group healthy, and listed nothing as waiting
+	Groups  []bool // whether it called each group healthy
 }
 
 // A Violation is a broken promise, with the evidence.

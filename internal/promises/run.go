@@ -56,6 +56,8 @@ const patience = 3 * time.Minute
 // tight is the tuning of even seeds. It must change no answer, and makes checkpoints, cache misses and cut logs common.
 const tight = `{"cache_bytes": 1048576, "checkpoint_bytes": 262144, "keep_log_bytes": 262144}`
 
+func (o Options) tightlyTuned() bool { return o.Seed%2 == 0 }
+
 type run struct {
 	Options
 	alive       context.Context // done when the check has given up
@@ -72,6 +74,7 @@ type run struct {
 	byKind    map[string][]string
 	versions  [][]byte         // the hashes of two modules of the witness
 	steps     chan *apiv1.Move // moves that have just changed, for a fault that lies in wait
+	orders    sync.RWMutex     // held to write by a scenario in which the operators order nothing
 	clients   sync.WaitGroup   // all that call the grid while it has faults
 
 	mu     sync.Mutex
@@ -123,7 +126,7 @@ func (r *run) open() (err error) {
 	ctx, cancel := context.WithTimeout(r.alive, patience)
 	defer cancel()
 	o := localgrid.Options{Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3, Proxied: true, DiskBytes: r.DiskBytes}
-	if r.Seed%2 == 0 {
+	if r.tightlyTuned() {
 		if err := json.Unmarshal([]byte(tight), &o.Tuning); err != nil {
 			return err
 		}
@@ -152,7 +155,7 @@ func (r *run) storm(h *havoc) {
 	all := &r.clients
 	all.Go(func() { r.traffic(load) })
 	all.Go(func() { r.operate(load) })
-	h.runScenarios()
+	h.runScenarios(scenarios)
 
 	if r.Silences {
 		r.lastSilence.Store(int64(r.now() + max(r.Duration/4, r.Duration-2*time.Minute)))
@@ -172,6 +175,7 @@ func (r *run) storm(h *havoc) {
 	}
 	h.wreak(faults)
 	r.expectOutcomes("the last fault")
+	h.runScenarios(lastScenarios)
 	endLoad()
 	r.logf("the faults are over")
 	_ = r.patiently(func() error { all.Wait(); return nil }) // Judge reports the calls that were given up

@@ -31,9 +31,9 @@ func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
 func TestCallsGoOnAfterEachScenario(t *testing.T) {
 	o := Options{Rounds: 1, Faults: []string{"cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded", "clocks-ahead", "clock-behind"}}
 	if localgrid.CanBoundDisks() {
-		o.DiskBytes, o.Faults = 1<<30, append(o.Faults, diskFaults...)
+		o.DiskBytes, o.Faults = 1<<30, append(o.Faults, "full-disk", "shrink-disk")
 	} else {
-		t.Logf("disks can't be bounded here, so %v are left out", diskFaults)
+		t.Log("disks can't be bounded here, so none is filled")
 	}
 	report := shortRun(t, o)
 	if got := len(report.Record.Faults); got != len(o.Faults) {
@@ -41,6 +41,16 @@ func TestCallsGoOnAfterEachScenario(t *testing.T) {
 	}
 	if report.Backlog < fullBacklog {
 		t.Errorf("at most %d bytes waited for the group that was down, which fills no stream", report.Backlog)
+	}
+}
+
+func TestAGroupHealsFromDamagedCopiesAndAFullMinority(t *testing.T) {
+	o := Options{Rounds: 1, Faults: []string{"flip-late"}}
+	if localgrid.CanBoundDisks() {
+		o.DiskBytes, o.Faults = 1<<30, append(o.Faults, "full-minority")
+	}
+	if got := len(shortRun(t, o).Record.Faults); got != len(o.Faults) {
+		t.Errorf("%d of the scenarios %v were run", got, o.Faults)
 	}
 }
 

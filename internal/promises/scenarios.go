@@ -16,7 +16,7 @@ import (
 // scenarios are the faults that are held to time limits. Each runs with no other fault, under the usual load and
 // moves, and after each every call must have its outcome within outcomeLimit. Those that are also in groupFaults are
 // dealt there without the limits, which overlapping faults would make meaningless.
-var scenarios = []fault{
+var scenarios = slices.Concat([]fault{
 	{"move-written", moveWritten},
 	killLeader, pauseLeader, cutLeader, stopLeader,
 	{"minority-stays-down", minorityStaysDown},
@@ -29,17 +29,25 @@ var scenarios = []fault{
 	{"restart-two", restartTwo},
 	{"full-disk", fullDisk},
 	{"shrink-disk", shrinkDisk},
+	{"full-minority", func(t *target) { fullMinority(t, false) }},
+	{"full-retried", func(t *target) { fullMinority(t, true) }},
+}, copyScenarios, []fault{
 	// These come last, since calls may be slow for clockLimit after each.
 	{"clocks-ahead", clocksAhead},
 	{"clock-behind", clockBehind},
+	{"clocks-days-ahead", clocksDaysAhead},
 	{"clocks-stay-behind", clocksStayWrong(-time.Hour)},
 	{"clocks-stay-ahead", clocksStayWrong(time.Hour)},
-}
+})
+
+// lastScenarios come after the faults that overlap. They leave a grid that rightly doesn't call itself healthy for a long
+// time, in which no other fault could show that it does so wrongly.
+var lastScenarios = []fault{{"clocks-all-ahead", clocksAllAhead}}
 
 // runScenarios runs each wanted scenario Rounds times, each on a random group.
-func (h *havoc) runScenarios() {
+func (h *havoc) runScenarios(list []fault) {
 	rng := h.random("scenarios")
-	for _, f := range scenarios {
+	for _, f := range list {
 		for range h.Rounds {
 			if t := pick(rng, h.targets[:h.Groups]); h.wants(f) {
 				t.timed = true
@@ -68,6 +76,33 @@ func (t *target) expectServed(name string, client Client, from, limit time.Durat
 	if t.timed {
 		t.expect(Deadline{Name: name, From: from, Limit: limit, Client: client, Service: t.byKind[kindAnchor][t.id]})
 	}
+}
+
+// stopOperators waits for all moves to end, and keeps the operators from ordering more until the scenario has.
+func (t *target) stopOperators() {
+	t.orders.Lock()
+	t.undo = append(t.undo, t.orders.Unlock)
+	t.awaitStatus(patience, func(s *apiv1.StatusResponse) bool { return s.MovesQueued+s.MovesRunning == 0 })
+}
+
+// expectHealing heals the group and starts its dead replicas. Within healingLimit, and with no operator, all of them must
+// be ready at once and every call must have its outcome. It first calls also, with the time that there is.
+func (t *target) expectHealing(also func(limit time.Duration)) {
+	t.heal(t.nodes()...)
+	t.restart(t.nodes()...)
+	healed, limit := t.now(), t.limit(healingLimit)
+	also(limit)
+	t.expect(Deadline{Name: t.fault + ": the group heals by itself", From: healed, Limit: healingLimit})
+	var replicas []*apiv1.ReplicaStatus
+	ready := func(status *apiv1.StatusResponse) bool {
+		replicas = status.Groups[t.id].Replicas
+		return !slices.ContainsFunc(replicas, func(r *apiv1.ReplicaStatus) bool { return !r.Ready })
+	}
+	if !t.awaitStatus(max(healed+limit-t.now(), statusInterval), ready) && t.alive.Err() == nil {
+		t.broken(Recovery, "%s: after %v not all replicas of group %s are ready: %v", t.fault, limit, t.name, replicas)
+		return
+	}
+	t.logf("%s:   healed within %v", t.name, (t.now() - healed).Round(time.Millisecond))
 }
 
 // cutLinks cuts one direction between two sets of nodes, until the fault ends.
@@ -258,7 +293,12 @@ func (t *target) cancelMovesOf(address string) {
 
 // orderMove returns nil if the move is refused.
 func (t *target) orderMove(address string, to grid.GroupID) *apiv1.Move {
-	q := &apiv1.OrderRequest{Key: fmt.Sprint("scenario-", t.asked.Add(1)), Moves: []*apiv1.Placement{{Address: address, Group: uint32(to)}}}
+	return t.orderMoveAt(address, to, 0)
+}
+
+// orderMoveAt also limits the rate of the copy, unless that is 0.
+func (t *target) orderMoveAt(address string, to grid.GroupID, bytesPerSecond int64) *apiv1.Move {
+	q := &apiv1.OrderRequest{Key: fmt.Sprint("scenario-", t.asked.Add(1)), BytesPerSecond: bytesPerSecond, Moves: []*apiv1.Placement{{Address: address, Group: uint32(to)}}}
 	resp, err := invoke(t.alive, t.run, apiv1connect.GridClient.Order, q)
 	if err != nil || len(resp.Moves) == 0 {
 		return nil

@@ -41,12 +41,13 @@ func build(ctx context.Context, pkg, out string, wasm bool) error {
 
 // deploy creates the services, and gives them their first state.
 func (r *run) deploy() error {
-	counts := map[string]int{kindAnchor: r.Groups, kindBulk: r.Groups, kindHoard: 2 * r.Rounds, kindWitness: 4 * r.Groups, kindMortal: 2 * r.Groups, kindCounter: r.Groups, kindBank: r.Groups + 1}
+	counts := map[string]int{kindAnchor: r.Groups, kindBulk: r.Groups, kindHoard: 4 * r.Rounds, kindMover: len(copyScenarios) * r.Rounds,
+		kindWitness: 4 * r.Groups, kindMortal: 2 * r.Groups, kindCounter: r.Groups, kindBank: r.Groups + 1}
 	for _, module := range []struct {
 		pkg   string
 		kinds []string
 	}{
-		{"meridian/internal/promises/witness/module", []string{kindAnchor, kindBulk, kindHoard, kindWitness, kindMortal}},
+		{"meridian/internal/promises/witness/module", []string{kindAnchor, kindBulk, kindHoard, kindMover, kindWitness, kindMortal}},
 		{"meridian/examples/counter", []string{kindCounter}},
 		{"meridian/examples/bank", []string{kindBank}},
 	} {

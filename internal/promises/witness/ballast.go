@@ -36,8 +36,15 @@ func churn(c *sdk.Context, r Receipt) {
 	if block, version := Churn(r, blocks); version == Absent {
 		c.Delete(key("b", block))
 	} else {
-		c.Put(key("b", block), content(block, version))
+		c.Put(key("b", block), Block(c.Self(), block, version))
 	}
+}
+
+// Block returns a version of a block of a service's ballast. No other service has the same bytes.
+func Block(service string, block, version int) []byte {
+	b := content(block, version)
+	copy(b[8:], service+" ")
+	return b
 }
 
 func content(block, version int) []byte {
@@ -64,7 +71,7 @@ func Payload(size int) []byte {
 func fill(c *sdk.Context, body []byte) ([]byte, error) {
 	from, to := span(body)
 	for block := from; block < to; block++ {
-		c.Put(key("b", block), content(block, 0))
+		c.Put(key("b", block), Block(c.Self(), block, 0))
 	}
 	c.Put("blocks", []byte(strconv.Itoa(to)))
 	return nil, nil
@@ -78,7 +85,7 @@ func audit(c *sdk.Context, body []byte) (reply []byte, _ error) {
 		if value, ok := c.Get(key("b", block)); ok {
 			version = Garbled
 			if len(value) == BlockSize {
-				if v := int(binary.LittleEndian.Uint64(value)); bytes.Equal(value, content(block, v)) {
+				if v := int(binary.LittleEndian.Uint64(value)); bytes.Equal(value, Block(c.Self(), block, v)) {
 					version = v
 				}
 			}
