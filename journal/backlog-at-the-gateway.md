@@ -58,6 +58,9 @@ cursor. The client keeps a list of the calls to resend, and a cursor behind thos
 | 2,500, 5,000 | 35 µs | 27 µs |
 | 2,500, 200,000 | 42 µs | 33 µs |
 
+A calm call pays for its timer. In six runs of `BenchmarkCalmCall` on that machine, it took 0.33 to 0.47 µs of CPU before and 0.36 to 0.56 after
+with one service, and 0.97 to 1.7 before and 0.75 to 1.7 after with 30,000. It has not been measured on a quiet machine.
+
 ## Tokens
 
 Each token could take 512 MiB of a gateway's 1 GiB, so two could close it to all. They now share 1.5 GiB as an `admission.Pool`: one alone

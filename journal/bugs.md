@@ -89,3 +89,5 @@ because what a seed does changes with the code.
 | a review | A wiped replica that restarted before it had caught up passed for an old disk. Two of those and a power cut could elect a leader without a confirmed call. | Its log is marked as damaged until it has caught up. | `TestAWipedReplicaStillKnowsThatAfterARestart`; `internal/consensus`: `TestTheModelFindsPastBugs` |
 | real processes | `delete a b c` on a dead group sent the first deletion again, was refused because it had been saved, and skipped the rest. `upgrade` also stopped at its first error. | Every address is tried, and a deletion that is saved is a success. | `internal/e2e`: `TestEveryAddressOfACommandIsTried` |
 | a story, after an unrelated change | A full replica erased a state that was smaller than its log. It kept the log's freed segments as spares, which don't count as space, so it took no entries and a restarted peer was never admitted. | While it is refused entries, it keeps one spare. | `TestAFullMinorityDoesNotKeepARestartedPeerOut` |
+| a script | After a pause of 10 s, a leader's answers to duplicates counted as silence, and resends more than doubled its backlog. | Any answer counts, and an old backlog begins with a small window: see [backlog-at-the-gateway](backlog-at-the-gateway.md). | `internal/router`: `TestABacklogDrainsAfterAPauseWithNoRefusal` |
+| a review | Two tokens could take all of a gateway's room, and every other token was then refused. | Tokens share it as an `admission.Pool`. | `internal/gateway`: `TestTokensThatFillTheGatewayLeaveRoomForAnother` |
