@@ -13,6 +13,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
 - [transcripts](transcripts.md): running a handler on two replicas, not seven.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
+- [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
 - [drawing-the-limits](drawing-the-limits.md): why 30,000 seeds missed three bugs, and how each seed now shrinks the bounds and leaves machines down.
 
 ## Moves

@@ -7,6 +7,7 @@ The promises have to hold under faults that a test on real processes meets once 
 The package comment of `internal/sim` says what a run does.
 
 [drawing-the-limits](drawing-the-limits.md) tells how seeds later came to draw every bound, and to leave machines down.
+[checking-the-holders](checking-the-holders.md) tells how every step came to be checked for a state that a minority alone holds, and has the mutants of those rules.
 
 ## Choices
 
