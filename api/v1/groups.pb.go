@@ -618,7 +618,7 @@ type GroupLoad struct {
 	Forwarded       uint64               `protobuf:"varint,12,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	WaitingMemory   *Usage               `protobuf:"bytes,13,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`       // bytes of the messages that wait for its services
 	RecordMemory    *Usage               `protobuf:"bytes,14,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`          // bytes of their unanswered calls, deferred replies, sessions and timers
-	BackloggedCalls *Usage               `protobuf:"bytes,15,opt,name=backlogged_calls,json=backloggedCalls,proto3" json:"backlogged_calls,omitempty"` // their unanswered calls to services that have a long wait
+	UnansweredCalls *Usage               `protobuf:"bytes,15,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"` // that they have made
 	LongestWait     *durationpb.Duration `protobuf:"bytes,16,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`             // that a further call to any of them may expect in the group
 	Refused         *Refusals            `protobuf:"bytes,17,opt,name=refused,proto3" json:"refused,omitempty"`                                        // on account of its services
 	unknownFields   protoimpl.UnknownFields
@@ -753,9 +753,9 @@ func (x *GroupLoad) GetRecordMemory() *Usage {
 	return nil
 }
 
-func (x *GroupLoad) GetBackloggedCalls() *Usage {
+func (x *GroupLoad) GetUnansweredCalls() *Usage {
 	if x != nil {
-		return x.BackloggedCalls
+		return x.UnansweredCalls
 	}
 	return nil
 }
@@ -1966,7 +1966,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\tforwarded\x18\f \x01(\x04R\tforwarded\x129\n" +
 	"\x0ewaiting_memory\x18\r \x01(\v2\x12.meridian.v1.UsageR\rwaitingMemory\x127\n" +
 	"\rrecord_memory\x18\x0e \x01(\v2\x12.meridian.v1.UsageR\frecordMemory\x12=\n" +
-	"\x10backlogged_calls\x18\x0f \x01(\v2\x12.meridian.v1.UsageR\x0fbackloggedCalls\x12<\n" +
+	"\x10unanswered_calls\x18\x0f \x01(\v2\x12.meridian.v1.UsageR\x0funansweredCalls\x12<\n" +
 	"\flongest_wait\x18\x10 \x01(\v2\x19.google.protobuf.DurationR\vlongestWait\x12/\n" +
 	"\arefused\x18\x11 \x01(\v2\x15.meridian.v1.RefusalsR\arefused\"1\n" +
 	"\x05Usage\x12\x12\n" +
@@ -2131,7 +2131,7 @@ var file_api_v1_groups_proto_depIdxs = []int32{
 	1,  // 7: meridian.v1.GroupStatus.problems:type_name -> meridian.v1.Problem
 	8,  // 8: meridian.v1.GroupLoad.waiting_memory:type_name -> meridian.v1.Usage
 	8,  // 9: meridian.v1.GroupLoad.record_memory:type_name -> meridian.v1.Usage
-	8,  // 10: meridian.v1.GroupLoad.backlogged_calls:type_name -> meridian.v1.Usage
+	8,  // 10: meridian.v1.GroupLoad.unanswered_calls:type_name -> meridian.v1.Usage
 	30, // 11: meridian.v1.GroupLoad.longest_wait:type_name -> google.protobuf.Duration
 	9,  // 12: meridian.v1.GroupLoad.refused:type_name -> meridian.v1.Refusals
 	28, // 13: meridian.v1.Refusals.by_cause:type_name -> meridian.v1.Refusals.ByCauseEntry

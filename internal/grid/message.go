@@ -1,6 +1,10 @@
 package grid
 
-import "meridian/internal/wire"
+import (
+	"time"
+
+	"meridian/internal/wire"
+)
 
 // A Kind is the first byte of a message.
 type Kind uint8
@@ -14,7 +18,11 @@ const (
 	KindClientCall      // a ClientCall; it never travels on a stream
 	KindControl         // a control.Message
 	KindInquiry         // caller to callee: settle the calls whose numbers are in Body; Number is my latest call to you
+	KindBacklog         // callee to the caller's group: my Backlog, since no outcome may bring it soon
 )
+
+// HasBacklog reports whether messages of this kind carry their sender's Backlog.
+func (k Kind) HasBacklog() bool { return k == KindOutcome || k == KindBacklog }
 
 // A Message goes from one service to another.
 type Message struct {
@@ -22,12 +30,33 @@ type Message struct {
 	To       ServiceID
 	Epoch    Epoch // of the route to To that the last group to handle the message knew
 	From     ServiceID
-	Number   uint64 // the caller numbers all its calls in one sequence, from 1
-	After    uint64 // of a call: the caller's previous call to To if that had no outcome yet, else 0
-	Deadline Time   // of a call: the wall time after which it is rejected instead of begun, or 0
-	Status   Status // of an outcome
-	Method   []byte // of a call
+	Number   uint64  // the caller numbers all its calls in one sequence, from 1
+	After    uint64  // of a call: the caller's previous call to To if that had no outcome yet, else 0
+	Deadline Time    // of a call: the wall time after which it is rejected instead of begun, or 0
+	Status   Status  // of an outcome
+	Backlog  Backlog // of the sender, in an outcome or a KindBacklog
+	Method   []byte  // of a call
 	Body     []byte
+}
+
+// A Backlog is what a callee says of its mailbox. It is zero unless callers should send less.
+type Backlog struct {
+	Wait time.Duration // that a call would now wait, to the microsecond
+	Full bool          // the callee is near its share of its group's memory
+}
+
+func (l Backlog) append(b []byte) []byte {
+	word := l.Wait.Microseconds() << 1
+	if l.Full {
+		word++
+	}
+	return wire.Uint(b, word)
+}
+
+// ReadBacklog reads the field that follows the sender in an outcome or a KindBacklog.
+func ReadBacklog(r *wire.Reader) Backlog {
+	word := r.Uint()
+	return Backlog{time.Duration(min(word>>1, uint64(MaxSpan.Microseconds()))) * time.Microsecond, word&1 == 1}
 }
 
 func appendHeader(b []byte, kind Kind, to ServiceID, epoch Epoch) []byte {
@@ -49,7 +78,10 @@ func Restamp(b, message []byte, epoch Epoch) []byte {
 // Append encodes m. Its length is left to the container.
 func (m *Message) Append(b []byte) []byte {
 	b = appendHeader(b, m.Kind, m.To, m.Epoch)
-	b = wire.Uint(wire.Uint(b, m.From), m.Number)
+	if b = wire.Uint(b, m.From); m.Kind.HasBacklog() {
+		b = m.Backlog.append(b)
+	}
+	b = wire.Uint(b, m.Number)
 	switch m.Kind {
 	case KindCall:
 		distance := uint64(0)
@@ -66,7 +98,11 @@ func (m *Message) Append(b []byte) []byte {
 // Decode is the inverse of Append. The message aliases b.
 func (m *Message) Decode(b []byte) error {
 	r := wire.Read(b)
-	*m = Message{Kind: Kind(r.Uint()), To: ServiceID(r.Uint()), Epoch: Epoch(r.Uint()), From: ServiceID(r.Uint()), Number: r.Uint()}
+	*m = Message{Kind: Kind(r.Uint()), To: ServiceID(r.Uint()), Epoch: Epoch(r.Uint()), From: ServiceID(r.Uint())}
+	if m.Kind.HasBacklog() {
+		m.Backlog = ReadBacklog(&r)
+	}
+	m.Number = r.Uint()
 	switch m.Kind {
 	case KindCall:
 		if distance := r.Uint(); distance != 0 {
@@ -75,7 +111,7 @@ func (m *Message) Decode(b []byte) error {
 		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())
-	case KindMayForget, KindForget, KindInquiry:
+	case KindMayForget, KindForget, KindInquiry, KindBacklog:
 	default:
 		r.Fail()
 	}

@@ -111,7 +111,7 @@ func describeLoad(l *control.Load) *apiv1.GroupLoad {
 		Busy: l.Busy, CallsPerSecond: l.CallsPerSecond, Services: l.Services, Bytes: l.Bytes, Waiting: l.Waiting,
 		Leaving: l.Leaving, Arriving: l.Arriving, OldCopies: l.OldCopies, Version: l.Version,
 		Calls: l.Calls, Rejects: l.Rejects, Forwarded: l.Forwarded,
-		WaitingMemory: describePool(l.WaitingMemory), RecordMemory: describePool(l.RecordMemory), BackloggedCalls: describePool(l.BackloggedCalls),
+		WaitingMemory: describePool(l.WaitingMemory), RecordMemory: describePool(l.RecordMemory), UnansweredCalls: describePool(l.UnansweredCalls),
 		LongestWait: durationpb.New(time.Duration(l.LongestWaitNanos)),
 	}
 }

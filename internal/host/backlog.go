@@ -6,7 +6,6 @@ import (
 
 	"meridian/internal/admission"
 	"meridian/internal/grid"
-	"meridian/internal/grid/control"
 	"meridian/internal/sandbox"
 	"meridian/internal/wire"
 )
@@ -15,13 +14,13 @@ import (
 // waits is remembered by seven replicas at both ends, and written into their checkpoints. So a backlog is pushed back to
 // where it comes from, in three steps. None of them does anything on a grid that keeps up.
 //
-//  1. A service whose mailbox has a long wait sends a notice to each group from which more calls come.
-//  2. That group refuses, in the caller's handler, a call that would wait too long. And a caller that has more than its
-//     share of the group's unanswered calls to such services begins no client's call until some are answered. So old
-//     work is finished before new work is begun.
+//  1. A service whose mailbox has a long wait, or is nearly full, says so in each outcome.
+//  2. The caller's group then refuses, in the caller's handler, a call that would wait too long. And a caller
+//     begins no client's call while it has more than its share of calls that wait long, at their callees or as outcomes
+//     in its own mailbox. So old work is finished before new work is begun.
 //  3. Each answer to a gateway says how long a client's call would wait, and the gateway holds back the rest.
 //
-// A callee that is frozen or down, or that puts its replies off, sends no notice of a wait. Its callers' clients are
+// A callee that is frozen or down, or that puts its replies off, reports no wait. Its callers' clients are
 // therefore served as usual.
 
 // A notice is what a group has lately heard of a callee's backlog.
@@ -56,42 +55,35 @@ func (m *mailbox) wait(now grid.Time) time.Duration {
 	return m.estimate.Wait(time.Duration(now), m.len())
 }
 
-// notify is called when a call from a group has joined a service's mailbox.
-func (h *Host) notify(s *service, to grid.GroupID) {
-	now, wait := h.env.Now, s.mail.wait(h.env.Now)
-	if s.frozen() || !h.limits.LongWait.Exceeded(wait) {
-		wait = 0
+// nearlyFull reports whether a service has half of what may wait for it. The other half is for the calls that are on
+// their way when its callers hear of that.
+func (s *service) nearlyFull(waiting admission.Pool) bool { return !waiting.Admits(2*s.mailBytes, 0) }
+
+// longWait returns the expected wait for a message from a service, or 0 if that isn't long.
+func (s *service) longWait() time.Duration {
+	if wait := s.mail.wait(s.crew.env.Now); !s.frozen() && s.crew.limits.LongWait.Exceeded(wait) {
+		return wait
 	}
-	full := 2*s.mailBytes > h.limits.ReserveBytes.Get() && !h.waitingPool().Admits(2*s.mailBytes, 0)
-	if wait == 0 && !full {
-		return
-	}
-	if now.Sub(s.notifiedAt) >= h.limits.LongWait.Get()/4 {
-		s.notifiedAt, s.notified = now, s.notified[:0]
-	}
-	if slices.Contains(s.notified, to) {
-		return
-	}
-	s.notified = append(s.notified, to)
-	m := &control.Backlogged{Service: uint32(s.id), WaitNanos: int64(wait), Full: full}
-	if to == h.env.Group {
-		h.onBacklogged(to, m)
-	} else {
-		h.env.Streams.Send(to, (&control.Message{Kind: &control.Message_Backlogged{Backlogged: m}}).Encode())
-	}
+	return 0
 }
 
-func (h *Host) onBacklogged(from grid.GroupID, m *control.Backlogged) {
-	id, wait := grid.ServiceID(m.Service), time.Duration(m.WaitNanos)
-	if !h.knows(id) || h.rows[id].Owner != from {
+func (s *service) backlog(full bool) grid.Backlog {
+	return grid.Backlog{Wait: s.longWait(), Full: full}
+}
+
+// noteBacklog takes what a callee has said of its mailbox.
+func (h *Host) noteBacklog(callee grid.ServiceID, b grid.Backlog) {
+	if b == (grid.Backlog{}) {
+		if len(h.noticed) > 0 && h.rows[callee].notice != nil {
+			*h.rows[callee].notice = notice{}
+		}
 		return
 	}
-	h.env.Note("told of a backlog")
-	n := notice{until: h.env.Now.Add(h.limits.NoticeLife.Clamp(max(wait, h.limits.LongWait.Get()))), full: m.Full}
-	if wait > 0 {
-		n.drainedAt = h.env.Now.Add(wait)
+	n := notice{until: h.env.Now.Add(h.limits.NoticeLife.Clamp(max(b.Wait, h.limits.LongWait.Get()))), full: b.Full}
+	if b.Wait > 0 {
+		n.drainedAt = h.env.Now.Add(b.Wait)
 	}
-	h.setNotice(id, n)
+	h.setNotice(callee, n)
 }
 
 func (h *Host) setNotice(id grid.ServiceID, n notice) {
@@ -102,19 +94,21 @@ func (h *Host) setNotice(id grid.ServiceID, n notice) {
 	*r.notice = n
 }
 
-// backloggedCalls drops the notices that have lapsed. It returns the pool of the group's unanswered calls to services
-// that have a long wait.
-func (h *Host) backloggedCalls() admission.Pool {
-	pool := admission.Pool{Size: h.limits.BackloggedCalls.Get(), Reserve: h.limits.ReserveCalls.Get()}
+func (h *Host) dropLapsedNotices() {
 	h.noticed = slices.DeleteFunc(h.noticed, func(id grid.ServiceID) bool {
 		r := &h.rows[id]
 		if r.notice.until <= h.env.Now {
 			r.notice = nil
-		} else if r.backlogged() {
-			pool.Used += r.owed
 		}
 		return r.notice == nil
 	})
+}
+
+func (h *Host) unansweredPool() admission.Pool {
+	pool := admission.Pool{Size: h.limits.UnansweredCalls.Get(), Reserve: h.limits.ReserveCalls.Get()}
+	for _, w := range h.crews {
+		pool.Used += w.unanswered
+	}
 	return pool
 }
 
@@ -137,22 +131,43 @@ const calleeWork = sandbox.FuelPerMicrosecond / 64
 // holdsClients reports whether a service must have some outcomes before it begins another client's call.
 func (s *service) holdsClients() bool {
 	h := s.crew.host
-	pool := h.round.backlogged
-	if pool.Used == 0 || pool.Admits(s.unanswered.calls, 0) {
+	if pool := h.round.unanswered; pool.Admits(s.unanswered.calls, 0) || pool.Admits(s.backloggedCalls(), 0) {
 		return false
 	}
-	held := 0
-	for id, c := range s.callees.rows.all {
-		if h.rows[id].backlogged() {
-			held += c.calls
-		}
-	}
-	if s.debt += int64(s.callees.len()) * calleeWork; pool.Admits(held, 0) {
-		return false
-	}
-	h.limits.BackloggedCalls.Use()
+	h.limits.UnansweredCalls.Use()
 	h.limits.ReserveCalls.Use()
 	return true
+}
+
+// backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will.
+func (s *service) backloggedCalls() (n int) {
+	h := s.crew.host
+	if s.longWait() > 0 {
+		return s.unanswered.calls
+	}
+	if len(h.noticed) > 0 {
+		s.debt += int64(s.callees.len()) * calleeWork
+		for id, c := range s.callees.rows.all {
+			if h.rows[id].backlogged() {
+				n += c.calls
+			}
+		}
+	}
+	return n
+}
+
+// recheckHeld gives a turn to the services that hold their clients. Each gets one anyway when it has an outcome, but
+// the others' outcomes may have made room too.
+func (h *Host) recheckHeld() {
+	if h.env.Now < h.recheckAt {
+		return
+	}
+	h.recheckAt = grid.Never
+	for s := range h.services {
+		if s.clients.len() > 0 {
+			s.enlist()
+		}
+	}
 }
 
 // A stream is shared by all of a group's services, and is in order. So one that writes to it faster than it drains
@@ -189,12 +204,7 @@ func (s *service) appendBacklog(b []byte) []byte {
 			b = wire.Bytes(b, message)
 		}
 	}
-	b = wire.Uint(wire.Uint(wire.Uint(b, s.sending.bytes), s.sending.to), s.sending.mark)
-	b = wire.Uint(wire.Uint(b, s.notifiedAt), len(s.notified))
-	for _, group := range s.notified {
-		b = wire.Uint(b, group)
-	}
-	return b
+	return wire.Uint(wire.Uint(wire.Uint(b, s.sending.bytes), s.sending.to), s.sending.mark)
 }
 
 func (s *service) readBacklog(r *wire.Reader) {
@@ -205,14 +215,11 @@ func (s *service) readBacklog(r *wire.Reader) {
 			s.countMail(message, +1)
 		}
 	}
-	s.sending, s.notifiedAt = streamUse{int(r.Uint()), grid.GroupID(r.Uint()), r.Uint()}, grid.Time(r.Uint())
-	for range r.Count() {
-		s.notified = append(s.notified, grid.GroupID(r.Uint()))
-	}
+	s.sending = streamUse{int(r.Uint()), grid.GroupID(r.Uint()), r.Uint()}
 }
 
 func (h *Host) appendNotices(b []byte) []byte {
-	b = wire.Uint(b, len(h.noticed))
+	b = wire.Uint(wire.Uint(b, h.recheckAt), len(h.noticed))
 	for _, id := range h.noticed {
 		n := h.rows[id].notice
 		b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full)
@@ -221,6 +228,7 @@ func (h *Host) appendNotices(b []byte) []byte {
 }
 
 func (h *Host) readNotices(r *wire.Reader) {
+	h.recheckAt = grid.Time(r.Uint())
 	for range r.Count() {
 		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
 			h.setNotice(id, notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool()})

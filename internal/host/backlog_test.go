@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"meridian/internal/grid"
-	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 )
 
 func (g *bench) hearOfBacklog(wait time.Duration) {
-	m := &control.Backlogged{Service: uint32(far), WaitNanos: int64(wait)}
-	g.stream(1, (&control.Message{Kind: &control.Message_Backlogged{Backlogged: m}}).Encode())
+	g.stream(1, (&grid.Message{Kind: grid.KindBacklog, To: a, Epoch: 1, From: far, Backlog: grid.Backlog{Wait: wait}}).Append(nil))
 }
 
 // withTwoClientsHeld returns a group in which a has 2,000 unanswered calls to a service with a backlog, and its clients'
@@ -39,7 +37,8 @@ func TestACallerFinishesCallsBeforeItBeginsMore(t *testing.T) {
 
 	var outcomes [][]byte
 	for n := range uint64(1000) {
-		outcomes = append(outcomes, (&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: n + 1}).Append(nil))
+		m := grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: n + 1, Backlog: grid.Backlog{Wait: time.Second}}
+		outcomes = append(outcomes, m.Append(nil))
 	}
 	g.stream(1, outcomes...)
 	g.expect(g.told(), "11 replied 10, 12 replied 11")
@@ -64,14 +63,12 @@ func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testi
 func TestABacklogIsReportedOnlyOnceItHasStood(t *testing.T) {
 	g := newBench(t)
 	g.flood(a)
-	g.expect(len(g.notices), "0")
+	g.expect(g.sent[0].Backlog, "{0s false}")
 	for range 100 {
 		g.wait(3 * time.Millisecond)
 	}
-	g.stream(1, call(a, 1001, 1000, "slow"), call(a, 1002, 1001, "slow"), call(b, 1003, 0, "set"))
-	g.expect(len(g.notices), "1")
 	left := time.Duration(g.host.rows[a].service.mail.len()) * time.Millisecond
-	if wait := time.Duration(g.notices[0].WaitNanos); wait < left/2 || wait > 2*left {
+	if wait := g.sent[len(g.sent)-1].Backlog.Wait; wait < left/2 || wait > 2*left {
 		t.Errorf("with %v of work waiting, it reports %v", left, wait)
 	}
 }

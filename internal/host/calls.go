@@ -50,12 +50,12 @@ func (w *crew) call(s *service, staged *stagedCall) {
 	w.send(&m)
 }
 
-// owe counts a call in or out of what its callee owes this service, and this group.
+// owe counts a call in or out of what its callee owes this service.
 func (w *crew) owe(s *service, p pendingCall, c callee, sign int) {
 	change := tally{sign, sign * int(p.bytes)}
 	c.add(change)
 	s.unanswered.add(change)
-	w.owed = append(w.owed, debt{p.callee, sign})
+	w.unanswered += sign
 	if c.calls > 0 {
 		s.callees.put(s, calleeID(p.callee), c)
 	} else {
@@ -164,5 +164,8 @@ func (w *crew) conclude(s *service, to *asker, status grid.Status, body []byte) 
 		w.concludeClient(s, to, status, body)
 		return
 	}
-	w.send(&grid.Message{Kind: grid.KindOutcome, To: to.service, From: s.id, Number: to.number, Status: status, Body: body})
+	w.send(&grid.Message{
+		Kind: grid.KindOutcome, To: to.service, From: s.id, Number: to.number, Status: status, Body: body,
+		Backlog: s.backlog(s.nearlyFull(w.host.round.waiting)),
+	})
 }

@@ -26,17 +26,18 @@ type crew struct {
 	store  *store.Store
 
 	turns         queue[*service]
-	resting       []*service // until the next entry: they sit out their turns, or hold their clients' calls
+	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
 	mailBytes     int        // what those are charged: see memory.go
 	recordBytes   int
+	unanswered    int   // calls that its services have made
 	budget, spent int64 // of fuel, in this round
 
 	// For the merge.
 	sent    outbox // by group
 	answers outbox // by gateway
-	owed    []debt
 	rearm   []*service
+	holding bool     // some service holds its clients
 	putOff  [][]byte // outcomes to park
 	written int64    // bytes to charge to the disk credit
 	trace   uint64
@@ -54,12 +55,6 @@ type crew struct {
 	rejects       uint64
 	refused       map[refusal]int // since the last sample
 	observed      observations
-}
-
-// A debt is a change in what a callee owes the group.
-type debt struct {
-	callee grid.ServiceID
-	calls  int
 }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
@@ -109,9 +104,6 @@ func (w *crew) tell(gateway uint16, a *grid.Answer) {
 
 // merge gives the group what a crew has done.
 func (h *Host) merge(w *crew) {
-	for _, d := range w.owed {
-		h.rows[d.callee].owed += d.calls
-	}
 	for _, s := range w.rearm {
 		h.arm(s)
 	}
@@ -119,8 +111,11 @@ func (h *Host) merge(w *crew) {
 		_, to, _, _ := grid.Header(message)
 		h.park(to, message)
 	}
+	if w.holding {
+		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
+	}
 	h.disk.written += w.written
-	w.putOff, w.written = nil, 0
+	w.putOff, w.written, w.holding = nil, 0, false
 	for to, message := range w.sent.drain {
 		if group := grid.GroupID(to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))
@@ -135,7 +130,7 @@ func (h *Host) merge(w *crew) {
 		h.env.Trace(w.trace)
 	}
 	clear(w.rearm)
-	w.owed, w.rearm, w.trace = w.owed[:0], w.rearm[:0], 0
+	w.rearm, w.trace = w.rearm[:0], 0
 }
 
 // Hands says how a replica runs a round. The zero value runs the crews one after another.

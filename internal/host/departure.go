@@ -342,7 +342,7 @@ func (h *Host) depart(s *service) {
 	h.env.Note("source left")
 	d, r := s.leaving, &h.rows[s.id]
 	r.service = nil
-	h.countOwed(s, -1)
+	s.crew.unanswered -= s.unanswered.calls
 	h.setAlarm(s, alarm{})
 	s.chargeRecords(0)
 	forward := func(message []byte) {

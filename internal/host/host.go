@@ -65,6 +65,7 @@ type Host struct {
 	wallAlarms   alarmQueue
 	parkedBytes  int
 	noticed      []grid.ServiceID // those whose rows have a notice
+	recheckAt    grid.Time        // when the services that hold their clients next get a turn, or Never
 	round        round
 
 	departures map[grid.MoveID]*departure
@@ -102,8 +103,6 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 		h.onMirror(from, m.Mirror)
 	case *control.Message_Changes:
 		h.onChanges(from, m.Changes)
-	case *control.Message_Backlogged:
-		h.onBacklogged(from, m.Backlogged)
 	}
 }
 
@@ -143,9 +142,10 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 		}
 	}
 	h.ringAlarms()
+	h.recheckHeld()
 	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
 	h.merge(h.desk())
-	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm())
+	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 
 func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }

@@ -40,7 +40,6 @@ type bench struct {
 	handler func(sandbox.Host, *sandbox.Message) error // in place of the usual one
 	answers []grid.Answer
 	sent    []grid.Message
-	notices []*control.Backlogged
 }
 
 const a, b, far grid.ServiceID = 1, 2, 3
@@ -145,11 +144,8 @@ func (g *bench) apply(in machine.Inputs) {
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {
 			for r := wire.Read(slice.Data); r.More(); {
-				message := r.Bytes()
-				if m := new(grid.Message); m.Decode(message) == nil {
+				if m := new(grid.Message); m.Decode(r.Bytes()) == nil {
 					g.sent = append(g.sent, *m)
-				} else if c, _ := control.Decode(message); c.GetBacklogged() != nil {
-					g.notices = append(g.notices, c.GetBacklogged())
 				}
 			}
 		}

@@ -102,7 +102,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		Calls: h.meters.calls, Forwarded: h.meters.forwarded, CalendarLead: h.describeCalendars(grid.Time(q.SteadyTime)),
 		Refusals: h.meters.refusals, Refused: h.meters.refused,
 		WaitingMemory: describePool(h.waitingPool()), RecordMemory: describePool(h.recordPool()),
-		BackloggedCalls: describePool(h.round.backlogged), // as of the last round, since it takes one to change that
+		UnansweredCalls: describePool(h.unansweredPool()),
 	}
 	for _, w := range h.crews {
 		load.Rejects += w.rejects

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,14 +72,16 @@ func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
 		flood = append(flood, m.Append(nil))
 	}
 	g.stream(1, flood...)
-	if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()/4 || len(g.notices) != 1 || !g.notices[0].Full {
-		t.Fatalf("%d MiB are waiting, and the callers' group has been told %v", used>>20, g.notices)
+	isWarning := func(m grid.Message) bool { return m.Kind == grid.KindBacklog && m.Backlog.Full }
+	if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()/4 || !slices.ContainsFunc(g.sent, isWarning) {
+		t.Fatalf("%d MiB are waiting, or the callers' group has not been told", used>>20)
 	}
 	g.restart()
 	g.expectServed()
 	for g.host.rows[a].service.mail.len() > 0 {
 		g.wait(time.Millisecond)
 	}
+	g.sent = slices.DeleteFunc(g.sent, isWarning)
 	g.expect(len(g.sent), fmt.Sprint(calls))
 	for i, m := range g.sent {
 		g.expect(m.Number, fmt.Sprint(i+1))

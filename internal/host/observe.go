@@ -16,6 +16,7 @@ type observations struct {
 	heaviestFuel int64
 	calls        []TimedCall
 	moved        []timeline.Span
+	held         []heldClients
 }
 
 // A TimedCall is a sampled call between services that has had its outcome.
@@ -55,6 +56,26 @@ func (w *crew) observeStep(s *service, fuel int64) {
 	}
 }
 
+// heldClients says for how long a service has held its clients' calls, which it no longer does.
+type heldClients struct {
+	service grid.ServiceID
+	time    time.Duration
+}
+
+// observeHold is called after each turn, with whether the service held its clients in that.
+func (w *crew) observeHold(s *service, held bool) {
+	switch {
+	case held && s.heldSince == 0:
+		w.env.Note("clients held")
+		s.heldSince = w.env.Now
+	case !held && s.heldSince != 0:
+		if w.env.Leading() {
+			w.observed.held = append(w.observed.held, heldClients{s.id, w.env.Now.Sub(s.heldSince)})
+		}
+		s.heldSince = 0
+	}
+}
+
 // observeRow is called before a row changes.
 func (h *Host) observeRow(id grid.ServiceID, route grid.Route) {
 	if o := &h.desk().observed; h.knows(id) && route.Epoch > h.rows[id].Epoch {
@@ -69,6 +90,8 @@ type Observer interface {
 	// Moved takes a timeline.Moved span, without its times.
 	Moved(timeline.Span)
 	Answered(TimedCall)
+	// Held says for how long a service had held its clients' calls.
+	Held(grid.ServiceID, time.Duration)
 	Waiting(timeline.Mailbox)
 }
 
@@ -84,10 +107,13 @@ func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
 		for _, call := range o.calls {
 			to.Answered(call)
 		}
+		for _, held := range o.held {
+			to.Held(held.service, held.time)
+		}
 		if o.heaviestFuel > fuel {
 			address, fuel = h.rows[o.heaviest].address, o.heaviestFuel
 		}
-		*o = observations{calls: o.calls[:0]}
+		*o = observations{calls: o.calls[:0], held: o.held[:0]}
 	}
 	if h.env.Leading() {
 		h.observeMailboxes(to)
@@ -102,9 +128,8 @@ func (h *Host) observeMailboxes(to Observer) {
 			if s.slowed() {
 				box.Why = timeline.Slowed
 			}
-			if s.heldClients {
+			if s.heldSince != 0 {
 				box.Waiting = s.mail.len()
-				to.Waiting(timeline.Mailbox{Service: s.id, Why: timeline.Unadmitted})
 			}
 			if box.Waiting > 0 {
 				to.Waiting(box)

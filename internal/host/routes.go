@@ -15,7 +15,6 @@ type row struct {
 	deleted    bool
 	address    string
 	service    *service // if this group is the owner
-	owed       int      // unanswered calls to it from the services here
 	notice     *notice  // of its backlog, or nil
 }
 
@@ -37,18 +36,23 @@ func (h *Host) Deliver(message []byte) {
 		h.forward(r, message)
 		return
 	}
-	var from grid.ServiceID
-	if sender := wire.Read(rest); kind != grid.KindClientCall {
-		if from = grid.ServiceID(sender.Uint()); !h.knowsSender(from, message) {
+	s := r.service
+	if fields := wire.Read(rest); kind != grid.KindClientCall {
+		from := grid.ServiceID(fields.Uint())
+		switch {
+		case !h.knowsSender(from, message):
 			return
+		case kind.HasBacklog():
+			h.noteBacklog(from, grid.ReadBacklog(&fields))
+		case kind == grid.KindCall && s.nearlyFull(h.waitingPool()):
+			h.desk().send(&grid.Message{Kind: grid.KindBacklog, To: from, From: to, Backlog: s.backlog(true)})
 		}
 	}
-	s := r.service
-	if message = h.fit(message, s.mailBytes); message == nil {
+	if kind == grid.KindBacklog {
 		return
 	}
-	if h.post(s, message); kind == grid.KindCall {
-		h.notify(s, h.rows[from].Owner)
+	if message = h.fit(message, s.mailBytes); message != nil {
+		h.post(s, message)
 	}
 }
 

@@ -74,7 +74,7 @@ func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
-		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, choresChanged: true,
+		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, choresChanged: true,
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID]parked{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},

@@ -36,8 +36,6 @@ type service struct {
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
 	debt         int64                  // fuel used beyond its turns; negative during a turn
 	sending      streamUse
-	notified     []grid.GroupID // of its backlog, since notifiedAt
-	notifiedAt   grid.Time
 	inTurns      bool
 	leaving      *departure
 
@@ -53,7 +51,7 @@ type service struct {
 	unsaved      bool
 	meter        meter
 	sampled      sampledCall
-	heldClients  bool // in its last turn
+	heldSince    grid.Time // it has held its clients, or 0
 }
 
 // A head is a service's own counters.
@@ -120,15 +118,8 @@ func (h *Host) adopt(s *service) {
 		s.timerBytes += t.charge(name)
 	}
 	s.chargeRecords(s.recordBytes())
-	h.countOwed(s, +1)
+	s.crew.unanswered += s.unanswered.calls
 	h.arm(s)
-}
-
-// countOwed keeps the group's totals, which are derived from its services' records.
-func (h *Host) countOwed(s *service, sign int) {
-	for id, c := range s.callees.rows.all {
-		h.rows[id].owed += sign * c.calls
-	}
 }
 
 // write replaces a pair whose sum the caller knows, and returns the new sum.
@@ -218,6 +209,7 @@ func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
 	s.deleted = true
 	s.updateTimes()
+	h.round = h.survey()
 	s.crew.expireTickets(s, grid.Never)
 	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
 	s.chargeRecords(s.recordBytes())

@@ -50,15 +50,20 @@ func (s *service) delist() {
 
 // A round is what the crews know of the rest of the group while they run: how things stood when they began.
 type round struct {
-	waiting, records, backlogged admission.Pool
+	waiting, records, unanswered admission.Pool
 	services, messages           int // that are waiting
+}
+
+func (h *Host) survey() round {
+	return round{waiting: h.waitingPool(), records: h.recordPool(), unanswered: h.unansweredPool()}
 }
 
 // takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when
 // it wants the next entry.
 func (h *Host) takeTurns(budget int64) grid.Time {
+	h.dropLapsedNotices()
 	for budget > 0 {
-		h.round = round{waiting: h.waitingPool(), records: h.recordPool(), backlogged: h.backloggedCalls()}
+		h.round = h.survey()
 		var all [store.Parts]*crew
 		busy := all[:0]
 		for _, w := range h.crews {
@@ -122,11 +127,12 @@ func (w *crew) work() {
 		}
 		idle := w.turn(s, satOut-turnWork)
 		switch {
-		case idle && s.clients.len() == 0:
+		case idle:
+			w.holding = w.holding || s.clients.len() > 0
 			if s.inTurns = false; s.alarm != s.nextAlarm() {
 				w.rearm = append(w.rearm, s)
 			}
-		case idle || s.sitsOut():
+		case s.sitsOut():
 			w.resting = append(w.resting, s)
 		case s.debt < 0:
 			w.turns.pushFront(s)
@@ -158,9 +164,7 @@ func (w *crew) turn(s *service, more int64) (idle bool) {
 		s.meter.fuel += used
 		w.observeStep(s, used)
 	}
-	if s.heldClients = held; held {
-		w.env.Note("clients held")
-	}
+	w.observeHold(s, held)
 	s.chargeRecords(s.recordBytes())
 	return idle
 }

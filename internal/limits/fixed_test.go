@@ -25,7 +25,8 @@ var fixed = map[string]string{
 	"the size of a buffer":               `host.emptied host.begin host.Save host.minSlots router.timerSlots registry.maxAhead`,
 	"it shapes only what is reported": `host.maxBlockedReported host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
-		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown`,
+		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed
+		router.add router.lastSecond`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.stepWork host.calleeWork
 		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.callerBytes host.sessionBytes host.ticketBytes

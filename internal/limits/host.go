@@ -41,15 +41,17 @@ type Host struct {
 
 	// Backlogs.
 
-	// LongWait is the expected wait in a mailbox from which its callers' groups are told of it.
+	// LongWait is the expected wait in a mailbox from which its outcomes say so.
 	LongWait Duration `default:"100ms" draw:"1us.."`
-	// NoticeLife is how long a group goes by such a notice, at most.
+	// NoticeLife is how long a group goes by what a callee has said, at most.
 	NoticeLife Duration `default:"1s" draw:"1ms.."`
 	// LongestWait is the expected wait from which a call is refused in its caller's handler, though it has no deadline.
 	LongestWait Duration `default:"10s" draw:"1us.."`
-	// BackloggedCalls is the pool of a group's unanswered calls to services with a long wait. A caller that is over its
-	// share of those begins no client's call.
-	BackloggedCalls Count `default:"8192" draw:"1.."`
+	// UnansweredCalls is the pool of a group's unanswered calls. A caller begins no client's call while those of its
+	// calls that wait long are over its share.
+	UnansweredCalls Count `default:"8192" draw:"1.."`
+	// RecheckInterval is how soon such a caller gets another turn, if it has no outcome before.
+	RecheckInterval Duration `default:"50ms" draw:"100us.."`
 	// ReserveCalls is how many of those each caller may always have.
 	ReserveCalls Count `default:"4" draw:"1.."`
 

@@ -105,6 +105,10 @@ func (t *applyTimes) Moved(span timeline.Span) {
 	t.recorder.Add(span)
 }
 
+func (t *applyTimes) Held(service grid.ServiceID, held time.Duration) {
+	t.recorder.Add(timeline.Span{Kind: timeline.Unadmitted, Start: t.now.Add(-held), End: t.now, Service: service})
+}
+
 func (t *applyTimes) Waiting(box timeline.Mailbox) { t.mailboxes.Note(t.recorder, t.now, box) }
 
 func (t *applyTimes) Answered(c host.TimedCall) {

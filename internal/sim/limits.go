@@ -21,7 +21,7 @@ type draw struct {
 // oftenDrawn limits are changed in most seeds, because at its default each hides a large part of the system
 // from a grid this small.
 var oftenDrawn = []string{
-	"Host.BacklogBytes", "Host.ForgetAfter", "Host.LongWait", "Host.BackloggedCalls", "Clock.StepDelay", "Replica.ReserveBytes",
+	"Host.BacklogBytes", "Host.ForgetAfter", "Host.LongWait", "Host.UnansweredCalls", "Clock.StepDelay", "Replica.ReserveBytes",
 	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes", "Move.LingerTime",
 }
 

@@ -5,7 +5,7 @@ import "meridian/internal/grid"
 // A Mailbox describes a service whose messages an entry has left waiting.
 type Mailbox struct {
 	Service grid.ServiceID
-	Why     Kind         // Backlog, Slowed, Unadmitted or Frozen
+	Why     Kind         // Backlog, Slowed or Frozen
 	Entry   uint64       // the index of the entry
 	Peer    grid.GroupID // a frozen service's destination
 	Handled uint64       // the messages that the service has ever handled
@@ -21,7 +21,7 @@ type Mailboxes struct {
 	open map[mailboxKey]*waiting
 }
 
-// A service can be frozen, or have unadmitted calls, at the same time as it has a backlog.
+// A service can be frozen at the same time as it has a backlog.
 type mailboxKey struct {
 	service grid.ServiceID
 	why     Kind

@@ -118,7 +118,7 @@ export function showReplicas({ status, group }) {
         : `streams hold ${size(backlogBytes)}; the oldest, to ${backlog[0].to}, for ${time(ms(backlog[0].age))}`),
     g.load && group !== "registry" && h("p.pools.quiet", {},
       pool("Waiting messages", g.load.waitingMemory, size), pool("Records", g.load.recordMemory, size),
-      pool("Calls to backlogged services", g.load.backloggedCalls, count)),
+      pool("Unanswered calls", g.load.unansweredCalls, count)),
     (g.stuck ?? []).slice(0, 5).map((text) => h(`p.${lineTone(g)}`, {}, text)));
 }
 

@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -280,7 +280,6 @@ type Message struct {
 	//	*Message_Pace
 	//	*Message_Retire
 	//	*Message_Mirror
-	//	*Message_Backlogged
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -485,15 +484,6 @@ func (x *Message) GetMirror() *Mirror {
 	return nil
 }
 
-func (x *Message) GetBacklogged() *Backlogged {
-	if x != nil {
-		if x, ok := x.Kind.(*Message_Backlogged); ok {
-			return x.Backlogged
-		}
-	}
-	return nil
-}
-
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -570,10 +560,6 @@ type Message_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,17,opt,name=mirror,proto3,oneof"`
 }
 
-type Message_Backlogged struct {
-	Backlogged *Backlogged `protobuf:"bytes,18,opt,name=backlogged,proto3,oneof"`
-}
-
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -609,8 +595,6 @@ func (*Message_Pace) isMessage_Kind() {}
 func (*Message_Retire) isMessage_Kind() {}
 
 func (*Message_Mirror) isMessage_Kind() {}
-
-func (*Message_Backlogged) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -1869,67 +1853,6 @@ func (x *Progress) GetSlowed() bool {
 	return false
 }
 
-// Backlogged goes from the owner of a service that has a backlog, to a group from which more calls to it are coming.
-type Backlogged struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
-	WaitNanos     int64                  `protobuf:"varint,2,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"` // that a call would now wait, if that is long
-	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`                            // the service is near its share of its group's memory
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Backlogged) Reset() {
-	*x = Backlogged{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Backlogged) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Backlogged) ProtoMessage() {}
-
-func (x *Backlogged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Backlogged.ProtoReflect.Descriptor instead.
-func (*Backlogged) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Backlogged) GetService() uint32 {
-	if x != nil {
-		return x.Service
-	}
-	return 0
-}
-
-func (x *Backlogged) GetWaitNanos() int64 {
-	if x != nil {
-		return x.WaitNanos
-	}
-	return 0
-}
-
-func (x *Backlogged) GetFull() bool {
-	if x != nil {
-		return x.Full
-	}
-	return false
-}
-
 // Facts are what a leader has seen outside the state machine, and has put in the log so that every
 // replica acts on the same.
 type Facts struct {
@@ -1967,7 +1890,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +1902,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +1915,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2113,7 +2036,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2048,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2061,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2209,7 +2132,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2144,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2157,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2425,7 +2348,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2360,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2373,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2486,7 +2409,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2421,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2434,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2646,7 +2569,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2581,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2594,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2712,7 +2635,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2647,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2660,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2764,7 +2687,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2699,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2712,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2818,7 +2741,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2753,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2766,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2886,7 +2809,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2821,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2834,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2951,7 +2874,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +2886,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +2899,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetError() string {
@@ -3054,7 +2977,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +2989,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3002,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Health) GetRole() string {
@@ -3219,7 +3142,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3154,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3167,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3271,7 +3194,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3206,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3219,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3325,7 +3248,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3260,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3273,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3403,7 +3326,7 @@ type Load struct {
 	CalendarLead     *CalendarLead     `protobuf:"bytes,30,opt,name=calendar_lead,json=calendarLead,proto3" json:"calendar_lead,omitempty"` // unset if no service's calendar is ahead
 	WaitingMemory    *Pool             `protobuf:"bytes,70,opt,name=waiting_memory,json=waitingMemory,proto3" json:"waiting_memory,omitempty"`
 	RecordMemory     *Pool             `protobuf:"bytes,71,opt,name=record_memory,json=recordMemory,proto3" json:"record_memory,omitempty"`
-	BackloggedCalls  *Pool             `protobuf:"bytes,72,opt,name=backlogged_calls,json=backloggedCalls,proto3" json:"backlogged_calls,omitempty"`
+	UnansweredCalls  *Pool             `protobuf:"bytes,72,opt,name=unanswered_calls,json=unansweredCalls,proto3" json:"unanswered_calls,omitempty"`
 	LongestWaitNanos int64             `protobuf:"varint,73,opt,name=longest_wait_nanos,json=longestWaitNanos,proto3" json:"longest_wait_nanos,omitempty"` // that any of its services expects
 	Refused          []*Refused        `protobuf:"bytes,74,rep,name=refused,proto3" json:"refused,omitempty"`                                              // in the last second, most first
 	Refusals         uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
@@ -3413,7 +3336,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3348,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3361,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3567,9 +3490,9 @@ func (x *Load) GetRecordMemory() *Pool {
 	return nil
 }
 
-func (x *Load) GetBackloggedCalls() *Pool {
+func (x *Load) GetUnansweredCalls() *Pool {
 	if x != nil {
-		return x.BackloggedCalls
+		return x.UnansweredCalls
 	}
 	return nil
 }
@@ -3607,7 +3530,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3542,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3555,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3669,7 +3592,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3604,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3617,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3737,7 +3660,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3672,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3685,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -3800,7 +3723,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3735,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3748,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3880,7 +3803,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +3815,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +3828,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3984,7 +3907,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +3919,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +3932,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4051,7 +3974,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\x80\b\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xc0\a\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -4071,10 +3994,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\bprogress\x18\x0f \x01(\v2\x1a.meridian.control.ProgressH\x00R\bprogress\x12,\n" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
 	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
-	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12>\n" +
-	"\n" +
-	"backlogged\x18\x12 \x01(\v2\x1c.meridian.control.BackloggedH\x00R\n" +
-	"backloggedB\x06\n" +
+	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirrorB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -4171,13 +4091,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"Y\n" +
-	"\n" +
-	"Backlogged\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\rR\aservice\x12\x1d\n" +
-	"\n" +
-	"wait_nanos\x18\x02 \x01(\x03R\twaitNanos\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\"\xf4\x03\n" +
+	"\tVERIFYING\x10\x03\"\xf4\x03\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4342,7 +4256,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\rcalendar_lead\x18\x1e \x01(\v2\x1e.meridian.control.CalendarLeadR\fcalendarLead\x12=\n" +
 	"\x0ewaiting_memory\x18F \x01(\v2\x16.meridian.control.PoolR\rwaitingMemory\x12;\n" +
 	"\rrecord_memory\x18G \x01(\v2\x16.meridian.control.PoolR\frecordMemory\x12A\n" +
-	"\x10backlogged_calls\x18H \x01(\v2\x16.meridian.control.PoolR\x0fbackloggedCalls\x12,\n" +
+	"\x10unanswered_calls\x18H \x01(\v2\x16.meridian.control.PoolR\x0funansweredCalls\x12,\n" +
 	"\x12longest_wait_nanos\x18I \x01(\x03R\x10longestWaitNanos\x123\n" +
 	"\arefused\x18J \x03(\v2\x19.meridian.control.RefusedR\arefused\x12\x1a\n" +
 	"\brefusals\x18K \x01(\x04R\brefusals\"D\n" +
@@ -4412,7 +4326,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4439,29 +4353,28 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Abort)(nil),             // 22: meridian.control.Abort
 	(*Failed)(nil),            // 23: meridian.control.Failed
 	(*Progress)(nil),          // 24: meridian.control.Progress
-	(*Backlogged)(nil),        // 25: meridian.control.Backlogged
-	(*Facts)(nil),             // 26: meridian.control.Facts
-	(*DiskCredit)(nil),        // 27: meridian.control.DiskCredit
-	(*Standing)(nil),          // 28: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 29: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 30: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 31: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 32: meridian.control.Timeline
-	(*Addresses)(nil),         // 33: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 34: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 35: meridian.control.ExportQuestion
-	(*Report)(nil),            // 36: meridian.control.Report
-	(*Health)(nil),            // 37: meridian.control.Health
-	(*Clock)(nil),             // 38: meridian.control.Clock
-	(*GatewayClock)(nil),      // 39: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 40: meridian.control.Backlog
-	(*Load)(nil),              // 41: meridian.control.Load
-	(*Pool)(nil),              // 42: meridian.control.Pool
-	(*Refused)(nil),           // 43: meridian.control.Refused
-	(*CalendarLead)(nil),      // 44: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 45: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 46: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 47: meridian.control.ExportPage
+	(*Facts)(nil),             // 25: meridian.control.Facts
+	(*DiskCredit)(nil),        // 26: meridian.control.DiskCredit
+	(*Standing)(nil),          // 27: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 28: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 29: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 30: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 31: meridian.control.Timeline
+	(*Addresses)(nil),         // 32: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 33: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 34: meridian.control.ExportQuestion
+	(*Report)(nil),            // 35: meridian.control.Report
+	(*Health)(nil),            // 36: meridian.control.Health
+	(*Clock)(nil),             // 37: meridian.control.Clock
+	(*GatewayClock)(nil),      // 38: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 39: meridian.control.Backlog
+	(*Load)(nil),              // 40: meridian.control.Load
+	(*Pool)(nil),              // 41: meridian.control.Pool
+	(*Refused)(nil),           // 42: meridian.control.Refused
+	(*CalendarLead)(nil),      // 43: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 44: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 45: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 46: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4482,45 +4395,44 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
 	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	25, // 18: meridian.control.Message.backlogged:type_name -> meridian.control.Backlogged
-	6,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	17, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	17, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	17, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	24, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	27, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	24, // 27: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	27, // 28: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	29, // 29: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	33, // 30: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	34, // 31: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	35, // 32: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	31, // 33: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	37, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
-	41, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
-	47, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	32, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	40, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	38, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	39, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	38, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	46, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	45, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	44, // 45: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	42, // 46: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	42, // 47: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	42, // 48: meridian.control.Load.backlogged_calls:type_name -> meridian.control.Pool
-	43, // 49: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	2,  // 50: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 51: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	6,  // 18: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 19: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	17, // 20: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	17, // 21: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	17, // 22: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 23: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	24, // 24: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	26, // 25: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	24, // 26: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	26, // 27: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	28, // 28: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	32, // 29: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	33, // 30: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	34, // 31: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	30, // 32: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 33: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	36, // 34: meridian.control.Report.health:type_name -> meridian.control.Health
+	40, // 35: meridian.control.Report.load:type_name -> meridian.control.Load
+	46, // 36: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	31, // 37: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	39, // 38: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	37, // 39: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	38, // 40: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	37, // 41: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	45, // 42: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	44, // 43: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	43, // 44: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	41, // 45: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	41, // 46: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	41, // 47: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	42, // 48: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	2,  // 49: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 50: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4547,11 +4459,10 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
 		(*Message_Mirror)(nil),
-		(*Message_Backlogged)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4566,7 +4477,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
