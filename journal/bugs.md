@@ -91,3 +91,4 @@ because what a seed does changes with the code.
 | a story, after an unrelated change | A full replica erased a state that was smaller than its log. It kept the log's freed segments as spares, which don't count as space, so it took no entries and a restarted peer was never admitted. | While it is refused entries, it keeps one spare. | `TestAFullMinorityDoesNotKeepARestartedPeerOut` |
 | a script | After a pause of 10 s, a leader's answers to duplicates counted as silence, and resends more than doubled its backlog. | Any answer counts, and an old backlog begins with a small window: see [backlog-at-the-gateway](backlog-at-the-gateway.md). | `internal/router`: `TestABacklogDrainsAfterAPauseWithNoRefusal` |
 | a review | Two tokens could take all of a gateway's room, and every other token was then refused. | Tokens share it as an `admission.Pool`. | `internal/gateway`: `TestTokensThatFillTheGatewayLeaveRoomForAnother` |
+| a story, with 3 seeds of 60 | After a power cut that cost one machine of five, two replicas gave up their states before they had counted. Their new lives were never admitted, and the group waited for `trust-disks`. | A recovering replica keeps its life, and counts in elections once it is admitted: see [recovery](recovery.md#counting-in-elections-before-the-state-has-caught-up). | `TestAPowerCutIsOutlivedByReplicasThatMustThenFetchAState`, `TestALeaderMayBeLostOnceTheLogsHaveCaughtUpAfterAPowerCut` |

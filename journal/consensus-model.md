@@ -8,7 +8,7 @@ They had lost committed entries twice ([bugs](bugs.md)), and random seeds found 
 
 1. *Search the real `Node`.* Nothing could drift, but raft's state can't be copied or hashed, and each timer and flush is a step.
 2. *TLA+.* It has the best tools. But it is a second text of the rules that nothing keeps in step with the code, and CI would need Java.
-3. *A model in Go that calls the real rules.* `quorum.add`, `quorum.enough`, `standing.accepts`, `standing.precedes`, `peer.holds`,
+3. *A model in Go that calls the real rules.* `quorum.add`, `quorum.enough`, `standing.accepts`, `standing.precedes`, `standing.onceAdmitted`, `peer.holds`,
    `peer.admissible` and `trust.commitsWith` are pure functions, and the model decides by them. It restates Raft's own part,
    and four rules that the code has only in the order of its statements: no vote is repeated, a vote goes to the life that asked,
    a fence is newer than its life, and a disk that was empty is marked so.
@@ -65,7 +65,7 @@ group of 7 they take 10 and 12 steps, and are found after about 21,000 and 1,250
 
 ## Which clauses are needed
 
-`TestEachClauseIsNeeded` weakens the rules in 15 more ways, and the model finds harm in each; `-v` prints the traces. These are
+`TestEachClauseIsNeeded` weakens the rules in 16 more ways, and the model finds harm in each; `-v` prints the traces. These are
 not shown to be needed for the two invariants:
 
 - *A life must hold its fence before it is admitted.* Without that there is no finding in 439,480 states of a group of 3, nor

@@ -41,7 +41,7 @@ row needs a majority to have failed at once, though some of those may be running
 |---|---|---|
 | a group waits for `trust-disks` | 4 or more of 7 | It can't be avoided: see below. |
 | in a group of 3, one dead replica and one restart | 2 of 3 | The same. |
-| a second replica is lost before a restarted one has caught up | 2 of 3, or 4 of 7 | The same. |
+| a second replica is lost before a restarted one has been admitted | 2 of 3, or 4 of 7 | The same. It [no longer lasts](recovery.md#counting-in-elections-before-the-state-has-caught-up) until that one's state has caught up. |
 | a replica opens its disk again after finding damage, with a minority down | 4 of 7 | It stays. It could be avoided in part, since the process has not stopped and could check that its log is as it left it. That would be a second way to come to count, for a disk that has just returned wrong bytes. Once all replicas are in touch the group goes on by itself. |
 | after a power cut, two old disks and two late replicas lose calls | all | It is a choice, which `--old-disks 3` reverses. The same messages arrive when two machines are dead and no disk is old, so a group can serve in both cases or in neither. |
 | fewer than 4 have their data | 4 or more | A call that was on exactly those disks is gone. |

@@ -39,3 +39,32 @@ with two dead and two more restarted. `meridian trust-disks` overrides that.
 **Catching up.** Raft's snapshot holds only a position. The follower's log goes on from there at once, and the state is
 fetched beside it, so the leader need not keep its log for the length of a 4 GB copy. The receiver clears its store first,
 and needs no room for two. It resumes after its own crash or a cut link; if the sender dies, it begins again with another.
+
+## Counting in elections before the state has caught up
+
+**The problem.** A group of five lost one machine in a power cut, which the guarantees say it outlives. Two replicas counted at once. The other two were
+admitted as well, but waited at a takeover, and then gave up their states to fetch a peer's. That began a new life for each, with a new fence.
+Two that count and two that have restarted are not enough by any of the three rules, so those fences were never proven, and the group waited for `trust-disks`.
+A story showed it with 3 seeds of 60.
+
+| option | verdict |
+|---|---|
+| Remember that a replica was part of a power cut, and go on counting it as restarted | No. Restarts at different times would add up to a power cut, which [the model](consensus-model.md) has shown to lose entries. |
+| Count a replica in full once it is admitted | No. Commits would rest on a replica that may lack a service (`TestAnOldDiskDoesNotCountWhileItLacksAServiceThatMovedIn`). |
+| **A replica that is still recovering keeps its life when it gives up its state** | Chosen. A new life only tells peers that a replica has stopped counting, and this one never counted. It also covers a state that is given up just before the admission arrives. |
+| **An admitted replica counts in elections and fences at once** | Chosen too. With the first change alone, a group that lost its leader could not elect until the states had been fetched. It is the standing that a replica has during any rebuild. |
+
+So a life has up to three stages: restarted, steady, and caught up. A peer follows each rise, and drops a message from an earlier stage. Without that
+the model elects two leaders in one term, in 11 steps.
+
+A disk that was empty or damaged skips the middle stage. Its mark could have been removed as soon as its log was whole. But each of the rules that a power cut
+needs already has a majority without such disks, so that would mend nothing here.
+
+**What it narrows.** A machine that is lost halfway through a restart stops its group only if it is lost before the others are admitted. That is an election and
+a few messages, and no longer includes replaying the log, waiting for a copy, or fetching a state. In groups of 3, 5 and 7 whose leader was lost while a minority waited at a
+takeover, the old rules waited for good, and the new ones serve. The simulation now loses machines at that stage too, and expects the group to serve. It doesn't count a replica
+with an old disk until its state has caught up, since the group may have relied on the state that it had.
+
+**What is left.** The admissions of one fence are separate messages. If a leader's reach only some replicas, and it is then replaced while a machine is down, the group still waits.
+
+**A wrong guess.** I took the old limit to last until the states had caught up, for any replica. It didn't: one that had been admitted could finish by itself, with no leader, unless it began a new life.

@@ -93,3 +93,25 @@ func TestAVoteIsNotSentToALaterLifeOfTheCandidate(t *testing.T) {
 	v.hear(envelope{standing: standing{life: 9, recovering: true}}) // before the vote has been flushed
 	v.expectVotes(t, 0)
 }
+
+func TestAPeerIsSeenToBecomeSteadyAndNeverToGoBack(t *testing.T) {
+	v := newVoter(t)
+	restarted := standing{life: 7, recovering: true}
+	for _, s := range []standing{restarted, restarted.onceAdmitted(), restarted} {
+		v.hear(envelope{standing: s})
+	}
+	if got := v.peers[1].standing; got != (standing{life: 7, recovering: true, steady: true}) {
+		t.Fatalf("the peer is taken to be %+v", got)
+	}
+}
+
+func TestAnAdmissionOutlastsTheLossOfAStateThatHadNotCaughtUp(t *testing.T) {
+	v := newVoter(t)
+	life := v.trust.life
+	v.Distrust()
+	heartbeat := &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(uint64(1))}
+	v.hear(envelope{standing: standings[counted], toLife: life, admitted: true, message: heartbeat})
+	if !v.trust.counts() || v.Trusted() {
+		t.Fatalf("a replica that is admitted and has no state is %+v", v.trust.standing)
+	}
+}

@@ -13,7 +13,7 @@ type envelope struct {
 	standing
 	toLife   uint64 // the receiver's, as the sender knows it, or 0
 	stable   uint64 // see stable.go
-	admitted bool   // from a leader: that life may count once its state has caught up
+	admitted bool   // from a leader: that life's fence is proven
 	floor    uint64 // from a leader
 	hurry    bool   // from a leader
 	message  *pb.Message

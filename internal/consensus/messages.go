@@ -84,7 +84,9 @@ func (n *Node) Receive(from int, content []byte) {
 		if m.GetTerm() >= n.term {
 			n.heardLeader()
 			n.floor, n.hurried = e.floor, e.hurry
-			n.trust.admitted = n.trust.admitted || e.admitted && e.toLife == n.trust.life
+			if e.admitted && e.toLife == n.trust.life {
+				n.becomeAdmitted()
+			}
 		}
 		if len(m.GetEntries()) > 0 && n.LogFull != nil && n.LogFull() {
 			n.Event("entries refused for lack of disk space")

@@ -133,5 +133,8 @@ var missingClauses = []mutant{
 	{"a life is admitted without a fence", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) {
 		r.admissible = func(p *peer, proven, match uint64) bool { return p.fence == 0 || p.admissible(proven, match) }
 	}},
+	{"what a life said before it was steady counts once it is", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) {
+		r.precedes = func(s, known standing) bool { return s.precedes(known) && !known.recovering }
+	}},
 	{"a life is admitted by a fence that is older than it", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) { r.anyFence = true }},
 }

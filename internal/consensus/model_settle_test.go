@@ -155,7 +155,9 @@ func (m *groupModel) forget(w *groupState, open set) {
 			r.answers[c] &= open &^ (w.proven & w.committed)
 		}
 		r.early &= open
-		r.newer &= open
+		if r.newer &= open; r.class == rebuilding && r.admissible {
+			r.newer = 0
+		}
 		if !remember {
 			r.launched, r.vote = 0, min(r.vote, 1)
 		}

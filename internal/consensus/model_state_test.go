@@ -189,6 +189,7 @@ const (
 	votes
 	appends
 	takes
+	becomesSteady
 	isAdmitted
 	fails
 	losesPower
@@ -216,6 +217,8 @@ func (s step) String() string {
 		text += fmt.Sprint("appends ", s.entry)
 	case takes:
 		text += fmt.Sprintf("takes the log of %s in term %d, up to %v", s.to.owner(s.campaign), r.term, s.entry)
+	case becomesSteady:
+		text += "becomes steady"
 	case isAdmitted:
 		text += "is admitted"
 	case fails:

@@ -22,6 +22,9 @@ type bounds struct {
 	// allReturn is the second row of the table in docs/guarantees.md: nobody's patience runs out, and in
 	// exchange any minority of the disks may be old after a power cut.
 	allReturn bool
+	// atOnce has each life count in full as soon as it acts on its admission, which saves most states after a power cut.
+	// Such a life can give every answer that a steady one could, and none of them weighs less.
+	atOnce bool
 }
 
 // A goal ends the search at a commit for which a replica that has recovered from a fault has counted, in a
@@ -262,19 +265,28 @@ func (r *modelReplica) asPeer(leader campaign) peer {
 	return peer{standing: standings[r.class], fence: (r.newer & leader.entries).first()}
 }
 
+// becomeAdmitted has a life act on its admission. It may count in full at once, or first be steady without a state.
 func (t *turn) becomeAdmitted() {
-	if !t.from.replicas[t.index].admissible {
+	was := &t.from.replicas[t.index]
+	if !was.admissible {
 		return
 	}
-	r := t.begin()
-	if !t.rules.precedes(standings[r.class], standings[counted]) {
-		r.answers[counted] |= r.early // they may arrive after the news that the life counts
+	t.rise(counted, isAdmitted)
+	if !t.atOnce && was.class != rebuilding && standings[was.class].onceAdmitted().steady {
+		t.rise(rebuilding, becomesSteady)
 	}
-	r.class, r.admissible, r.early, r.newer = counted, false, 0, 0
+}
+
+func (t *turn) rise(to class, a action) {
+	r := t.begin()
+	if !t.rules.precedes(standings[r.class], standings[to]) {
+		r.answers[to] |= r.early // they may arrive after the news that the life has risen
+	}
+	r.class, r.admissible, r.early, r.newer = to, to != counted, 0, 0
 	if t.goal == nil {
 		r.fault = noFault
 	}
-	t.end(step{action: isAdmitted})
+	t.end(step{action: a})
 }
 
 // fail begins a new life. A replica that stays down is one that takes no further step. An old disk goes back
@@ -333,7 +345,7 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 }
 
 // bad reports whether the replica has forgotten something, and has not been admitted since.
-func (r *modelReplica) bad() bool { return r.class != counted && r.fault >= oldDisk }
+func (r *modelReplica) bad() bool { return r.class > rebuilding && r.fault >= oldDisk }
 
 // tolerated is the table in docs/guarantees.md. At most a minority of the disks is bad, unless all the bad
 // ones were empty or damaged. While no majority counts, at most oldDisks of them are old.

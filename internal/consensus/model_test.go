@@ -17,6 +17,7 @@ var large = flag.Bool("large", false, "also search the model within bounds that 
 func of(replicas int, b budget) bounds { return bounds{replicas: replicas, oldDisks: 1, budget: b} }
 
 func (b bounds) whenAllReturn() bounds       { b.allReturn = true; return b }
+func (b bounds) countingAtOnce() bounds      { b.atOnce = true; return b }
 func (b bounds) tolerating(disks int) bounds { b.oldDisks = disks; return b }
 
 func (b bounds) String() string {
@@ -29,6 +30,9 @@ func (b bounds) String() string {
 	}
 	if b.allReturn {
 		s += ",allReturn"
+	}
+	if b.atOnce {
+		s += ",atOnce"
 	}
 	return s
 }
@@ -52,7 +56,7 @@ var largeBounds = []bounds{
 	of(3, budget{campaigns: 2, appends: 2, restarts: 1, badDisks: 2, rebuilds: 1}),
 	of(5, budget{campaigns: 2, restarts: 1, badDisks: 2}),
 	of(5, budget{campaigns: 3, badDisks: 1}),
-	of(5, budget{campaigns: 2, appends: 1, badDisks: 2, powerCuts: 1}),
+	of(5, budget{campaigns: 2, appends: 1, badDisks: 2, powerCuts: 1}).countingAtOnce(),
 	of(5, budget{campaigns: 2, badDisks: 2, powerCuts: 1}).whenAllReturn(),
 	of(5, budget{campaigns: 1, appends: 1, restarts: 1, badDisks: 3}),
 	of(7, budget{campaigns: 2, badDisks: 1, powerCuts: 1}),

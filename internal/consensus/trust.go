@@ -23,9 +23,14 @@ import (
 //     quorum for that candidate shares an honest replica with those that hold the fence. If that replica
 //     voted first, it refused the fence; if it took the fence first, it refused the candidate's older log.
 //
+// From then on the replica is steady: it counts in elections and fences, which depend only on its log. It counts toward
+// commits once its state has caught up too. That may take long, and meanwhile the group must be able to elect: after a
+// power cut, the first replicas to count leave too few restarted ones for the third rule below. A disk that is known
+// to be bad counts for nothing until its state has caught up.
+//
 // Enough, for a fence and for an election alike, is one of these:
 //
-//   - A majority that counts, or has since its start and only lacks a state. This assumes nothing of any disk.
+//   - A majority that is steady. This assumes nothing of any disk.
 //   - Every replica, a majority of them with a disk that isn't known to be bad. The newest log then wins.
 //   - After a power cut, and a short wait for the rest: a majority plus OldDisks, none known to be bad.
 //     Whichever OldDisks of them have forgotten, an honest majority is left. A power cut is a majority
@@ -33,7 +38,7 @@ import (
 //
 // Messages may be delayed for any time, so an answer is weighed as of the moment when it was given:
 //
-//   - What a life said while it was recovering never counts for more, though the life is admitted before it arrives.
+//   - What a life has said never counts for more, though the life is admitted or catches up before it arrives.
 //   - A life that doesn't count takes part only in elections and fences that are newer than it. So all such lives
 //     in a quorum were recovering at one moment, and restarts one after another never add up to a power cut.
 //   - A vote is for the life that asked, and is given once.
@@ -48,15 +53,21 @@ type standing struct {
 	life       uint64
 	recovering bool
 	blank      bool // it knows that its disk was empty or damaged
-	steady     bool // it has counted since its process started: it may lack a state, but has forgotten nothing
+	steady     bool // it has been admitted since its process started: it may lack a state, but has forgotten nothing
 }
 
 // counts reports whether the replica can be believed without any assumption about its disk.
 func (s standing) counts() bool { return !s.recovering || s.steady }
 
-// precedes reports whether s is from before its life was admitted, and known is from after.
+// onceAdmitted returns the standing of a life that has been admitted, while its state is still catching up.
+func (s standing) onceAdmitted() standing {
+	s.steady = s.steady || !s.blank
+	return s
+}
+
+// precedes reports whether s is from an earlier stage of the same life than known.
 func (s standing) precedes(known standing) bool {
-	return s.life == known.life && s.recovering && !known.recovering
+	return s.life == known.life && (s.recovering && !known.recovering || !s.counts() && known.counts())
 }
 
 type trust struct {
@@ -108,11 +119,25 @@ func (n *Node) Trusted() bool { return !n.trust.recovering }
 // Vouch takes the operator's word that no disk is old, for long enough to get the group going.
 func (n *Node) Vouch() { n.trust.vouchedUntil = n.World.Elapsed() + n.Limits.VouchTime.Use() }
 
-// Distrust begins a new life. It is for a replica that has lost its state.
+// Distrust is for a replica that has lost its state. One that had caught up begins a new life. One that is still
+// recovering keeps its life, and so its fence: a new one might never be proven, if others have been admitted meanwhile.
 func (n *Node) Distrust() {
-	n.trust.life = n.World.Random() | 1
-	n.trust.recovering, n.trust.admitted, n.trust.fit, n.trust.mustApply = true, false, false, 0
-	n.greet()
+	t := &n.trust
+	if t.fit, t.mustApply = false, 0; !t.recovering {
+		t.life, t.recovering, t.admitted = n.World.Random()|1, true, false
+		n.greet()
+	}
+}
+
+// becomeAdmitted is called when this life's fence is known to be proven.
+func (n *Node) becomeAdmitted() {
+	t := &n.trust
+	t.admitted = true
+	if s := t.onceAdmitted(); s != t.standing {
+		n.Event("log caught up")
+		t.standing = s
+		n.greet()
+	}
 }
 
 func (n *Node) greet() {
@@ -124,13 +149,13 @@ func (n *Node) greet() {
 // SetState tells the node how far its owner has applied the log, or 0 if it has no state, and whether that
 // state is fit to lead with. A state that isn't still counts: it is only waiting for a copy.
 //
-// A life counts only once it has applied all that was committed when it was admitted. Holding those entries is not
+// A life counts toward commits only once it has applied all that was committed when it was admitted. Holding those entries is not
 // enough: one of them may need the copy of a service that an old disk lacks, and that only a peer's state still has.
 func (n *Node) SetState(applied uint64, fit bool) {
 	t := &n.trust
 	t.fit, t.lag = fit, n.commit-min(n.commit, applied)
 	if n.Leading() && t.proven >= t.fence {
-		t.admitted = true
+		n.becomeAdmitted()
 	}
 	if t.admitted && t.mustApply == 0 {
 		t.mustApply = n.commit
@@ -148,12 +173,12 @@ func (n *Node) SetState(applied uint64, fit bool) {
 	}
 }
 
-// meet notes what a peer says of itself. Messages may be reordered, but a life never stops counting.
+// meet notes what a peer says of itself. Messages may be reordered, but a life never goes back to an earlier stage.
 func (n *Node) meet(index int, s standing) {
 	p := &n.peers[index]
 	p.heardAt = n.World.Elapsed()
 	reborn := s.life != p.life
-	if !reborn && (s.recovering || !p.recovering) {
+	if !reborn && !p.precedes(s) {
 		return
 	}
 	first := p.life == 0
@@ -271,6 +296,7 @@ func (n *Node) admit() {
 		}
 	}
 	if alone && t.proven >= t.fence {
+		n.becomeAdmitted()
 		for i, p := range n.others {
 			if p.id != n.idFor(i) {
 				n.track(i)

@@ -46,7 +46,7 @@ func (s *simulation) loseForGood(m *member) func() {
 }
 
 // recoveryEvents mark the steps by which a group replaces its leader, or takes a replica back.
-var recoveryEvents = []string{"elected", "leadership handed over", "log rebased", "catch-up begun", "catch-up done", "admitted"}
+var recoveryEvents = []string{"elected", "leadership handed over", "log rebased", "catch-up begun", "catch-up done", "log caught up", "admitted"}
 
 // loseAt is told of each event in a group. Each seed has one step of a recovery at which machines are often lost.
 func (s *simulation) loseAt(g *group, event string) {
@@ -73,7 +73,8 @@ func (m *member) bringBack() {
 // servesWithout reports whether docs/guarantees.md promises that the group serves, once all other faults have
 // ended, without its lost members and this one, which may be nil. That takes a majority that has stayed up,
 // or else a majority that is about to restart and a majority and oldDisks more whose disks are good. A replica
-// that is recovering counts as neither: it may be admitted by the word of one that is then lost.
+// that is recovering counts as neither: it may be admitted by the word of one that is then lost. Once its log has
+// caught up it counts as having stayed up, unless its disk was bad: the group may then lack the state that it had.
 func (g *group) servesWithout(another *member) bool {
 	steady, restarted, good := 0, 0, 0
 	for _, m := range g.members {
@@ -82,7 +83,7 @@ func (g *group) servesWithout(another *member) bool {
 			return false // outvoting it may take all the others
 		case m.lost() || m == another:
 			continue
-		case m.running() && m.admitted && !m.doomed:
+		case m.running() && (m.admitted || m.steady && !m.spoiled) && !m.doomed:
 			steady++
 		case !m.running():
 			restarted++

@@ -38,7 +38,8 @@ type member struct {
 	regain func() // undoes its loss; nil unless it is lost for good
 
 	wasReady bool // in this life
-	admitted bool // its vote has counted, in this life
+	admitted bool // it has counted toward commits, in this life
+	steady   bool // its log has caught up, in this life
 	spoiled  bool // its disk was wiped, rewound or damaged, and it has not been ready since
 	doomed   bool // a fault is set to end this life
 	excused  bool // a fault gives this life cause to stop
@@ -124,7 +125,7 @@ func (m *member) end() {
 	m.life.End()
 	_ = m.replica.Close() // a replica whose disk has failed may say so again
 	m.life, m.replica, m.disk.BeforeSync = nil, nil, nil
-	m.wasReady, m.admitted, m.doomed, m.stray.armed = false, false, false, false
+	m.wasReady, m.admitted, m.steady, m.doomed, m.stray.armed = false, false, false, false, false
 }
 
 // kill is the death of the process, which its peers soon hear of.
@@ -210,6 +211,7 @@ func (m *member) event(name string) {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
 		m.admitted = m.admitted || name == "admitted"
+		m.steady = m.steady || name == "log caught up"
 		if name == "damaged state set aside" && !m.everSpoiled {
 			m.s.fail("replica %v has given up its whole state, though at most a copy in it was damaged", m.id)
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,18 +15,63 @@ import (
 func TestTheStableIndexOutlastsAPowerCut(t *testing.T) {
 	for first := range 4 {
 		t.Run(fmt.Sprint("followers from ", first, " lack the copy"), func(t *testing.T) {
-			story(t, calm(2, 5), func(s *simulation) {
+			story(t, calm(2, 5), func(s *simulation) { s.cutPowerAtTheRelease(first) })
+		})
+	}
+}
+
+// In the same plot, two replicas count at once after the power cut. The two that wait at the takeover give up their states
+// a little later, and must still be admitted. Whether they were once depended on the delays: 3 seeds of 60 left the group waiting.
+func TestAPowerCutIsOutlivedByReplicasThatMustThenFetchAState(t *testing.T) {
+	for _, seed := range []uint64{4, 19, 27, 34, 43, 49} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			storyWithSeed(t, seed, calm(2, 5), func(s *simulation) { s.cutPowerAtTheRelease(int(seed % 4)) })
+		})
+	}
+}
+
+// cutPowerAtTheRelease restarts a group of five without its leader. Two followers, from first on, lack the copy.
+func (s *simulation) cutPowerAtTheRelease(first int) {
+	mover, g := s.deployOn(0)[0], s.groups[1]
+	followers := except(g.members, g.leader())
+	_, allowFreeze := s.checkWithout(mover, followers[first], followers[(first+1)%4])
+	s.watch.promptly = phaseSettled
+	s.when(phaseSettled, func(*sighting) { s.cutPower(g.members) })
+	allowFreeze()
+	s.awaitEvents("old copy freed", 5)
+	s.MendAll()
+	for _, m := range followers {
+		m.start()
+	}
+	s.outcomeOf(s.ask(mover, witness.Task{Writes: 1}))
+}
+
+// After a power cut a bare majority has caught up, and the others have the log but wait at a takeover. Then the leader is lost.
+func TestALeaderMayBeLostOnceTheLogsHaveCaughtUpAfterAPowerCut(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			story(t, calm(2, replicas), func(s *simulation) {
 				mover, g := s.deployOn(0)[0], s.groups[1]
-				followers := except(g.members, g.leader())
-				_, allowFreeze := s.checkWithout(mover, followers[first], followers[(first+1)%4])
-				s.watch.promptly = phaseSettled
-				s.when(phaseSettled, func(*sighting) { s.cutPower(g.members) })
+				lacking := except(g.members, g.leader())[:replicas/2]
+				holders := except(g.members, lacking...)
+				_, allowFreeze := s.checkWithout(mover, lacking...)
 				allowFreeze()
-				s.awaitEvents("old copy freed", 5)
-				s.MendAll()
-				for _, m := range followers {
-					m.start()
+				s.awaitEvents("waited for a copy", len(lacking))
+				s.outcomeOf(s.ask(mover, witness.Task{Writes: 1}))
+				s.pass(100 * time.Millisecond) // so that every disk says that the takeover is committed
+				s.cutPower(g.members)
+				s.restart(g.members)
+				s.await(patience, func() string {
+					waits := func(m *member) bool { return !m.admitted }
+					return unless(!slices.ContainsFunc(holders, waits) && slices.Contains(holders, g.leader()), "the holders don't count yet")
+				})
+				s.pass(100 * time.Millisecond) // for the leader's word to reach the others
+				for _, m := range lacking {
+					s.expect(!m.admitted && s.reached["event: catch-up begun"] == 0, "replica %v doesn't wait at the takeover", m.id)
 				}
+				leader := g.leader()
+				leader.kill()
+				leader.regain = func() {}
 				s.outcomeOf(s.ask(mover, witness.Task{Writes: 1}))
 			})
 		})

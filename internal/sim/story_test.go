@@ -25,12 +25,18 @@ func calm(groups, replicas int) setup {
 // story boots a grid and runs the plot. Then it concludes as a seed does, so every promise is checked.
 func story(t *testing.T, shape setup, plot func(s *simulation)) {
 	t.Helper()
+	storyWithSeed(t, 1, shape, plot)
+}
+
+// storyWithSeed is for a plot whose course depends on the delays that a seed draws.
+func storyWithSeed(t *testing.T, seed uint64, shape setup, plot func(s *simulation)) {
+	t.Helper()
 	t.Parallel()
 	var log io.Writer
 	if *tell {
 		log = os.Stdout
 	}
-	s := newSimulation(1, log)
+	s := newSimulation(seed, log)
 	s.setup = shape
 	result := s.play(func() {
 		s.boot()
