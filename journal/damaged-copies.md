@@ -61,7 +61,10 @@ or when a peer is serving one that doesn't fit on the disk beside it.
   148 change nothing that Pebble reads; those that were looked at are in the padding of a footer.
 - On real processes, with 61 MiB and a bit flipped on all seven replicas two thirds of the way through the copy: all seven erased it, none took a peer's state,
   and the move was done 11 s after it was resumed, at 8 MiB/s. The longest call to a neighbour took 0.41 s, with the command's own start. That is one run.
-- In the simulation, 20 stories damage all seven copies, in four phases. Of the first 16, 5 failed without the repeated reading, and 8 without a checkpoint's separate tables.
+- In the simulation, 26 stories damage all seven copies, in four phases. Of the first 16, 5 failed without the repeated reading, and 8 without a checkpoint's separate tables.
+- A checked move that is resumed while its replicas start again may end either way. With 120 seeds and sizes, 116 were aborted. In 4 the seal came first, and all seven waited at the
+  takeover for a new copy, which kept a neighbour's calls waiting for up to 2.5 s. One that stays paused must be aborted, and a story holds it to that. After an abort no copy may be left,
+  and the same move must then succeed.
 - The check from outside flipped a bit on all seven replicas early, late and after the verification, under load (two runs, two groups, 200 calls a second, a busy
   machine). Every promise held, and the group healed in 1.2 to 7.7 s.
 - 2,000 seeds from 9,200,000 passed, and with small services' copies included, 2,000 from 9,300,000. They damaged copies 444 times, 123 of them on all replicas

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,19 +41,33 @@ var holds = map[string]func(s *simulation, mover *service) (id uint64, release f
 		s.await(patience, func() string { return unless(release != nil, "the link is not cut") })
 		return id, release
 	},
+	// The move is resumed while the replicas are starting again, so the seal races with the news that they lack the copy.
 	"checked and paused": func(s *simulation, mover *service) (uint64, func()) {
-		var mend func()
-		s.watch.promptly = phaseFollowing
-		s.when(phaseFollowing, func(*sighting) { mend = s.cutLinks(1, 0) })
-		id := s.startMove(mover, 1)
-		s.await(patience, func() string { return unless(mend != nil, "the link is not cut") })
-		s.setPaused(id, true)
-		s.pass(100 * time.Millisecond)
-		mend()
-		s.awaitPhase(id, phaseChecked)
+		id := s.pauseOnceChecked(mover)
 		return id, func() { s.setPaused(id, false) }
 	},
+	// There is no such race here, so the move must be aborted, and its service never frozen.
+	"checked and left paused": func(s *simulation, mover *service) (uint64, func()) {
+		id := s.pauseOnceChecked(mover)
+		return id, func() {
+			s.expectAborted(id)
+			s.expect(!slices.Contains(s.watch.moves[id].phases, phaseFrozen), "the service was frozen")
+		}
+	},
 	"frozen": func(s *simulation, mover *service) (uint64, func()) { return s.freeze(mover, 1) },
+}
+
+func (s *simulation) pauseOnceChecked(mover *service) (id uint64) {
+	var mend func()
+	s.watch.promptly = phaseFollowing
+	s.when(phaseFollowing, func(*sighting) { mend = s.cutLinks(1, 0) })
+	id = s.startMove(mover, 1)
+	s.await(patience, func() string { return unless(mend != nil, "the link is not cut") })
+	s.setPaused(id, true)
+	s.pass(100 * time.Millisecond)
+	mend()
+	s.awaitPhase(id, phaseChecked)
+	return id
 }
 
 // harms each damage a replica's copy where it isn't found at once.
@@ -83,7 +98,7 @@ func TestACopyThatIsDamagedOnAllReplicasCostsNothingElse(t *testing.T) {
 					return t
 				}
 				t.Run(phase+", "+when+", "+how, func(t *testing.T) {
-					story(t, shape, func(s *simulation) { s.outliveDamagedCopies(bytes, hold, harm, phase == "checked and paused") })
+					story(t, shape, func(s *simulation) { s.outliveDamagedCopies(bytes, hold, harm, strings.HasPrefix(phase, "checked")) })
 				})
 			}
 		}
@@ -112,11 +127,20 @@ func (s *simulation) outliveDamagedCopies(bytes int, hold func(*simulation, *ser
 	owner, erasures := grid.GroupID(1), len(g.members)
 	if m := s.endOf(id); m.Phase == apiv1.Phase_PHASE_ABORTED {
 		// Once the source may freeze, the move is aborted if a majority is seen to lack the copy at one time.
-		s.expect(mayAbort, "the move was aborted: %s", m.AbortReason)
+		s.expect(mayAbort && strings.Contains(m.AbortReason, "too few of its replicas have a copy"), "the move was aborted: %s", m.AbortReason)
+		// The abort may remove a copy before its replica has found the damage. None may be left to be found later.
 		owner, erasures = 0, grid.Majority(len(g.members))
+		s.await(freedWithin, func() string {
+			has := func(m *member) bool { return !m.running() || m.disk.HasCopy(id) }
+			return unless(!slices.ContainsFunc(g.members, has), "a replica still has its damaged copy")
+		})
 	}
 	s.await(patience, s.unreadyReplicas)
 	s.expect(s.outcomeOf(s.ask(mover, witness.Task{})).route.Owner == owner, "the service isn't on group %v", owner)
+	if owner == 0 {
+		s.expect(s.longestWait(mover, 0) < 5*time.Second, "a call to the service that stayed waited %v", s.longestWait(mover, 0))
+		s.move(mover, 1) // the abort has left nothing in the way
+	}
 	erased, rebuilt := s.reached["event: damaged copy erased"], s.reached["event: catch-up begun"]
 	s.expect(erased >= erasures && rebuilt == 0, "%d copies were erased, and %d states rebuilt", erased, rebuilt)
 	for _, c := range services[1:] {
