@@ -39,10 +39,14 @@ type cache struct {
 type generation struct {
 	epoch   uint32
 	bytes   int
-	changes []change           // changes[0] is unused, and ends every chain
-	latest  map[SpaceID]uint32 // the head of each space's chain of changes
+	hidden  int      // see Store.Remove
+	changes []change // changes[0] is unused, and ends every chain
+	latest  map[SpaceID]chain
 	sorted  map[SpaceID]*sortedKeys
 }
+
+// A chain is one space's changes, newest first.
+type chain struct{ head, length uint32 }
 
 type change struct {
 	address  address // 0 if the change was undone
@@ -52,11 +56,11 @@ type change struct {
 const changeBytes = int(unsafe.Sizeof(change{}))
 
 func newCache(shared *room) *cache {
-	return &cache{ring: newRing(shared), index: newIndex(shared.budget), gaps: gaps{}, dirty: newGeneration(1, 0)}
+	return &cache{ring: newRing(shared), index: newIndex(shared.budget), dirty: newGeneration(1, 0)}
 }
 
 func newGeneration(epoch uint32, expected int) *generation {
-	return &generation{epoch: epoch, changes: make([]change, 1, expected+1), latest: map[SpaceID]uint32{}}
+	return &generation{epoch: epoch, changes: make([]change, 1, expected+1), latest: map[SpaceID]chain{}}
 }
 
 func (c *cache) isDirty(r *record) bool  { return r.epoch == c.dirty.epoch }
@@ -178,6 +182,9 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	// A key that comes back to life is listed afresh, because scans learn of keys from the list.
 	if position != 0 && (p.absent || absent && unborn) {
 		g.changes[position].address, position = 0, 0
+		if sorted := g.sorted[sp]; sorted != nil {
+			sorted.keys.Delete(key)
+		}
 	}
 
 	if !absent && (!cached || p.absent) {
@@ -194,7 +201,7 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	p.absent, p.unborn, p.usedIn, p.epoch = absent, unborn, usedIn, 0
 	if !absent || !unborn { // otherwise it is the same as the disk again
 		if position == 0 {
-			position = g.add(sp)
+			position = g.add(sp, p.key())
 		}
 		p.epoch, p.change = g.epoch, position
 		g.changes[position].address = p.address
@@ -203,12 +210,13 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	c.makeRoom(size)
 }
 
-func (g *generation) add(sp SpaceID) uint32 {
-	position := uint32(len(g.changes))
-	g.changes = append(g.changes, change{previous: g.latest[sp]})
-	g.latest[sp] = position
+func (g *generation) add(sp SpaceID, key []byte) uint32 {
+	before := g.latest[sp]
+	after := chain{uint32(len(g.changes)), before.length + 1}
+	g.changes, g.latest[sp] = append(g.changes, change{previous: before.head}), after
 	g.bytes += changeBytes
-	return position
+	g.sortAhead(sp, after, key)
+	return after.head
 }
 
 // replace makes a new clean record for a key, in place of its old one if it has one.

@@ -231,7 +231,7 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
 	} else if index, started := c.started[sp]; started {
 		t.set(arrivalKey(sp), encodeProgress(ImageID{}, Progress{Since: index, Newest: index, Done: true}))
 	}
-	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp] != 0 })
+	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp].head != 0 })
 	if i < 0 {
 		return
 	}
@@ -251,7 +251,7 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
 func (c *frozenPart) sortSpace(sp SpaceID, items []sortItem) []sortItem {
 	var shared []byte
 	g := c.changes
-	for i := g.latest[sp]; i != 0; i = g.changes[i].previous {
+	for i := g.latest[sp].head; i != 0; i = g.changes[i].previous {
 		if a := g.changes[i].address; a != 0 {
 			key := c.memory.at(a).key()
 			if len(items) == 0 {

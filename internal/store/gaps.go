@@ -2,57 +2,128 @@ package store
 
 import (
 	"bytes"
-	"slices"
+
+	"github.com/tidwall/btree"
 )
 
 const (
-	// A scan that steps over this many deleted keys remembers the gap.
+	// A scan that takes this many steps to find its first pair remembers the gap.
 	worthwhileGap = 16
-	gapsPerSpace  = 4
-	gappedSpaces  = 4096
+	// maxGapBytes bounds the memory that one part's gaps take. Each counts for its two keys and gapOverhead.
+	maxGapBytes = 4 << 20
+	gapOverhead = 128
 )
 
-// gaps remembers ranges that scans have found to hold nothing but deleted keys. A queue is read
-// from its front, where those pile up until a compaction happens by; without this, emptying one
-// takes quadratic time. Forgetting a gap is always safe.
-type gaps map[SpaceID][]gap
+// gaps remembers ranges that scans have found to hold nothing but deleted keys. Those pile up until a compaction
+// removes them. With gaps, each is stepped over once, and not by every scan. Forgetting a gap is always safe.
+type gaps struct {
+	spaces map[SpaceID]*spaceGaps
+	bytes  int
+}
+
+// spaceGaps are one space's gaps, in order. No two overlap.
+type spaceGaps struct {
+	tree  *btree.BTreeG[gap]
+	bytes int
+}
 
 // A gap runs from one key up to but excluding another, or to the end of the space if to is nil.
 type gap struct{ from, to []byte }
 
-func (g *gap) contains(key []byte) bool {
-	return bytes.Compare(g.from, key) <= 0 && (g.to == nil || bytes.Compare(key, g.to) < 0)
+func (g gap) size() int { return len(g.from) + len(g.to) + gapOverhead }
+
+// below reports whether a key comes before an end, which is nil for the end of the space.
+func below(key, end []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
+
+// around returns the gap that a key is in.
+func (s *spaceGaps) around(key []byte) (found gap, ok bool) {
+	s.tree.Descend(gap{from: key}, func(g gap) bool {
+		found, ok = g, below(key, g.to)
+		return false
+	})
+	return found, ok
 }
 
-// around returns the newest gap that a key is in, or nil.
-func (gs gaps) around(sp SpaceID, key []byte) *gap {
-	list := gs[sp]
-	for i := range slices.Backward(list) {
-		if list[i].contains(key) {
-			return &list[i]
+// next returns the gap that a key is in, or else the first after it.
+func (s *spaceGaps) next(key []byte) (found gap, ok bool) {
+	if s == nil {
+		return gap{}, false
+	}
+	if found, ok = s.around(key); !ok {
+		s.tree.Ascend(gap{from: key}, func(g gap) bool {
+			found, ok = g, true
+			return false
+		})
+	}
+	return found, ok
+}
+
+// add records that a range is empty, and joins it to the gaps that it overlaps.
+func (gs *gaps) add(sp SpaceID, from, to []byte) {
+	s := gs.spaces[sp]
+	if s == nil {
+		if gs.spaces == nil {
+			gs.spaces = map[SpaceID]*spaceGaps{}
+		}
+		less := func(a, b gap) bool { return bytes.Compare(a.from, b.from) < 0 }
+		s = &spaceGaps{tree: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+		gs.spaces[sp] = s
+	}
+	joined := gap{bytes.Clone(from), bytes.Clone(to)}
+	for g, ok := s.next(from); ok && below(g.from, to); g, ok = s.next(from) {
+		gs.remove(s, g)
+		joined.from = minKey(joined.from, g.from)
+		if to != nil && below(to, g.to) {
+			joined.to = g.to
 		}
 	}
-	return nil
+	gs.insert(s, joined)
+	gs.trim()
 }
 
-// add records that a range is empty.
-func (gs gaps) add(sp SpaceID, from, to []byte) {
-	if len(gs) >= gappedSpaces {
-		clear(gs)
+// fill splits any gap at a key that has been given a value.
+func (gs *gaps) fill(sp SpaceID, key []byte) {
+	s := gs.spaces[sp]
+	if s == nil {
+		return
 	}
-	list := gs[sp]
-	if len(list) == gapsPerSpace {
-		list = slices.Delete(list, 0, 1)
+	if g, ok := s.around(key); ok {
+		after := append(append(make([]byte, 0, len(key)+1), key...), 0)
+		gs.remove(s, g)
+		gs.insert(s, gap{g.from, after[:len(key)]})
+		gs.insert(s, gap{after, g.to})
+		gs.trim()
 	}
-	gs[sp] = append(list, gap{bytes.Clone(from), bytes.Clone(to)})
 }
 
-// fill ends any gap at a key that has been given a value.
-func (gs gaps) fill(sp SpaceID, key []byte) {
-	list := gs[sp]
-	for i := range list {
-		if list[i].contains(key) {
-			list[i].to = append([]byte{}, key...)
+func (gs *gaps) insert(s *spaceGaps, g gap) {
+	if below(g.from, g.to) {
+		s.tree.Set(g)
+		s.bytes, gs.bytes = s.bytes+g.size(), gs.bytes+g.size()
+	}
+}
+
+func (gs *gaps) remove(s *spaceGaps, g gap) {
+	s.tree.Delete(g)
+	s.bytes, gs.bytes = s.bytes-g.size(), gs.bytes-g.size()
+}
+
+// trim forgets the gaps of the spaces that have more than an equal share of half the bound, once that is passed.
+func (gs *gaps) trim() {
+	if gs.bytes <= maxGapBytes {
+		return
+	}
+	share := maxGapBytes / 2 / len(gs.spaces)
+	for sp, s := range gs.spaces {
+		if s.bytes > share || s.bytes == 0 {
+			gs.forget(sp)
 		}
+	}
+}
+
+func (gs *gaps) forget(sp SpaceID) {
+	if s := gs.spaces[sp]; s != nil {
+		gs.bytes -= s.bytes
+		delete(gs.spaces, sp)
 	}
 }

@@ -38,10 +38,11 @@ type part struct {
 	mostMissed SpaceID
 
 	// Opening an iterator costs more than a seek, so these two are kept until the disk changes.
-	points, ranges *pebble.Iterator
-	opened         uint64 // Store.ingests when they were
-	rangesEnd      []byte
-	key, value     []byte // scratch
+	points, ranges    *pebble.Iterator
+	opened            uint64 // Store.ingests when they were
+	rangesEnd         []byte
+	key, value, limit []byte // scratch
+	scanSteps         int64
 }
 
 func (s *Store) newMachine(cacheBytes int) (m machine) {
@@ -120,6 +121,23 @@ func (s *Store) Unset(sp SpaceID, key []byte) {
 	}
 }
 
+// deletionBytes is what Remove counts for a key, beside its value.
+const deletionBytes = 512
+
+// Remove is Unset for a key that had a value of this size, in a range that scans may cross. A scan must step over
+// both until a compaction has dropped them, so they count toward Dirty. That bounds what can pile up in the cache,
+// and in the checkpoints that have yet to be compacted.
+func (s *Store) Remove(sp SpaceID, key []byte, size int) {
+	c := s.partOf(sp).cache
+	p := c.find(sp, key)
+	if p.record == nil || !p.absent && !(c.isDirty(p.record) && p.unborn) {
+		c.dirty.hidden += deletionBytes + size
+	}
+	if c.mustDelete(p, sp) {
+		c.write(p, sp, key, nil, true, false)
+	}
+}
+
 // Warm caches a page of pairs that the disk has, or will have before the space is next used. It takes only
 // room that is free.
 func (s *Store) Warm(sp SpaceID, page []byte) {
@@ -138,13 +156,14 @@ func (s *Store) Drop(sp SpaceID) {
 	s.dropped.add(sp)
 	delete(s.started, sp)
 	s.warm.drop(sp)
+	s.partOf(sp).cache.gaps.forget(sp)
 }
 
-// Dirty returns the memory taken by the writes since the last cut, in bytes.
+// Dirty returns the memory taken by the writes since the last cut, in bytes, and what Remove has added.
 func (s *Store) Dirty() int {
 	bytes := len(s.drops) * changeBytes
 	for _, in := range s.parts {
-		bytes += in.cache.dirty.bytes
+		bytes += in.cache.dirty.bytes + in.cache.dirty.hidden
 	}
 	return bytes
 }
@@ -225,11 +244,12 @@ func (in *part) readDisk(sp SpaceID, key []byte) (value []byte, found bool) {
 	return nil, false
 }
 
-// seekDisk returns an iterator at the first key in a range of a space, or nil if the store has failed.
-func (in *part) seekDisk(sp SpaceID, from, to []byte) *pebble.Iterator {
+// seekDisk returns an iterator at the first key in a range of a space, or nil if the store has failed. If there is a
+// limit, which is a whole key of Pebble's, the iterator may pause there.
+func (in *part) seekDisk(sp SpaceID, from, to, limit []byte) (*pebble.Iterator, pebble.IterValidityState) {
 	it := in.iterator(&in.ranges)
 	if it == nil {
-		return nil
+		return nil, pebble.IterExhausted
 	}
 	if in.key = appendDataKey(in.key[:0], sp, to); len(to) == 0 {
 		in.key = appendSpaceKey(in.key[:0], sp, inSpaceEnd)
@@ -241,8 +261,7 @@ func (in *part) seekDisk(sp SpaceID, from, to []byte) *pebble.Iterator {
 	}
 	in.key = appendDataKey(in.key[:0], sp, from)
 	it.ResetStats()
-	it.SeekGE(in.key)
-	return it
+	return it, it.SeekGEWithLimit(in.key, limit)
 }
 
 func (in *part) iterator(kept **pebble.Iterator) *pebble.Iterator {

@@ -2,23 +2,24 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
 )
 
-// sortedKeys orders the keys that one generation has changed in one space. Writes know nothing of
-// it: each scan first adds the changes made since the last, so only spaces that are scanned pay.
+// maxUnsorted is how many of a space's changes one scan may have to sort, for each generation.
+const maxUnsorted = 32 << 10
+
+// sortedKeys orders the keys that one generation has changed in one space. Each scan first adds the changes made
+// since the last, so only spaces that are scanned pay. But a write adds its own key if maxUnsorted are waiting.
 type sortedKeys struct {
-	keys *btree.BTreeG[[]byte]
-	seen uint32 // the latest change that has been added
+	keys  *btree.BTreeG[[]byte]
+	seen  chain  // as it was when all of its changes had been added
+	older uint32 // if writes have since added their own keys, the latest change before those
 }
 
-// sortedKeys returns nil if the generation hasn't changed the space.
-func (c *cache) sortedKeys(g *generation, sp SpaceID) *btree.BTreeG[[]byte] {
-	if g == nil || g.latest[sp] == 0 {
-		return nil
-	}
+func (g *generation) sortedOf(sp SpaceID) *sortedKeys {
 	sorted := g.sorted[sp]
 	if sorted == nil {
 		less := func(a, b []byte) bool { return bytes.Compare(a, b) < 0 }
@@ -28,12 +29,32 @@ func (c *cache) sortedKeys(g *generation, sp SpaceID) *btree.BTreeG[[]byte] {
 		}
 		g.sorted[sp] = sorted
 	}
-	for i := g.latest[sp]; i > sorted.seen; i = g.changes[i].previous {
+	return sorted
+}
+
+// sortAhead is given the key of a space's newest change, and adds it unless a scan can be left to.
+func (g *generation) sortAhead(sp SpaceID, changes chain, key []byte) {
+	if changes.length <= maxUnsorted {
+		return
+	}
+	if sorted := g.sortedOf(sp); changes.length-sorted.seen.length > maxUnsorted {
+		sorted.older = cmp.Or(sorted.older, g.changes[changes.head].previous)
+		sorted.keys.Set(bytes.Clone(key))
+	}
+}
+
+// sortedKeys returns nil if the generation hasn't changed the space.
+func (c *cache) sortedKeys(g *generation, sp SpaceID) *btree.BTreeG[[]byte] {
+	if g == nil || g.latest[sp].head == 0 {
+		return nil
+	}
+	sorted := g.sortedOf(sp)
+	for i := cmp.Or(sorted.older, g.latest[sp].head); i > sorted.seen.head; i = g.changes[i].previous {
 		if a := g.changes[i].address; a != 0 {
 			sorted.keys.Set(bytes.Clone(c.at(a).key()))
 		}
 	}
-	sorted.seen = g.latest[sp]
+	sorted.seen, sorted.older = g.latest[sp], 0
 	return sorted.keys
 }
 
@@ -74,34 +95,34 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 		to = nil
 	}
 	in := s.partOf(sp)
-	start, known := from, in.cache.gaps.around(sp, from)
-	if known != nil {
-		if start = known.to; start == nil {
-			return
-		}
-	}
-	if to != nil && bytes.Compare(start, to) >= 0 {
+	if !below(from, to) {
 		return
 	}
-	m := merge{part: in, space: sp, to: to}
-	m.seek(start)
+	m := merge{part: in, space: sp, to: to, gaps: in.cache.gaps.spaces[sp]}
+	m.seek(from)
 	key, value, ok := m.next()
 	if s.Err() != nil {
 		return
 	}
-
-	firstLive := to
-	if ok {
-		firstLive = key
-	}
-	if known != nil {
-		known.to = bytes.Clone(firstLive)
-	} else if m.steps() >= worthwhileGap {
+	if steps := m.steps(); steps >= worthwhileGap || m.jumps > 1 {
+		firstLive := to
+		if ok {
+			firstLive = key
+		}
 		in.cache.gaps.add(sp, from, firstLive)
 	}
 	for ok && visit(key, value) {
 		key, value, ok = m.next()
 	}
+	in.scanSteps += int64(m.steps())
+}
+
+// ScanSteps counts the work that scans have done, in keys and in blocks of the disk's tables that they have passed.
+func (s *Store) ScanSteps() (n int64) {
+	for _, in := range s.parts {
+		n += in.scanSteps
+	}
+	return n
 }
 
 // ScanPage is [Store.ReadPage] through the cache, and so as of now. The page's Index is left to the caller.
@@ -110,55 +131,102 @@ func (s *Store) ScanPage(sp SpaceID, from []byte, maxBytes int) (page Page) {
 	return page
 }
 
-// A merge walks the disk and the keys that have changed since, side by side.
+// A merge walks the disk and the keys that have changed since, side by side, and jumps over the known gaps.
+// Neither side looks beyond the other's next key, where there may be any number of deleted ones.
 type merge struct {
-	part          *part
-	space         SpaceID
-	to            []byte
+	part  *part
+	space SpaceID
+	to    []byte
+	gaps  *spaceGaps
+
+	ended         bool
+	ahead         gap // the next one, if gapAhead
+	gapAhead      bool
 	dirty, frozen keyCursor
-	disk          *pebble.Iterator // nil if the store has failed
-	diskUsed      bool             // its key has been dealt with
-	changesPassed int
+	start         []byte           // of the last seek
+	disk          *pebble.Iterator // nil until it has been moved to there
+	diskState     pebble.IterValidityState
+	diskUsed      bool   // its key has been dealt with
+	passed        []byte // the last changed key, which hides the disk's, if anyPassed
+	anyPassed     bool
+
+	counted, jumps int
 }
 
 func (m *merge) seek(from []byte) {
+	m.counted, m.disk, m.diskUsed, m.anyPassed = m.steps(), nil, false, false
+	for m.ahead, m.gapAhead = m.gaps.next(from); m.gapAhead && bytes.Compare(m.ahead.from, from) <= 0; m.ahead, m.gapAhead = m.gaps.next(from) {
+		m.jumps++
+		if from = m.ahead.to; from == nil || !below(from, m.to) {
+			m.ended = true
+			return
+		}
+	}
+	m.start, m.gapAhead = from, m.gapAhead && below(m.ahead.from, m.to)
 	c := m.part.cache
 	m.dirty.seek(c.sortedKeys(c.dirty, m.space), from)
 	m.frozen.seek(c.sortedKeys(c.frozen, m.space), from)
-	m.disk = m.part.seekDisk(m.space, from, m.to)
 }
 
-// steps returns the work done since the seek, counting the deleted keys that Pebble hid.
+// steps returns the work done so far. It counts the deleted keys that Pebble hid, and the size of their old values.
 func (m *merge) steps() int {
-	return m.changesPassed + m.disk.Stats().ForwardStepCount[pebble.InternalIterCall]
+	if m.disk == nil {
+		return m.counted
+	}
+	stats := m.disk.Stats()
+	return m.counted + stats.ForwardStepCount[pebble.InternalIterCall] + int(stats.InternalStats.BlockBytes/(4*blockBytes))
 }
 
 // next returns the next live pair, which is valid until it is called again.
 func (m *merge) next() (key, value []byte, ok bool) {
-	for m.disk != nil {
-		if m.diskUsed {
-			m.disk.Next()
+	for !m.ended {
+		changed, isChanged := m.dirty.least(m.frozen.least(nil, false))
+		isChanged = isChanged && below(changed, m.to) && (!m.gapAhead || bytes.Compare(changed, m.ahead.from) < 0)
+		limit := m.ahead.from
+		if isChanged {
+			limit = changed
 		}
-		var onDisk []byte
-		if m.disk.Valid() {
-			onDisk = m.disk.Key()[dataPrefixBytes:]
-		} else if m.part.store.fail(m.disk.Error()) != nil {
-			break
-		}
-		key, ok = m.dirty.least(m.frozen.least(onDisk, m.disk.Valid()))
-		if !ok || m.to != nil && bytes.Compare(key, m.to) >= 0 {
-			break
-		}
-		m.diskUsed = m.disk.Valid() && bytes.Equal(key, onDisk)
-		if inDirty, inFrozen := m.dirty.pass(key), m.frozen.pass(key); !inDirty && !inFrozen {
+		switch {
+		case m.diskBelow(limit, isChanged || m.gapAhead):
+			m.diskUsed = true
 			value, err := m.disk.ValueAndErr()
-			return key, value, m.part.store.fail(err) == nil
-		}
-		m.changesPassed++
-		// A change that was undone may have been evicted since; the disk lacks that key too.
-		if p := m.part.cache.find(m.space, key); p.record != nil && !p.absent {
-			return key, p.value(), true
+			return m.disk.Key()[dataPrefixBytes:], value, m.part.store.fail(err) == nil
+		case m.ended:
+		case isChanged:
+			m.dirty.pass(changed)
+			m.frozen.pass(changed)
+			m.passed, m.anyPassed = changed, true
+			m.counted++
+			// A change that was undone may have been evicted since; the disk lacks that key too.
+			if p := m.part.cache.find(m.space, changed); p.record != nil && !p.absent {
+				return changed, p.value(), true
+			}
+		case m.gapAhead:
+			m.seek(m.ahead.from)
+		default:
+			m.ended = true
 		}
 	}
 	return nil, nil, false
+}
+
+// diskBelow moves to the disk's next key, and reports whether there is one, below the limit if there is a limit.
+func (m *merge) diskBelow(limit []byte, limited bool) bool {
+	in, stop := m.part, []byte(nil)
+	if limited {
+		in.limit = appendDataKey(in.limit[:0], m.space, limit)
+		stop = in.limit
+	}
+	if m.disk == nil {
+		m.disk, m.diskState = in.seekDisk(m.space, m.start, m.to, stop)
+	} else if m.diskUsed || m.diskState == pebble.IterAtLimit {
+		m.diskState, m.diskUsed = m.disk.NextWithLimit(stop), false
+	}
+	if m.diskState == pebble.IterValid && m.anyPassed && bytes.Equal(m.disk.Key()[dataPrefixBytes:], m.passed) {
+		m.diskState = m.disk.NextWithLimit(stop)
+	}
+	if m.diskState == pebble.IterExhausted {
+		m.ended = m.disk == nil || in.store.fail(m.disk.Error()) != nil
+	}
+	return m.diskState == pebble.IterValid && below(m.disk.Key(), stop)
 }

@@ -14,6 +14,7 @@ const (
 	defaultBlockCacheBytes = 32 << 20
 	defaultIntakeBytes     = 32 << 20
 	maxTableBytes          = 32 << 20
+	blockBytes             = 4 << 10
 
 	// bytesPerSync keeps tables trickling to the disk, not bursting ahead of the logs' syncs.
 	bytesPerSync = 512 << 10
@@ -53,7 +54,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for i := range p.Levels {
 		p.Levels[i] = pebble.LevelOptions{
-			BlockSize:      4 << 10,
+			BlockSize:      blockBytes,
 			IndexBlockSize: 8 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
