@@ -97,6 +97,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 		return 0
 	case c.lastRun < m.After:
 		w.env.Note("early call")
+		w.charge(recordWork, len(message)*readByteWork)
 		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
 		return 0
 	}

@@ -93,6 +93,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		w.refuse(message, grid.Gap)
 	case c.Number > known.ran+1:
 		w.env.Note("early client call")
+		w.charge(recordWork, len(message)*readByteWork)
 		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(lifetimes.MaxGapWait.Get()))
 		w.taken(s, &c)
 		s.sweepBy(s.earlyClients[id].until)
@@ -103,7 +104,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		}
-		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || s.mayAddSession()) &&
+		if !w.limits.MaxSavedBytes.Reached(s.promisedBytes()) && (exists || s.mayAddSession()) &&
 			w.diskAllows(diskspace.ClientCall) {
 			return w.runClientCall(s, &c, known)
 		}
@@ -122,7 +123,9 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 		known.checkAt = known.latest.Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.sweepBy(known.checkAt)
 	}
-	known.ran++
+	if known.ran++; known.ran == 1 {
+		w.charge(recordWork, 0)
+	}
 	s.sessions.put(s, id, known)
 	if next := (clientCallID{id, c.Number + 1}); s.earlyClients[next] != nil {
 		for _, attempt := range s.endHold(next) {
@@ -185,6 +188,7 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, message []byte) {
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
+	w.charge(outcomeWork, len(o.body)*writeByteWork)
 	if o.status == grid.Expired {
 		w.refuse(message, grid.Expired)
 		return
@@ -221,18 +225,22 @@ func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []
 	}
 }
 
-// dropOutcomes drops a session's outcomes up to a number, stopping at one that expires after a time.
+// dropOutcomes drops a session's outcomes up to a number, stopping at one that expires after a time. It drops at least
+// one, and leaves what is too much for one step to the session's next call, or to a sweep.
 func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint64, expiredBy grid.Time) {
 	for known.dropped < upTo {
 		next := clientCallID{id, known.dropped + 1}
 		if expiredBy != grid.Never {
-			known.checkAt = readOutcome(s.savedOutcome(next)).expires
-			if known.checkAt > expiredBy {
+			value := s.savedOutcome(next)
+			if known.checkAt = readOutcome(value).expires; known.checkAt > expiredBy {
+				w.charge(outcomeWork, len(value)*readByteWork)
 				return
 			}
 		}
 		s.dropOutcome(next)
-		known.dropped++
+		if known.dropped++; w.choresDone() {
+			return
+		}
 	}
 }
 
@@ -261,16 +269,30 @@ func (s *service) savedOutcome(id clientCallID) []byte {
 	return value
 }
 
-// saveOutcome needs the call to have none.
+// promisedBytes is what the service's saved outcomes may come to. A small reply is never refused, so each reply that has
+// been put off counts as one.
+func (s *service) promisedBytes() int64 {
+	return s.savedBytes + int64(s.tickets.len()*s.crew.limits.SmallReplyBytes.Get())
+}
+
+// outcomeKeyBytes is the size of an outcome's key.
+const outcomeKeyBytes = 1 + 16 + 8
+
+// heldSize is about the memory that an outcome takes while it waits for a checkpoint.
+func heldSize(value []byte) int { return len(value) + 4*outcomeKeyBytes }
+
+// saveOutcome needs the call to have none. Whether it is held in memory differs between replicas, which a mirror must
+// not see.
 func (s *service) saveOutcome(id clientCallID, o outcome) {
-	value := o.encode()
-	s.savedBytes += int64(len(value))
-	s.crew.written += int64(len(value))
-	if s.crew.limits.HeldOutcomeBytes.Exceeded(len(value)) {
-		s.crew.key = id.appendKey(s.crew.key[:0])
-		s.write(s.crew.key, value, store.Sum{})
+	w, value := s.crew, o.encode()
+	s.savedBytes += int64(outcomeKeyBytes + len(value))
+	w.written += int64(outcomeKeyBytes + len(value))
+	if w.limits.HeldOutcomeBytes.Exceeded(len(value)) || s.mirrored() != nil || w.limits.HeldOutcomesBytes.Reached(w.heldBytes) {
+		w.key = id.appendKey(w.key[:0])
+		s.insert(w.key, value)
 		return
 	}
+	w.heldBytes += heldSize(value)
 	if s.outcomes == nil {
 		s.outcomes = map[clientCallID][]byte{}
 	}
@@ -281,6 +303,7 @@ func (s *service) dropOutcome(id clientCallID) {
 	value, held := s.outcomes[id]
 	if held {
 		delete(s.outcomes, id)
+		s.crew.heldBytes -= heldSize(value)
 		if s.tracked() {
 			s.erase(id.appendKey(s.crew.key[:0]), store.Sum{})
 		}
@@ -290,5 +313,8 @@ func (s *service) dropOutcome(id clientCallID) {
 			s.erase(s.crew.key, store.SumOf(s.crew.key, value))
 		}
 	}
-	s.savedBytes -= int64(len(value))
+	if value != nil {
+		s.savedBytes -= int64(outcomeKeyBytes + len(value))
+	}
+	s.crew.charge(outcomeWork, len(value)*undoByteWork)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
@@ -30,20 +31,27 @@ type crew struct {
 	messages      int        // that wait for its services
 	mailBytes     int        // what those are charged: see memory.go
 	recordBytes   int
-	unanswered    int   // calls that its services have made
-	budget, spent int64 // of fuel, in this round
+	unanswered    int        // calls that its services have made
+	budget, spent int64      // of fuel, in this round
+	charged       int64      // of fuel, in this step, beside its handler: see charges.go
+	slowUntil     grid.Time  // none of its services is slow after this
+	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.
 	sent    outbox // by group
 	answers outbox // by gateway
 	rearm   []*service
-	holding bool     // some service holds its clients
+	holding bool // some service holds its clients
+	freed   []store.SpaceID
 	putOff  [][]byte // outcomes to park
 	written int64    // bytes to charge to the disk credit
 	trace   uint64
 
 	// The rest is this replica's own.
 	handler       handler
+	heldBytes     int       // of outcomes that wait for a checkpoint
+	watch         Stopwatch // nil unless it is leading
+	overtime      []*control.Overtime
 	loans         []loan
 	transcript    []byte
 	reading       wire.Reader
@@ -114,8 +122,11 @@ func (h *Host) merge(w *crew) {
 	if w.holding {
 		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
 	}
+	for _, space := range w.freed {
+		h.env.Store.Drop(space)
+	}
 	h.disk.written += w.written
-	w.putOff, w.written, w.holding = nil, 0, false
+	w.putOff, w.freed, w.written, w.holding = nil, nil, 0, false
 	for to, message := range w.sent.drain {
 		if group := grid.GroupID(to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))
@@ -143,6 +154,15 @@ type Hands struct {
 
 // Use sets the hands for the entries to come.
 func (h *Host) Use(hands Hands) { h.hands = hands }
+
+// Time has each crew time its steps with a new stopwatch from now on, or with nil stop doing so.
+func (h *Host) Time(newStopwatch func() Stopwatch) {
+	for _, w := range h.crews {
+		if w.watch, w.overtime = nil, nil; newStopwatch != nil {
+			w.watch = newStopwatch()
+		}
+	}
+}
 
 func (h *Host) runRound(crews []*crew) {
 	var all, most int64

@@ -91,6 +91,9 @@ func (h *Host) onBegin(m *control.Begin) {
 	}
 	h.env.Note("source began")
 	s := h.rows[id].service
+	for s.burial != nil { // a move needs the space to stay the same
+		h.buryPage(s)
+	}
 	offer := Offer{Space: s.space, Since: h.env.Index, Bytes: s.size(), InRounds: h.moves.RoundsAboveBytes.Exceeded(s.size())}
 	s.leaving = &departure{move: move, service: s, destination: grid.GroupID(m.Destination), offer: offer}
 	h.departures[move], h.choresChanged = s.leaving, true

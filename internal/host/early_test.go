@@ -20,6 +20,7 @@ func TestEarlyCallsLeaveRoomForTheOneThatTheyWaitFor(t *testing.T) {
 	g.expect(g.answers[held].Status == grid.Gap, "true")
 	g.restart()
 	g.client(1, g.now, "set")
+	g.drain(nil) // each replaces a large value, and is charged for that
 	g.expect(len(g.ran), fmt.Sprint(1+held))
 	g.expect(g.host.rows[a].service.earlyBytes, "0")
 }

@@ -45,6 +45,7 @@ type handler struct {
 	grown    store.Sum
 	mirrored int // the length of the open batch of the service's mirror, before this run
 	spent    int // toward MaxEffectBytes
+	replaced int // bytes of the old values that it has read in order to change them
 	calls    []stagedCall
 	sent     tally
 	replies  []stagedReply
@@ -95,6 +96,7 @@ func (w *crew) run(s *service, m sandbox.Message, from *asker) (int64, error) {
 	t.begin(s, from)
 	m.Self, m.Now = w.host.rows[s.id].address, int64(s.calendar)
 	m.Seed = (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.calendar)
+	m.Uncached = w.limits.CachedBytes.Exceeded(s.data.Bytes + s.data.Keys*store.CachedKeyBytes)
 	t.message = m
 	used, err := t.invoke()
 	if from != nil {
@@ -122,7 +124,7 @@ func (t *handler) begin(s *service, from *asker) {
 		t.asker = &t.caller
 	}
 	t.arena, t.undo, t.calls, t.replies, t.timers = t.arena[:0], t.undo[:0], t.calls[:0], t.replies[:0], t.timers[:0]
-	t.grown, t.spent, t.sent, t.reply, t.ticket = store.Sum{}, 0, tally{}, nil, 0
+	t.grown, t.spent, t.replaced, t.sent, t.reply, t.ticket = store.Sum{}, 0, 0, tally{}, nil, 0
 	if m := s.mirrored(); m != nil {
 		t.mirrored = len(m.open)
 	}
@@ -136,7 +138,7 @@ func (t *handler) invoke() (used int64, err error) {
 		return 0, errDeleted
 	case fromClient && string(m.Method) == grid.MethodImport:
 		err := t.importPage(m.Body)
-		return int64(len(t.undo)) * stepWork, err
+		return int64(len(t.undo)*recordWork + len(m.Body)*writeByteWork + t.replaced*undoByteWork), err
 	case fromClient && string(m.Method) == grid.MethodOpen:
 		return 0, t.endImport(m.Body)
 	case s.importing:
@@ -228,6 +230,7 @@ func (t *handler) change(key, value []byte, present bool) error {
 	if !existed && !present {
 		return nil
 	}
+	t.replaced += len(old)
 	var delta store.Sum
 	if present {
 		delta = store.SumOf(key, value)
@@ -255,12 +258,12 @@ func (t *handler) change(key, value []byte, present bool) error {
 		m.record(key, value, present)
 	}
 	if t.recording {
-		w.transcript = appendWrite(w.transcript, key, value, present, existed)
+		w.transcript = appendWrite(w.transcript, key, value, present, existed, len(old))
 	}
 	if present {
 		w.store.Set(s.space, key, value)
 	} else {
-		w.store.Unset(s.space, key)
+		w.store.Remove(s.space, key, len(old))
 	}
 	return nil
 }
@@ -326,6 +329,13 @@ func (t *handler) roomForReply(to *asker, body []byte) bool {
 	return w.env.Streams.Backlog(w.host.rows[to.service].Owner) < 2*w.limits.BacklogBytes.Get()
 }
 
+// roomToSave reports whether a reply that was put off can be saved for its client. Its call was let in when little was
+// known of its size, so large ones may go as far again beyond the limit.
+func (t *handler) roomToSave(body []byte) bool {
+	l := t.service.crew.limits
+	return !l.SmallReplyBytes.Exceeded(len(body)) || !l.MaxSavedBytes.Reached(t.service.savedBytes/2)
+}
+
 func (t *handler) Reply(body []byte) error {
 	switch {
 	case t.asker == nil || t.roomForReply(t.asker, body):
@@ -355,7 +365,7 @@ func (t *handler) ReplyTo(number uint64, body []byte) error {
 	switch {
 	case !ok || slices.ContainsFunc(t.replies, func(r stagedReply) bool { return r.ticket == id }):
 		return sandbox.ErrNoTicket
-	case t.full(len(t.replies), body) || !t.roomForReply(&waiting.asker, body):
+	case t.full(len(t.replies), body) || !t.roomForReply(&waiting.asker, body) || waiting.service == 0 && !t.roomToSave(body):
 		return sandbox.ErrNoRoom
 	}
 	t.replies = append(t.replies, stagedReply{id, t.keep(body)})

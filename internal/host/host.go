@@ -67,6 +67,8 @@ type Host struct {
 	noticed      []grid.ServiceID // those whose rows have a notice
 	recheckAt    grid.Time        // when the services that hold their clients next get a turn, or Never
 	round        round
+	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
+	lastSlowCrew int
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy
@@ -137,6 +139,9 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	if facts != nil {
 		h.noteCompiled(facts)
 		h.advanceArrivals(facts)
+		for _, o := range facts.Overtime {
+			h.onOvertime(o)
+		}
 		if facts.Disk != nil {
 			h.onDiskCredit(facts.Disk)
 		}

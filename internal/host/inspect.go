@@ -20,6 +20,7 @@ type meter struct {
 	busy, callsPerSecond float64
 	demand               float64 // busy, with the growth of its backlog added
 	waiting              int     // at the last sample
+	timing
 }
 
 type meters struct {
@@ -68,6 +69,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 		blend(&m.callsPerSecond, float64(m.calls)/period.Seconds())
 		h.meters.calls += uint64(m.calls)
 		m.fuel, m.calls, m.waiting = 0, 0, waiting
+		m.timing.fade()
 	}
 }
 

@@ -2,10 +2,12 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -66,18 +68,42 @@ func (h *Host) Code(hash [sha256.Size]byte) []byte {
 	}
 }
 
-// programs holds the instances that no crew is using. A module has as many as have ever run at once.
+// programs holds the instances of modules. A module has as many as have ever run at once, while there is memory for
+// them. Nothing here is replicated: it decides only when an instance has to be made again.
 type programs struct {
-	mu    sync.Mutex // during a round, also for the store's first part and for Env.Fail
-	load  func(code []byte) (sandbox.Program, error)
-	idle  map[moduleHash][]sandbox.Program
-	count int
+	mu       sync.Mutex // during a round, also for the store's first part and for Env.Fail
+	returned sync.Cond  // of a loan
+	load     func(code []byte) (sandbox.Program, error)
+	modules  map[moduleHash]*loadedModule
+	evicted  map[moduleHash]bool // those that have lost an instance
+	idle     int                 // instances
+	bytes    int                 // of all modules
+	lent     int                 // the part of that in loans
 }
 
-// A loan is an instance that a crew has until the end of its round.
+// A loadedModule is one that has instances.
+type loadedModule struct {
+	idle      []loan
+	instances int // those on loan included
+	bytes     int // of those, and of their code
+}
+
+// compare orders modules that have idle instances by their memory. It leaves no ties, so that a simulation replays.
+func (m *loadedModule) compare(o *loadedModule) int {
+	return cmp.Or(m.bytes-o.bytes, m.instances-o.instances, bytes.Compare(m.idle[0].hash[:], o.idle[0].hash[:]))
+}
+
+// A loan is an instance, which a crew has until the end of its round.
 type loan struct {
-	hash    moduleHash
-	program sandbox.Program
+	hash        moduleHash
+	program     sandbox.Program
+	own, shared int // bytes, as last counted
+}
+
+func (l *loan) measure() {
+	if p, ok := l.program.(sandbox.Resident); ok {
+		l.own, l.shared = p.Bytes()
+	}
 }
 
 // Warm hands over a module that was compiled on another lane, so that no call waits for that.
@@ -85,33 +111,76 @@ func (h *Host) Warm(hash [sha256.Size]byte, p sandbox.Program) {
 	pool := &h.programs
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if h.limits.MaxPrograms.Reached(pool.count) {
-		pool.evict()
-	}
-	pool.idle[hash], pool.count = append(pool.idle[hash], p), pool.count+1
+	pool.putIdle(pool.add(hash, p), h.limits)
 }
 
-// evict drops an instance of the module that has most: dropping the last may cost a compilation.
-func (pool *programs) evict() {
-	var most moduleHash
-	for hash, instances := range pool.idle {
-		if len(instances) == 0 {
-			delete(pool.idle, hash)
-		} else if len(instances) > len(pool.idle[most]) {
-			most = hash
+// add counts a new instance.
+func (pool *programs) add(hash moduleHash, p sandbox.Program) loan {
+	l := loan{hash: hash, program: p}
+	l.measure()
+	m := pool.modules[hash]
+	if m == nil {
+		m = &loadedModule{bytes: l.shared}
+		pool.modules[hash], pool.bytes = m, pool.bytes+l.shared
+	}
+	m.instances, m.bytes, pool.bytes = m.instances+1, m.bytes+l.own, pool.bytes+l.own
+	return l
+}
+
+func (pool *programs) putIdle(l loan, limit *limits.Host) {
+	m, before := pool.modules[l.hash], l.own
+	l.measure()
+	m.bytes, pool.bytes = m.bytes+l.own-before, pool.bytes+l.own-before
+	m.idle, pool.idle = append(m.idle, l), pool.idle+1
+	pool.trim(limit)
+}
+
+// trim drops idle instances until the pool is within its limits. The module that takes most memory loses one first,
+// so a large module can't push out a small one's only instance, whose loss may cost a compilation.
+func (pool *programs) trim(limit *limits.Host) {
+	for pool.idle > 0 && (limit.MaxPrograms.Exceeded(pool.idle) || limit.ProgramBytes.Exceeded(pool.bytes)) {
+		var most *loadedModule
+		for _, m := range pool.modules {
+			if len(m.idle) > 0 && (most == nil || m.compare(most) > 0) {
+				most = m
+			}
+		}
+		l := pool.take(most)
+		pool.evicted[l.hash] = true
+		if p, ok := l.program.(sandbox.Resident); ok {
+			p.Close()
+		}
+		if most.instances, most.bytes, pool.bytes = most.instances-1, most.bytes-l.own, pool.bytes-l.own; most.instances == 0 {
+			pool.bytes -= most.bytes
+			delete(pool.modules, l.hash)
 		}
 	}
-	pool.take(most)
 }
 
-func (pool *programs) take(hash moduleHash) sandbox.Program {
-	idle := pool.idle[hash]
-	if len(idle) == 0 {
-		return nil
+func (pool *programs) take(m *loadedModule) loan {
+	last := len(m.idle) - 1
+	l := m.idle[last]
+	m.idle, pool.idle = slices.Delete(m.idle, last, last+1), pool.idle-1
+	return l
+}
+
+// takeBack ends a crew's loans.
+func (pool *programs) takeBack(w *crew) {
+	for _, l := range w.loans {
+		pool.lent -= l.own + l.shared
+		pool.putIdle(l, w.limits)
 	}
-	p := idle[len(idle)-1]
-	pool.idle[hash], pool.count = slices.Delete(idle, len(idle)-1, len(idle)), pool.count-1
-	return p
+	clear(w.loans)
+	w.loans = w.loans[:0]
+	pool.returned.Broadcast()
+}
+
+func (w *crew) returnPrograms() {
+	if pool := &w.host.programs; len(w.loans) > 0 {
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		pool.takeBack(w)
+	}
 }
 
 func (w *crew) program(hash *moduleHash) (sandbox.Program, error) {
@@ -120,45 +189,49 @@ func (w *crew) program(hash *moduleHash) (sandbox.Program, error) {
 			return w.loans[i].program, nil
 		}
 	}
-	if w.limits.MaxLoans.Reached(len(w.loans)) {
-		w.returnPrograms()
+	pool := &w.host.programs
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	// What is on loan can't be dropped, so crews take turns if that is much. One that waits holds nothing.
+	tooMuchLent := func() bool { return w.limits.ProgramBytes.Exceeded(2 * pool.lent) }
+	if w.limits.MaxLoans.Reached(len(w.loans)) || tooMuchLent() {
+		pool.takeBack(w)
 	}
-	p, err := w.host.lend(*hash)
+	for tooMuchLent() {
+		pool.returned.Wait()
+	}
+	l, err := w.host.lend(*hash)
 	if err == nil {
-		w.loans = append(w.loans, loan{*hash, p})
+		w.loans, pool.lent = append(w.loans, l), pool.lent+l.own+l.shared
+		pool.trim(w.limits)
 	}
-	return p, err
-}
-
-func (w *crew) returnPrograms() {
-	for _, l := range w.loans {
-		w.host.Warm(l.hash, l.program)
+	// A service pays for loading its module again, but not for the first time, or for another crew's loading.
+	if w.watch != nil && !pool.evicted[*hash] {
+		w.watch.Lap(math.MaxInt64)
 	}
-	clear(w.loans)
-	w.loans = w.loans[:0]
+	return l.program, err
 }
 
 // lend returns an instance of a module. Making one takes milliseconds, and after a restart a compilation.
-func (h *Host) lend(hash moduleHash) (sandbox.Program, error) {
+func (h *Host) lend(hash moduleHash) (loan, error) {
 	pool := &h.programs
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	if p := pool.take(hash); p != nil {
-		return p, nil
+	if m := pool.modules[hash]; m != nil && len(m.idle) > 0 {
+		return pool.take(m), nil
 	}
 	code := h.Code(hash)
 	if sha256.Sum256(code) != hash {
 		err := fmt.Errorf("%w: module %x", store.ErrDamaged, hash)
 		h.env.Fail(err)
-		return nil, err
+		return loan{}, err
 	}
 	p, err := pool.load(code)
 	if errors.Is(err, sandbox.ErrInvalidModule) {
-		return nil, sandbox.ErrInvalidModule
+		return loan{}, sandbox.ErrInvalidModule
 	} else if err != nil {
 		h.env.Fail(err) // this machine's trouble must not become the service's outcome
+		return loan{}, err
 	}
-	return p, err
+	return pool.add(hash, p), nil
 }
 
 // LikelyModules returns a few modules that the next entries may need: those of the services that run here, and then

@@ -70,14 +70,20 @@ func (t *records[K, V]) get(key K) (value V, ok bool) {
 
 func (t *records[K, V]) put(s *service, key K, value V) {
 	r := t.rows.claim(key)
-	if !r.unsaved && !t.overrun {
-		t.changed, t.overrun = append(t.changed, key), len(t.changed) >= t.len()
+	if !r.unsaved {
+		if s.unsavedRecords++; !t.overrun {
+			t.changed, t.overrun = append(t.changed, key), len(t.changed) >= t.len()
+		}
 	}
 	r.value, r.unsaved = value, true
 }
 
 func (t *records[K, V]) remove(s *service, key K) {
-	if r := t.rows.delete(key); r.size != 0 || s.tracked() {
+	r := t.rows.delete(key)
+	if r.unsaved {
+		s.unsavedRecords--
+	}
+	if r.size != 0 || s.tracked() {
 		s.crew.key = key.appendKey(s.crew.key[:0])
 		s.erase(s.crew.key, r.stored())
 	}
@@ -89,13 +95,15 @@ func (t *records[K, V]) write(s *service, key K, r *record[V]) {
 	r.setStored(s.write(w.key, w.value, r.stored()))
 }
 
-// save writes the records that have changed. With anew it writes all, to an empty space.
-func (t *records[K, V]) save(s *service, anew bool) {
-	if anew || t.overrun {
+// save writes the records that have changed.
+func (t *records[K, V]) save(s *service) {
+	if t.overrun {
 		// The order of writes decides what the cache evicts, and so when checkpoints come: a simulation needs it fixed.
 		t.changed = t.changed[:0]
-		for key := range t.rows.all {
-			t.changed = append(t.changed, key)
+		for i := range t.rows.slots {
+			if slot := &t.rows.slots[i]; slot.unsaved {
+				t.changed = append(t.changed, slot.key)
+			}
 		}
 		var a, b []byte
 		slices.SortFunc(t.changed, func(x, y K) int {
@@ -104,11 +112,7 @@ func (t *records[K, V]) save(s *service, anew bool) {
 		})
 	}
 	for _, key := range t.changed {
-		r := t.rows.find(key)
-		if anew {
-			r.setStored(store.Sum{})
-		}
-		if anew || r != nil && r.unsaved {
+		if r := t.rows.find(key); r != nil && r.unsaved {
 			t.write(s, key, r)
 		}
 	}
@@ -124,20 +128,6 @@ func (t *records[K, V]) restore(key K, value V, sum store.Sum) {
 	r := t.rows.claim(key)
 	r.value = value
 	r.setStored(sum)
-}
-
-// due returns, in order, the keys of the records whose time has come, and the next time after that.
-func (t *records[K, V]) due(now grid.Time, at func(V) grid.Time, compare func(a, b K) int) (keys []K, next grid.Time) {
-	next = grid.Never
-	for key, value := range t.rows.all {
-		if when := at(value); when <= now {
-			keys = append(keys, key)
-		} else {
-			next = min(next, when)
-		}
-	}
-	slices.SortFunc(keys, compare)
-	return keys, next
 }
 
 // A pendingCall is one that this service has made, and that has no outcome yet.

@@ -77,8 +77,10 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 			deferred[t.number] = true
 		}
 	}
+	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
 	c, _ := s.callers.get(callerID(m.From))
 	for r := wire.Read(m.Body); r.More(); {
+		w.charge(outcomeWork, 0)
 		switch to := (&asker{service: m.From, number: r.Uint()}); {
 		case deferred[to.number]:
 		case to.number > c.lastRun && !s.deleted: // a deleted service's records may have been lost too

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 6
+const savedFormat = 7
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -24,7 +24,7 @@ func (h *Host) Tidy() (done bool) {
 			return true
 		}
 		if s := h.rows[h.tidied].service; s != nil && s.unsaved {
-			records += 4 + len(s.callers.changed) + len(s.sessions.changed) + len(s.outcomes)
+			records += 4 + s.unsavedRecords + len(s.outcomes)
 			s.save()
 		}
 	}
@@ -49,7 +49,7 @@ func (h *Host) Save() []byte {
 	for _, id := range slices.Sorted(maps.Keys(h.parked)) {
 		b = appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
-	b = h.appendNotices(b)
+	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
 	b = wire.Uint(b, len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
@@ -79,8 +79,9 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
 		arrivals: map[grid.MoveID]*arrival{}, settling: map[grid.MoveID]uint64{},
-		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, idle: map[moduleHash][]sandbox.Program{}},
+		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
+	h.programs.returned.L = &h.programs.mu
 	for i := range h.crews {
 		h.crews[i] = &crew{host: h, env: env, limits: h.limits, store: env.Store}
 	}
@@ -109,6 +110,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		}
 	}
 	h.readNotices(&r)
+	h.overrun, h.lastSlowCrew = int64(r.Uint()), int(r.Uint()%store.Parts)
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
@@ -153,6 +155,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 
 func (s *service) appendState(b []byte) []byte {
 	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
+	b = s.burial.append(s.conduct.append(b))
 	b = wire.Uint(b, len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = wire.Bytes(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
@@ -168,6 +171,8 @@ func (s *service) appendState(b []byte) []byte {
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), r.Int()
 	s.readBacklog(r)
+	s.conduct, s.burial = readConduct(r), readBurial(r)
+	s.crew.slowUntil = max(s.crew.slowUntil, s.slowUntil)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
@@ -38,20 +37,23 @@ type service struct {
 	sending      streamUse
 	inTurns      bool
 	leaving      *departure
+	burial       *burial
+	conduct
 
 	// These are derived, or this replica's own.
-	mailBytes    int // the charge for its mailboxes and its early calls
-	earlyBytes   int // the part of that for clients' early calls
-	unanswered   tally
-	timerBytes   int
-	chargedBytes int // of records, as its crew has counted them
-	timerOrder   timerOrder
-	alarm        alarm // as it is in the host's queues
-	storedHead   store.Sum
-	unsaved      bool
-	meter        meter
-	sampled      sampledCall
-	heldSince    grid.Time // it has held its clients, or 0
+	mailBytes      int // the charge for its mailboxes and its early calls
+	earlyBytes     int // the part of that for clients' early calls
+	unanswered     tally
+	timerBytes     int
+	chargedBytes   int // of records, as its crew has counted them
+	timerOrder     timerOrder
+	alarm          alarm // as it is in the host's queues
+	storedHead     store.Sum
+	unsaved        bool
+	unsavedRecords int
+	meter          meter
+	sampled        sampledCall
+	heldSince      grid.Time // it has held its clients, or 0
 }
 
 // A head is a service's own counters.
@@ -130,6 +132,12 @@ func (s *service) write(key, value []byte, old store.Sum) store.Sum {
 	return sum
 }
 
+// insert is write for a key that has no value. If it is erased before the next checkpoint, it never reaches the disk.
+func (s *service) insert(key, value []byte) {
+	s.crew.store.Insert(s.space, key, value)
+	s.changed(key, value, true, store.SumOf(key, value))
+}
+
 func (s *service) erase(key []byte, old store.Sum) {
 	s.crew.store.Unset(s.space, key)
 	s.changed(key, nil, false, store.Sum{}.Minus(old))
@@ -148,24 +156,25 @@ func (s *service) changed(key, value []byte, present bool, delta store.Sum) {
 // save writes all that is held back, after which the space is complete.
 func (s *service) save() {
 	if s.unsaved {
-		s.saveRecords(false)
+		s.saveRecords()
 		s.saveHead()
 		s.unsaved = false
 	}
 }
 
-func (s *service) saveRecords(anew bool) {
-	s.pending.save(s, anew)
-	s.callees.save(s, anew)
-	s.callers.save(s, anew)
-	s.tickets.save(s, anew)
-	s.sessions.save(s, anew)
-	s.timers.save(s, anew)
+func (s *service) saveRecords() {
+	s.pending.save(s)
+	s.callees.save(s)
+	s.callers.save(s)
+	s.tickets.save(s)
+	s.sessions.save(s)
+	s.timers.save(s)
 	for _, id := range slices.SortedFunc(maps.Keys(s.outcomes), clientCallID.compare) {
 		s.crew.key = id.appendKey(s.crew.key[:0])
 		s.write(s.crew.key, s.outcomes[id], store.Sum{})
+		s.crew.heldBytes -= heldSize(s.outcomes[id])
 	}
-	s.outcomes = nil
+	s.outcomes, s.unsavedRecords = nil, 0
 }
 
 func (s *service) saveHead() {
@@ -201,42 +210,4 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 		s.timers.restore(timerName(key[1:]), readTimer(&v), sum)
 		s.timerOrder.known = false
 	}
-}
-
-// bury frees a deleted service's data. What is left goes on as a service whose every handler rejects: it
-// still keeps calls in order, absorbs outcomes, and tells a client that resends what its call did.
-func (h *Host) bury(s *service) {
-	h.env.Note("deleted")
-	s.deleted = true
-	s.updateTimes()
-	h.round = h.survey()
-	s.crew.expireTickets(s, grid.Never)
-	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
-	s.chargeRecords(s.recordBytes())
-
-	// The outcomes are written again, by the checkpoint that frees the service. That must fit on a full disk, so
-	// there the large ones expire now.
-	var outcomes []byte
-	fit := h.disk.usage().Spare(diskspace.LargeReply) >= s.savedBytes
-	h.env.Store.Scan(s.space, []byte{tagOutcome}, []byte{tagOutcome + 1}, func(key, value []byte) bool {
-		// Whether a small one is in the store yet differs between replicas, so nothing may depend on that.
-		if len(value) > h.limits.HeldOutcomeBytes.Get() {
-			if !fit {
-				s.savedBytes -= int64(len(value))
-				value = readOutcome(value).expired().encode()
-				s.savedBytes += int64(len(value))
-			}
-			s.crew.written += int64(len(value))
-		}
-		outcomes = wire.Bytes(wire.Bytes(outcomes, key), value)
-		return true
-	})
-	h.env.Store.Drop(s.space)
-	s.space, s.sum, s.data, s.storedHead = deletedSpace(s), store.Sum{}, store.Sum{}, store.Sum{}
-	for r := wire.Read(outcomes); r.More(); {
-		s.write(r.Bytes(), r.Bytes(), store.Sum{})
-	}
-	s.saveRecords(true)
-	h.arm(s)
-	h.merge(s.crew)
 }

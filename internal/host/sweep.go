@@ -2,12 +2,11 @@ package host
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
 	"meridian/internal/grid"
-	"meridian/internal/limits"
-	"meridian/internal/sandbox"
 )
 
 // sweepBy has the service swept at about this time, if not sooner.
@@ -18,31 +17,56 @@ func (s *service) sweepBy(at grid.Time) {
 	}
 }
 
-// sweep ends whatever has waited too long in one service, and returns the fuel to charge.
+// sweep ends whatever has waited too long in one service, and returns the fuel to charge for finding that.
 func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
-	next := min(w.expireTickets(s, s.clock), w.expireHolds(s), w.askToForget(s), w.expireSessions(s))
+	idle := w.expireSessions(s)
+	awaited := min(w.expireTickets(s), w.expireHolds(s))
+	next := min(idle, awaited, w.askToForget(s))
 	s.sweepAt = grid.Never
 	if next > s.clock {
 		next = max(next, s.clock.Add(w.limits.SweepRest.Use()))
 	}
-	s.sweepBy(max(next, s.clock))
-	return int64(read) * sandbox.FuelPerMicrosecond / 16
+	if s.sweepBy(max(next, s.clock)); awaited <= s.clock {
+		s.sweepAt = s.clock // callers are waiting for what is left
+	}
+	return int64(read) * reviewWork
 }
 
-// some bounds a sweep's work. If any is left over, the next sweep is due at once.
-func some[K any](l *limits.Host, keys []K, next grid.Time) ([]K, grid.Time) {
-	if l.SweepItems.Exceeded(len(keys)) {
-		return keys[:l.SweepItems.Get()], 0
+// due returns, in order, the first SweepItems keys of the records whose time has come, and the next time after that. If
+// any is left over, the next sweep is due at once.
+func due[K, V any](s *service, records iter.Seq2[K, V], at func(V) grid.Time, compare func(a, b K) int) (keys []K, next grid.Time) {
+	most, cut := &s.crew.limits.SweepItems, false
+	trim := func() {
+		if slices.SortFunc(keys, compare); most.Exceeded(len(keys)) {
+			keys, cut, next = keys[:most.Get()], true, 0
+		}
 	}
+	next = grid.Never
+	for key, value := range records {
+		if when := at(value); when > s.clock {
+			next = min(next, when)
+		} else if !cut || compare(key, keys[most.Get()-1]) < 0 {
+			if keys = append(keys, key); len(keys) > 2*most.Get() {
+				trim()
+			}
+		}
+	}
+	trim()
 	return keys, next
 }
 
 // Each of the following returns when it next has something to do.
 
-func (w *crew) expireTickets(s *service, by grid.Time) grid.Time {
-	ids, next := s.tickets.due(by, func(t ticket) grid.Time { return t.deadline }, cmp.Compare)
+func (w *crew) expireTickets(s *service) grid.Time {
+	ids, next := due(s, s.tickets.rows.all, func(t ticket) grid.Time {
+		if s.deleted {
+			return s.clock
+		}
+		return t.deadline
+	}, cmp.Compare)
 	for _, id := range ids {
+		w.charge(recordWork, 0)
 		w.env.Note("no reply")
 		w.env.Limits.Client.MaxReplyWait.Use()
 		w.redeem(s, id, grid.NoReply, nil)
@@ -61,13 +85,9 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 }
 
 func (w *crew) expireHolds(s *service) grid.Time {
-	next := grid.Never
-	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
-		held := s.earlyClients[id]
-		if held.until > s.clock {
-			next = min(next, held.until)
-			continue
-		}
+	ids, next := due(s, maps.All(s.earlyClients), func(held *hold) grid.Time { return held.until }, clientCallID.compare)
+	for _, id := range ids {
+		w.charge(recordWork, 0)
 		w.env.Limits.Client.MaxGapWait.Use()
 		status := grid.UnknownSession
 		if _, ok := s.sessions.get(id.session); ok {
@@ -84,9 +104,9 @@ func (w *crew) expireHolds(s *service) grid.Time {
 // askToForget asks idle callers for their consent. Without it a record can't go: a call on its way may
 // name the last one that ran.
 func (w *crew) askToForget(s *service) grid.Time {
-	ids, next := s.callers.due(s.clock, func(c caller) grid.Time { return c.askAt }, cmp.Compare)
-	ids, next = some(w.limits, ids, next)
+	ids, next := due(s, s.callers.rows.all, func(c caller) grid.Time { return c.askAt }, cmp.Compare)
 	for _, id := range ids {
+		w.charge(recordWork, 0)
 		c, _ := s.callers.get(id)
 		c.askAt = s.clock.Add(w.limits.ForgetAfter.Use())
 		s.callers.put(s, id, c)
@@ -100,14 +120,14 @@ func (w *crew) askToForget(s *service) grid.Time {
 }
 
 func (w *crew) expireSessions(s *service) grid.Time {
-	ids, next := s.sessions.due(s.clock, func(k session) grid.Time { return k.checkAt }, sessionID.compare)
-	ids, next = some(w.limits, ids, next)
-	room := uint64(w.limits.SweepItems.Get())
+	ids, next := due(s, s.sessions.rows.all, func(k session) grid.Time { return k.checkAt }, sessionID.compare)
 	for _, id := range ids {
+		if w.choresDone() {
+			return 0
+		}
 		known, _ := s.sessions.get(id)
-		before := known.dropped
-		w.dropOutcomes(s, id, &known, min(known.ran, before+room), s.clock)
-		room -= known.dropped - before
+		w.dropOutcomes(s, id, &known, known.ran, s.clock)
+		w.charge(recordWork, 0)
 		if known.dropped == known.ran {
 			known.checkAt = known.latest.Add(w.env.Limits.Client.SessionLife.Get())
 			if w.env.Limits.Client.SessionLife.Reached(s.clock.Sub(known.latest)) {

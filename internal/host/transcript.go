@@ -77,7 +77,7 @@ func (t *handler) runProgram() (used int64, err error) {
 	if err == nil {
 		t.recording = mode == recording
 		used, err = program.Run(t, &t.message, sandbox.MaxFuel)
-		t.recording = false
+		used, t.recording = used+int64(t.replaced)*undoByteWork, false
 	}
 	switch {
 	case mode != recording:
@@ -89,10 +89,10 @@ func (t *handler) runProgram() (used int64, err error) {
 	return used, err
 }
 
-func appendWrite(b, key, value []byte, present, existed bool) []byte {
+func appendWrite(b, key, value []byte, present, existed bool, oldSize int) []byte {
 	switch {
 	case !present:
-		return wire.Bytes(append(b, opUnset), key)
+		return wire.Uint(wire.Bytes(append(b, opUnset), key), oldSize)
 	case existed:
 		return wire.Bytes(wire.Bytes(append(b, opSet), key), value)
 	}
@@ -169,7 +169,9 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 	}
 	t.undo = append(t.undo, undo{key: key})
 	w, write := s.crew, lateWrite{op: op}
-	if op != opUnset {
+	if op == opUnset {
+		write.oldSize = int(min(r.Uint(), sandbox.MaxValue))
+	} else {
 		write.value = r.Bytes()
 	}
 	if m := s.mirrored(); m != nil {
@@ -182,8 +184,9 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 
 // A lateWrite is one from a transcript. No handler will read it, so it can wait to be made with others.
 type lateWrite struct {
-	op    uint64
-	value []byte
+	op      uint64
+	value   []byte
+	oldSize int
 }
 
 func (w *crew) flushWrites() {
@@ -195,7 +198,7 @@ func (w *crew) flushWrites() {
 		case opSet:
 			w.store.Set(key.Space, key.Name, write.value)
 		default:
-			w.store.Unset(key.Space, key.Name)
+			w.store.Remove(key.Space, key.Name, write.oldSize)
 		}
 	}
 	w.lateKeys, w.late = w.lateKeys[:0], w.late[:0]

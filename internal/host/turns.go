@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/admission"
 	"meridian/internal/grid"
+	"meridian/internal/sandbox"
 	"meridian/internal/store"
 )
 
@@ -51,7 +52,9 @@ func (s *service) delist() {
 // A round is what the crews know of the rest of the group while they run: how things stood when they began.
 type round struct {
 	waiting, records, unanswered admission.Pool
-	services, messages           int // that are waiting
+	services, messages           int   // that are waiting
+	budget                       int64 // of the whole entry
+	slowCrew                     *crew // the one that may run slow services, or nil
 }
 
 func (h *Host) survey() round {
@@ -62,8 +65,10 @@ func (h *Host) survey() round {
 // it wants the next entry.
 func (h *Host) takeTurns(budget int64) grid.Time {
 	h.dropLapsedNotices()
+	whole := budget
 	for budget > 0 {
 		h.round = h.survey()
+		h.round.budget, h.round.slowCrew = whole, h.chooseSlowCrew()
 		var all [store.Parts]*crew
 		busy := all[:0]
 		for _, w := range h.crews {
@@ -85,12 +90,19 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 		h.runRound(busy)
 		for _, w := range busy {
 			budget -= w.spent
-			h.merge(w)
+			if h.merge(w); h.overrun == 0 {
+				w.recallPassed()
+			}
 		}
+	}
+	// Each entry makes up for a budget's worth of overrun. So those that are queued behind a long one are short.
+	h.overrun = max(h.overrun-whole, 0)
+	if over := -budget; h.isLong(over) {
+		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel)
 	}
 	wake := grid.Never
 	for _, w := range h.crews {
-		if w.turns.len() > 0 {
+		if w.turns.len() > 0 || len(w.passed) > 0 {
 			h.limits.DefaultWork.Use()
 			wake = h.env.Now
 		} else if len(w.resting) > 0 {
@@ -100,8 +112,17 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			w.turns.push(s)
 		}
 		w.resting = nil
+		w.recallPassed()
 	}
 	return wake
+}
+
+// recallPassed gives the slow services that have been passed over their places at the front of the ring again.
+func (w *crew) recallPassed() {
+	for _, s := range slices.Backward(w.passed) {
+		w.turns.pushFront(s)
+	}
+	w.passed = nil
 }
 
 // weight returns how many turns some services get, with so many messages waiting for them. Each gets one, or more if its
@@ -117,9 +138,17 @@ func (h *Host) weight(services, messages int) int {
 // budget, or a service that is alone in its crew would sit them all out at once, while other crews wait.
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
+	if w.watch != nil {
+		w.watch.Start()
+		defer w.watch.Stop()
+	}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
 	for w.turns.len() > 0 && !w.done(satOut) {
 		s := w.turns.pop()
+		if s.slow() && w != w.host.round.slowCrew {
+			w.passed = append(w.passed, s)
+			continue
+		}
 		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
 			turn := turnWork * int64(w.host.weight(1, s.mail.len()+s.clients.len()))
 			satOut += min(s.debt, turn)
@@ -151,15 +180,22 @@ func (w *crew) done(more int64) bool {
 	return w.spent+more >= w.budget || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
 }
 
-// sitsOut reports whether a service must wait for what it has written to be sent.
-func (s *service) sitsOut() bool { return s.slowed() || s.waitsForStream() }
+// sitsOut reports whether a service must wait for what it has written to be sent, or for having held up the group.
+func (s *service) sitsOut() bool {
+	return s.slowed() || s.waitsForStream() || s.crew.env.Now < s.restUntil
+}
 
 // turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.
 func (w *crew) turn(s *service, more int64) (idle bool) {
 	held := false
 	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) {
 		held = held || s.clientsNext() && s.holdsClients()
+		w.charged = 0
 		used := w.step(s, !held && s.clientsNext())
+		if w.limits.MaxUnsavedRecords.Exceeded(s.unsavedRecords) {
+			s.save()
+		}
+		used = w.bill(s, used+w.charged)
 		s.debt, w.spent, idle = s.debt+used, w.spent+used, used == 0
 		s.meter.fuel += used
 		w.observeStep(s, used)
@@ -179,13 +215,16 @@ func (s *service) clientsNext() bool {
 func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || s.mail.len() > 0
-	if !sweep && !timer && !mail {
+	if !sweep && !timer && !mail && s.burial == nil {
 		return 0
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true
 	s.handled++
 	w.steps++
 	switch {
+	case s.burial != nil:
+		w.buryPage(s)
+		return stepWork
 	case sweep:
 		return stepWork + w.sweep(s)
 	case timer && (!mail || s.handled%2 == 0): // neither may starve the other

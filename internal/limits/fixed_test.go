@@ -17,9 +17,9 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.modulePartBytes
-		host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
+		host.outcomeKeyBytes host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
 		host.shed replica.firstSteadyTime`,
-	"a unit, or a stand-in for never": `registry.view replica.link replica.onLost replica.due replica.gatherFacts
+	"a unit, or a stand-in for never": `host.maxFactor registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond router.never transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes`,
 	"the size of a buffer":               `host.emptied host.begin host.Save host.minSlots router.timerSlots registry.maxAhead`,
@@ -28,6 +28,8 @@ var fixed = map[string]string{
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed
 		router.add router.lastSecond`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.stepWork host.calleeWork
+		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
+		host.longShare host.lapSlack
 		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.callerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes`,

@@ -16,6 +16,8 @@ type Host struct {
 
 	// What one service may hold.
 
+	// CachedBytes is the size of its data beyond which its handlers pay for every key as if it were read from the disk.
+	CachedBytes DiskBytes `default:"384MiB" draw:"1B.."`
 	// StoredBytes is how much it may store.
 	StoredBytes DiskBytes `default:"8GiB" draw:"4KiB.."`
 	// MaxTimers is how many timers it may have.
@@ -27,6 +29,10 @@ type Host struct {
 	// HeldOutcomeBytes is the size up to which an outcome waits in memory for a checkpoint, which it will usually not
 	// live to see.
 	HeldOutcomeBytes Bytes `default:"1KiB" draw:"1B.."`
+	// HeldOutcomesBytes is the memory that one crew has for those. Further ones go to the store at once.
+	HeldOutcomesBytes Bytes `default:"2MiB" draw:"1B.."`
+	// MaxUnsavedRecords is how many of its records may wait for a checkpoint. With more they are written back at once.
+	MaxUnsavedRecords Count `default:"8192" draw:"1.."`
 	// ForgetAfter is how long an ordering record lies idle before its caller is asked about it.
 	ForgetAfter Duration `default:"30s" draw:"50ms.."`
 
@@ -87,8 +93,23 @@ type Host struct {
 	// RestTime is how soon a service that has work, and is being held back, gets another turn.
 	RestTime Duration `default:"1ms" draw:"100us..20ms"`
 
+	// LongStep is the charge beyond which one step makes its service count as slow.
+	LongStep Duration `default:"3ms" draw:"1us.."`
+	// SlowSteps is for how long it does: this many times the step's charge.
+	SlowSteps Count `default:"100" draw:"1.."`
+	// LeastOvertime is how much time a service must have taken beyond twice its charge, for the leader to log that.
+	LeastOvertime Duration `default:"5ms" draw:"10us.."`
+	// FactorHalfLife is the time after which the factor that overtime puts on a service's charges is halved.
+	FactorHalfLife Duration `default:"1s" draw:"1ms.."`
+	// HoldUp is the overtime of one step from which its service also rests: for as long again, for each HoldUp in that.
+	HoldUp Duration `default:"100ms" draw:"20ms.."`
+	// LongestRest is how long it rests at most.
+	LongestRest Duration `default:"1m" draw:"1ms.."`
+
 	// Housekeeping.
 
+	// ChoreWork is the charge at which a step stops dropping outcomes, or copying a deleted service's records.
+	ChoreWork Duration `default:"2ms" draw:"1us.."`
 	// SweepGrain is what the times of sweeps are rounded to. They share entries, so an idle group makes few.
 	SweepGrain Duration `default:"100ms" draw:"1us..1s"`
 	// SweepRest is the time between the sweeps of one service, each of which reads all its records.
@@ -99,6 +120,8 @@ type Host struct {
 	TidyRecords Count `default:"1024" draw:"1.."`
 	// MaxPrograms is how many modules' instances are kept. Others are loaded again when needed.
 	MaxPrograms Count `default:"96" draw:"1.."`
+	// ProgramBytes is the memory that they may hold, with their code. A Go module with one instance takes about 25 MiB.
+	ProgramBytes Bytes `default:"384MiB" draw:"1B.."`
 	// MaxLoans is how many of those a crew holds at once.
 	MaxLoans Count `default:"8" draw:"1.."`
 }

@@ -12,6 +12,7 @@ import (
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/host"
 	"meridian/internal/process"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
@@ -118,6 +119,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	stopped := make(chan error, 1)
 	config := replicaConfig(k.folder, k.config)
 	config.Load, config.Log, config.Ballast = engine.Load, k.log, k.ballast
+	config.NewStopwatch = func() host.Stopwatch { return new(process.Stopwatch) }
 	config.Stopped = func(err error) {
 		select {
 		case stopped <- err:

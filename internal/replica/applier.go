@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/host"
 	"meridian/internal/machine"
 	"meridian/internal/registry"
@@ -62,6 +63,7 @@ type progress struct {
 	chores     *host.Chores  // if they have changed
 	leader     *leader
 	output     *machine.Output
+	overtime   []*control.Overtime
 }
 
 func newApplier(r *Replica) *applier {
@@ -119,6 +121,11 @@ func (a *applier) lead(l *leader) {
 		return
 	}
 	a.machine.Lead(l != nil)
+	if a.host != nil && l != nil {
+		a.host.Time(a.r.cfg.NewStopwatch)
+	} else if a.host != nil {
+		a.host.Time(nil)
+	}
 	a.imageDue = a.imageDue && l == nil
 	a.stock()
 	defer a.run() // a leader waits for no transcript
@@ -221,9 +228,9 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.WallOffset(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output}
+	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.WallOffset(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output, nil}
 	if a.host != nil {
-		p.work = a.host.Work()
+		p.work, p.overtime = a.host.Work(), a.host.Overtime()
 	}
 	if output != nil && a.leader != nil && a.loaded {
 		world.HandOff(a.r.control, func() { a.r.onProgress(p) }) // a leader's sending is a tenth of its lane

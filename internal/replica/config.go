@@ -8,6 +8,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/host"
 	"meridian/internal/limits"
 	"meridian/internal/sandbox"
 	"meridian/internal/timeline"
@@ -28,7 +29,9 @@ type Config struct {
 	UnrankedCompactions bool
 	// Load compiles a module. It is called from more than one lane.
 	Load func(code []byte) (sandbox.Program, error)
-	Log  *slog.Logger
+	// NewStopwatch, if set, lets a leader time its services. It is called for each crew.
+	NewStopwatch func() host.Stopwatch
+	Log          *slog.Logger
 	// Stopped is called once, from any goroutine, when the replica can't go on: a write has failed, a
 	// checksum is wrong, or its state has to be rebuilt. The owner then ends its world, calls Close, and
 	// unless errors.Is(err, ErrFormat) opens it again, which heals it from its peers.

@@ -42,7 +42,8 @@ type leader struct {
 	timerAt         time.Duration
 
 	budget       budget
-	replayCost   time.Duration // of the entries that we have applied, and that is not yet in the log
+	replayCost   time.Duration       // of the entries that we have applied, and that is not yet in the log
+	overtime     []*control.Overtime // likewise
 	handedOverAt time.Duration
 }
 
@@ -193,6 +194,7 @@ func (l *leader) propose() bool {
 	if facts.GetReplayMicros() > 0 {
 		l.replayCost = 0
 	}
+	l.overtime = nil
 	l.facts.proposed()
 	l.courier.acksProposed()
 	l.recordProposal(last+1, len(batch))
@@ -309,6 +311,9 @@ func (l *leader) gatherFacts() *control.Facts {
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		note().WorkMicros = uint32(l.budget.work.Microseconds())
+	}
+	if len(l.overtime) > 0 {
+		note().Overtime = l.overtime
 	}
 	if l.replayCost >= l.r.limits.ReplayTime.Get()/replaySteps {
 		note().ReplayMicros = uint32(min(l.replayCost, time.Hour).Microseconds())

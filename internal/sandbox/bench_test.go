@@ -20,7 +20,7 @@ func benchmarkRun(b *testing.B, p Program, m *Message) {
 	var used int64
 	b.ReportAllocs()
 	for b.Loop() {
-		used, _ = p.Run(h, m, MaxFuel)
+		used, _ = p.Run(h, m, initFuel)
 	}
 	b.ReportMetric(float64(used), "fuel/op")
 	b.ReportMetric(float64(used)*float64(b.N)/float64(b.Elapsed().Microseconds()), "fuel/µs")

@@ -36,7 +36,11 @@ type Engine struct {
 type compiled struct {
 	runtime wazero.Runtime
 	module  wazero.CompiledModule
+	bytes   int // about
 }
+
+// compiledPerByte is about the memory that a compiled module takes, for each byte of its rewritten form.
+const compiledPerByte = 5
 
 // largeModule is the size, in bytes, from which loading leaves garbage worth returning to the system.
 const largeModule = 256 << 10
@@ -170,7 +174,7 @@ func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) 
 	if err != nil {
 		return nil, invalid(err)
 	}
-	return &compiled{r, module}, nil
+	return &compiled{r, module, compiledPerByte * len(code)}, nil
 }
 
 func invalid(why error) error { return fmt.Errorf("%w: %w", ErrInvalidModule, why) }

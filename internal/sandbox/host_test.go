@@ -118,7 +118,7 @@ type result struct {
 
 func runOn(p Program, h *recorder, m *Message) result {
 	h.reply = nil
-	used, err := p.Run(h, m, MaxFuel)
+	used, err := p.Run(h, m, initFuel)
 	if err != nil {
 		return result{err: err.Error(), used: used}
 	}

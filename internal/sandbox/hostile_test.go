@@ -106,7 +106,7 @@ func TestHostileHandlers(t *testing.T) {
 			p := load(t, guest(c.body))
 			var results [2]result
 			for i := range results {
-				used, err := p.Run(new(idle), callOf("m", ""), MaxFuel/4)
+				used, err := p.Run(new(idle), callOf("m", ""), initFuel/4)
 				if !errors.Is(err, c.want) {
 					t.Fatalf("got %v, want %v", err, c.want)
 				}
@@ -223,7 +223,7 @@ func FuzzLoad(f *testing.F) {
 		var results [2]result
 		for i := range results {
 			h := newRecorder()
-			used, err := p.Run(h, callOf("greet", "Ann"), MaxFuel/500)
+			used, err := p.Run(h, callOf("greet", "Ann"), initFuel/500)
 			if results[i] = (result{reply: string(h.reply), used: used}); err != nil {
 				results[i].err = err.Error()
 			}
@@ -235,11 +235,49 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
-// BenchmarkHostile shows how long MaxFuel lasts in the worst hands.
+// BenchmarkHostile shows how long initFuel, five times MaxFuel, lasts in the worst hands.
 func BenchmarkHostile(b *testing.B) {
 	for _, c := range hostile {
 		if c.want == ErrOutOfFuel || c.want == ErrTooDeep {
 			b.Run(c.name, func(b *testing.B) { benchmarkRun(b, load(b, guest(c.body)), callOf("m", "")) })
 		}
+	}
+}
+
+// A counter is a Host that counts its reads.
+type counter struct {
+	idle
+	gets int
+}
+
+func (c *counter) Get(key []byte) ([]byte, bool) {
+	c.gets++
+	return c.idle.Get(key)
+}
+
+func TestKeysThatMayBeOnDiskCostMore(t *testing.T) {
+	get := Code{}.I32(0).I32(8).I32(0).I32(8).Op(Call, funcGet).Op(Drop)
+	h, m := new(counter), callOf("m", "")
+	if _, err := load(t, guest(forever(get))).Run(h, m, MaxFuel); err != ErrOutOfFuel || h.gets > 4100 {
+		t.Errorf("one handler read %d keys, and ended with %v", h.gets, err)
+	}
+	p := load(t, guest(get))
+	cached, _ := p.Run(h, m, MaxFuel)
+	m.Uncached = true
+	if uncached, _ := p.Run(h, m, MaxFuel); uncached-cached != priceUncached-priceCached {
+		t.Errorf("one read cost %d, and %d in a large service", cached, uncached)
+	}
+}
+
+func TestAnInstanceCountsTheMemoryThatItKeeps(t *testing.T) {
+	deep := Code{}.Get(localSize).I32(20_000).Op(I32LeU).Op(If).Get(localSize).I32(1).Op(I32Add).Op(Call, funcHandle).Op(Drop).Op(End)
+	for name, body := range map[string]Code{"grown memory": growBy(100), "a grown stack": deep} {
+		p := load(t, guest(body)).(Resident)
+		before, _ := p.Bytes()
+		got := runCall(p, "m", "")
+		if after, _ := p.Bytes(); got.err != "" || after < before+256<<10 {
+			t.Errorf("%s: %d bytes before, and %d after %+v", name, before, after, got)
+		}
+		p.Close()
 	}
 }

@@ -73,6 +73,16 @@ func (p *instance) use(price int64, bytes int) Host {
 	return p.host
 }
 
+// accessPrice returns the price of one more get, put or delete. Whether a key is cached differs between replicas, and
+// a price may not. So a handler's first few keys are taken to be cached, unless the service is too large for that, and
+// the others are not. That bounds the time which one handler can spend on the disk.
+func (p *instance) accessPrice() int64 {
+	if p.accesses++; p.accesses <= cachedAccesses && p.message != nil && !p.message.Uncached {
+		return priceCached
+	}
+	return priceUncached
+}
+
 // input returns the bytes named by the first two of args, an address and a size.
 func (p *instance) input(args []uint64) []byte {
 	b, ok := p.memory.read(uint32(args[0]), uint32(args[1]))
@@ -142,7 +152,7 @@ func (p *instance) reject(args []uint64) {
 
 func (p *instance) get(args []uint64) {
 	key := p.limited(args, "a key", MaxKey)
-	value, ok := p.use(priceAccess, len(key)).Get(key)
+	value, ok := p.use(p.accessPrice(), len(key)).Get(key)
 	if !ok {
 		args[0] = notFound
 		return
@@ -155,12 +165,12 @@ func (p *instance) get(args []uint64) {
 
 func (p *instance) put(args []uint64) {
 	key, value := p.limited(args, "a key", MaxKey), p.limited(args[2:], "a value", MaxValue)
-	p.must(p.use(priceAccess, len(key)+len(value)).Put(key, value))
+	p.must(p.use(p.accessPrice(), len(key)+len(value)).Put(key, value))
 }
 
 func (p *instance) delete(args []uint64) {
 	key := p.limited(args, "a key", MaxKey)
-	p.must(p.use(priceAccess, len(key)).Delete(key))
+	p.must(p.use(p.accessPrice(), len(key)).Delete(key))
 }
 
 func (p *instance) next(args []uint64) {

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
 	"runtime"
 	"strings"
+	"sync"
 
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -23,7 +25,9 @@ type instance struct {
 	compiled    *compiled // kept alive, for other instances to find
 	module      api.Module
 	memory      *memory
+	free        func()
 	handle      api.Function
+	nativeStack reflect.Value
 	fuel, stack api.MutableGlobal
 	inbox       struct{ address, size uint32 }
 	imageTicks  uint64
@@ -39,6 +43,7 @@ type run struct {
 	aborted  bool     // an import has unwound the guest
 	deferred bool
 	random   uint64
+	accesses int    // of the store
 	owed     int64  // fuel for the host's work, not yet taken from the guest's counter
 	ticks    uint64 // readings of the monotonic clock
 	stderr   []byte
@@ -62,22 +67,42 @@ func newInstance(c *compiled) (*instance, error) {
 		compiled: c,
 		module:   module,
 		memory:   mem,
-		handle:   module.ExportedFunction(exportHandle),
 		fuel:     module.ExportedGlobal(rewrite.Fuel).(api.MutableGlobal),
 		stack:    module.ExportedGlobal(rewrite.Stack).(api.MutableGlobal),
 	}
-	runtime.AddCleanup(p, func(mem *memory) {
+	p.free = sync.OnceFunc(func() {
 		_ = module.Close(ctx) // it has no files to fail on
 		mem.unmap()
-	}, mem)
+	})
+	runtime.AddCleanup(p, func(free func()) { free() }, p.free)
+	p.renewHandle()
 	if err := p.initialise(); err != nil {
+		p.Close()
 		return nil, invalid(fmt.Errorf("its initialisation failed: %w", err))
 	}
 	return p, nil
 }
 
+// renewHandle also lets go of the native stack, which the engine keeps at the largest that it has been. The engine has
+// no way to ask for that size, so it is read from a field. A test fails if that stops working.
+func (p *instance) renewHandle() {
+	p.handle = p.module.ExportedFunction(exportHandle)
+	p.nativeStack = reflect.Indirect(reflect.ValueOf(p.handle)).FieldByName("stack")
+}
+
+// Bytes implements Resident.
+func (p *instance) Bytes() (own, shared int) {
+	if own = p.memory.residentBytes(); p.nativeStack.Kind() == reflect.Slice {
+		own += p.nativeStack.Len()
+	}
+	return own, p.compiled.bytes
+}
+
+// Close implements Resident.
+func (p *instance) Close() { p.free() }
+
 func (p *instance) initialise() error {
-	p.fuel.Set(MaxFuel)
+	p.fuel.Set(initFuel)
 	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
 		p.stack.Set(rewrite.MaxStack)
 		if f := p.module.ExportedFunction(name); f != nil {
@@ -100,7 +125,7 @@ func (p *instance) initialise() error {
 
 // Run implements Program.
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
-	fuel = max(0, min(fuel, MaxFuel))
+	fuel = max(0, min(fuel, initFuel))
 	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, stderr: p.stderr[:0]}
 	p.fuel.Set(uint64(fuel))
 	err = p.deliver()
@@ -169,7 +194,7 @@ func (p *instance) trapOf(err error) error {
 	case int64(p.fuel.Get()) < 0:
 		return ErrOutOfFuel
 	case int64(p.stack.Get()) < 0:
-		p.handle = p.module.ExportedFunction(exportHandle) // lets go of the grown native stack
+		p.renewHandle()
 		p.pay(rewrite.MaxStack)
 		return ErrTooDeep
 	}

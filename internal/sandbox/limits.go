@@ -20,22 +20,26 @@ const (
 const (
 	// FuelPerMicrosecond is a rough rate for turning a budget of time into fuel.
 	FuelPerMicrosecond = 5000
-	// MaxFuel is the most that one message, or a module's initialisation, may use.
-	MaxFuel = 100_000 * FuelPerMicrosecond
+	// MaxFuel is what a group gives one message. A handler can't be interrupted, so its neighbours wait that long.
+	MaxFuel = 20_000 * FuelPerMicrosecond
+	// initFuel is what a module's initialisation is given, and the most that any run is.
+	initFuel = 100_000 * FuelPerMicrosecond
 )
 
 // The prices of the host's work, in fuel. Package rewrite has those of instructions.
 const (
 	priceMessage   = FuelPerMicrosecond / 5
 	priceImport    = FuelPerMicrosecond / 10 // any call out of the guest
-	priceAccess    = FuelPerMicrosecond / 2  // get, put or delete
-	priceSeek      = 2 * FuelPerMicrosecond  // next
+	priceCached    = FuelPerMicrosecond / 2  // get, put or delete: see instance.accessPrice
+	priceUncached  = 5 * FuelPerMicrosecond  // the same
+	priceSeek      = 5 * FuelPerMicrosecond  // next
 	priceEffect    = 2 * FuelPerMicrosecond  // a call, a deferred reply or a timer
 	priceTrap      = 20 * FuelPerMicrosecond // unwinding the engine's stack
 	priceByteIn    = 2                       // given to the guest
-	priceByteOut   = 10                      // kept by the host; so a run's effects are under 50 MB
+	priceByteOut   = 10                      // kept by the host; so a run's effects are under 10 MB
 	priceDirty     = rewrite.BlockSize / 4   // a block to put back
 	blocksPerPrice = 16                      // marks scanned for one unit
 
-	maxOwed = 20 * FuelPerMicrosecond // see instance.pay
+	cachedAccesses = 8                       // see instance.accessPrice
+	maxOwed        = 20 * FuelPerMicrosecond // see instance.pay
 )

@@ -24,6 +24,8 @@ type memory struct {
 	guest     []byte // from the guest's address 0 to its present size
 	image     []byte
 	imageSize int
+	imageUsed int // the bytes of its pages that are not zero
+	grown     int // the most of keptGrowth that has been used
 	engine    api.Memory
 	shrinking bool
 }
@@ -93,12 +95,15 @@ func (m *memory) saveImage() {
 	zero := make([]byte, os.Getpagesize())
 	for at := 0; at < len(m.guest); at += len(zero) {
 		if page := m.guest[at : at+len(zero)]; !bytes.Equal(page, zero) {
-			copy(m.image[at:], page)
+			m.imageUsed += copy(m.image[at:], page)
 		}
 	}
 	m.imageSize = len(m.guest)
 	clear(m.liveMarks())
 }
+
+// residentBytes is the most that the system holds for the memory, after a reset.
+func (m *memory) residentBytes() int { return rewrite.Base + m.imageSize + m.grown + m.imageUsed }
 
 // reset puts the image back, and returns the price of doing so.
 func (m *memory) reset() (price int64) {
@@ -127,6 +132,7 @@ func (m *memory) reset() (price int64) {
 // shrink takes grown memory away. WebAssembly has no such operation, but the
 // engine takes its size from whatever Reallocate returns.
 func (m *memory) shrink() {
+	m.grown = max(m.grown, min(len(m.guest)-m.imageSize, keptGrowth))
 	if keep := m.imageSize + keptGrowth; len(m.guest) > keep {
 		// These bytes are zero again, whether or not the system takes the advice.
 		_ = unix.Madvise(m.guest[keep:], unix.MADV_DONTNEED)

@@ -34,15 +34,16 @@ const (
 
 // A Message is the input of one handler.
 type Message struct {
-	Kind    Kind
-	Method  []byte
-	Body    []byte
-	Context []byte // for an outcome: what the service attached to its call
-	Status  Status // for an outcome
-	Self    string
-	Caller  string // "" for a client; the callee for an outcome
-	Now     int64  // Unix nanoseconds
-	Seed    uint64 // of all the randomness that the handler sees
+	Kind     Kind
+	Method   []byte
+	Body     []byte
+	Context  []byte // for an outcome: what the service attached to its call
+	Status   Status // for an outcome
+	Self     string
+	Caller   string // "" for a client; the callee for an outcome
+	Now      int64  // Unix nanoseconds
+	Seed     uint64 // of all the randomness that the handler sees
+	Uncached bool   // the service stores more than a cache holds, so each use of its store costs more fuel
 }
 
 // A Host is one service's view of its group. It buffers effects, and discards
@@ -75,9 +76,19 @@ type Host interface {
 // A Program is an instance of a module. It is not safe for concurrent use.
 // Its memory is freed when it becomes unreachable.
 type Program interface {
-	// Run handles m with at most min(fuel, MaxFuel), and returns how much it used.
+	// Run handles m with at most this much fuel, and returns how much it used.
 	// The text of an error is deterministic.
 	Run(h Host, m *Message, fuel int64) (used int64, err error)
+}
+
+// A Resident is a Program that knows what memory it holds, and can free that at once. Those of an Engine are.
+type Resident interface {
+	Program
+	// Bytes returns about the most memory that it holds between two runs: its own, and the code that it shares with
+	// the other instances of its module. The figures may differ between replicas.
+	Bytes() (own, shared int)
+	// Close frees its own. It must not be used again.
+	Close()
 }
 
 // Refusals, which a Host returns and the guest is told of.

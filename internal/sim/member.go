@@ -10,6 +10,7 @@ import (
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/host"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
 	"meridian/internal/sim/simdisk"
@@ -65,12 +66,26 @@ func (m *member) config() replica.Config {
 			m.checkDeadlines(wall)
 			m.checkTrace(index, trace)
 		},
-		Event: m.event,
+		Event:        m.event,
+		NewStopwatch: func() host.Stopwatch { return stopwatch{m.s} },
 		Stopped: func(err error) {
 			m.stop.Store(&err)
 			m.s.stopped.Store(true)
 		},
 	}
+}
+
+// A stopwatch finds that steps take no time, as they do here, but for a hitch now and then.
+type stopwatch struct{ s *simulation }
+
+func (stopwatch) Start() {}
+func (stopwatch) Stop()  {}
+
+func (w stopwatch) Lap(time.Duration) time.Duration {
+	if chance := w.s.setup.hitches; chance == 0 || !w.s.Chance(chance) {
+		return 0
+	}
+	return w.s.Between(time.Millisecond, 200*time.Millisecond)
 }
 
 func (m *member) load(code []byte) (sandbox.Program, error) {

@@ -29,6 +29,7 @@ type setup struct {
 	wandering, impatience, forgetfulness float64
 	// deadlines is the chance that a client gives a call a deadline, and that a task gives its own calls one.
 	deadlines float64
+	hitches   float64 // the chance that a step takes a leader far longer than it is charged
 
 	faults   []fault
 	ambushes int
@@ -71,6 +72,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return !u.Chance(share) })
 	s.tuning = func() replica.Tuning { return drawTuning(u) }
 	s.deadlines = pick(r, 0, 0, 0.1, 0.5)
+	s.hitches = pick(r, 0, 0, 0.002, 0.02)
 	return s
 }
 

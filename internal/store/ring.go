@@ -9,6 +9,9 @@ const (
 	recordAlignment = 8
 	recordHeader    = int(unsafe.Sizeof(record{}))
 
+	// CachedKeyBytes is what a pair takes in the cache beside its key and value.
+	CachedKeyBytes = int64(recordHeader)
+
 	minChunkBytes = 512
 	maxChunkBytes = 256 << 10
 	// Smaller chunks than this come from the Go heap: they aren't worth a system call.

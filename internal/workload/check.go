@@ -22,8 +22,9 @@ const (
 	maxSkew       = 10
 	maxDepth      = 32
 	maxBurst      = 1024
-	maxDriveKeys  = 1 << 16               // named in one drive call
-	maxWork       = 20 * time.Millisecond // what is sure to fit in a message's fuel
+	maxDriveKeys  = 1 << 16              // named in one drive call
+	maxWork       = 5 * time.Millisecond // what is sure to fit in a message's fuel
+	maxWrites     = 1024                 // likewise
 	maxRepeats    = 100_000
 )
 
@@ -101,7 +102,7 @@ func (w *Workload) checkTraffic(f mistakes, t Traffic) {
 	f.unless(t.KeySkew >= 0 && t.KeySkew <= maxSkew, "key_skew must be from 0 to %d", maxSkew)
 	f.unless(t.Peers >= 0, "peers is negative")
 	f.unless(t.Payload.Max <= grid.MaxBodyBytes, "payload must be at most 1MiB")
-	f.unless(t.Writes >= 0 && t.Writes <= maxDriveKeys, "writes must be from 0 to %d", maxDriveKeys)
+	f.unless(t.Writes >= 0 && t.Writes <= maxWrites, "writes must be from 0 to %d", maxWrites)
 	f.unless(to < 0 || Size(t.Writes)*w.Classes[to].Value <= maxValueBytes, "one call may write at most 1MiB")
 	f.unless(t.Work.D() <= maxWork, "work must be at most %v", maxWork)
 	f.unless(t.Depth >= 1 && t.Depth <= maxDepth, "depth must be from 1 to %d", maxDepth)

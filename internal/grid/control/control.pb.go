@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -1883,7 +1883,9 @@ type Facts struct {
 	// The wall time at this entry, if it has not kept pace with the entries' stamps, which are steady time.
 	Wall *int64 `protobuf:"varint,30,opt,name=wall,proto3,oneof" json:"wall,omitempty"`
 	// A replica needs a whole state. Each follower pins a checkpoint of exactly this entry, so that any of them can serve it.
-	PinImage      bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
+	PinImage bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
+	// Services that took far longer on the leader than they were charged.
+	Overtime      []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2025,75 @@ func (x *Facts) GetPinImage() bool {
 	return false
 }
 
+func (x *Facts) GetOvertime() []*Overtime {
+	if x != nil {
+		return x.Overtime
+	}
+	return nil
+}
+
+// Overtime is time that a service has taken beyond what it was charged.
+type Overtime struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
+	Nanos   int64                  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	// How many times their price its recent steps took.
+	Factor        uint32 `protobuf:"varint,3,opt,name=factor,proto3" json:"factor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overtime) Reset() {
+	*x = Overtime{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overtime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overtime) ProtoMessage() {}
+
+func (x *Overtime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
+func (*Overtime) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Overtime) GetService() uint32 {
+	if x != nil {
+		return x.Service
+	}
+	return 0
+}
+
+func (x *Overtime) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
+func (x *Overtime) GetFactor() uint32 {
+	if x != nil {
+		return x.Factor
+	}
+	return 0
+}
+
 // A DiskCredit says how much a replica's disk can take, in bytes.
 type DiskCredit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2036,7 +2107,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2119,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2132,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2132,7 +2203,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2215,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2228,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2348,7 +2419,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2431,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2444,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2409,7 +2480,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2492,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2505,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2569,7 +2640,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2652,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2665,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2635,7 +2706,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2718,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2731,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2687,7 +2758,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2770,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2783,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2741,7 +2812,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2824,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2837,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2809,7 +2880,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2892,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2905,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -2874,7 +2945,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2957,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2970,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Report) GetError() string {
@@ -2977,7 +3048,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3060,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3073,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Health) GetRole() string {
@@ -3142,7 +3213,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3225,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3238,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3194,7 +3265,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3277,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3290,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3248,7 +3319,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3331,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3344,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3336,7 +3407,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3419,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3432,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3530,7 +3601,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3613,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3626,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3592,7 +3663,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3675,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3688,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3660,7 +3731,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3743,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3756,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -3723,7 +3794,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3806,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3819,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3803,7 +3874,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +3886,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +3899,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -3907,7 +3978,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +3990,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4003,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4091,7 +4162,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xf4\x03\n" +
+	"\tVERIFYING\x10\x03\"\xac\x04\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4109,9 +4180,14 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06scribe\x18\t \x01(\rH\x00R\x06scribe\x88\x01\x01\x12#\n" +
 	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
 	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01\x12\x1b\n" +
-	"\tpin_image\x18< \x01(\bR\bpinImageB\t\n" +
+	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
+	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertimeB\t\n" +
 	"\a_scribeB\a\n" +
-	"\x05_wallJ\x04\b\a\x10\b\"z\n" +
+	"\x05_wallJ\x04\b\a\x10\b\"R\n" +
+	"\bOvertime\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
+	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x16\n" +
+	"\x06factor\x18\x03 \x01(\rR\x06factor\"z\n" +
 	"\n" +
 	"DiskCredit\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x12R\x05limit\x12\x1c\n" +
@@ -4326,7 +4402,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4354,27 +4430,28 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Failed)(nil),            // 23: meridian.control.Failed
 	(*Progress)(nil),          // 24: meridian.control.Progress
 	(*Facts)(nil),             // 25: meridian.control.Facts
-	(*DiskCredit)(nil),        // 26: meridian.control.DiskCredit
-	(*Standing)(nil),          // 27: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 28: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 29: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 30: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 31: meridian.control.Timeline
-	(*Addresses)(nil),         // 32: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 33: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 34: meridian.control.ExportQuestion
-	(*Report)(nil),            // 35: meridian.control.Report
-	(*Health)(nil),            // 36: meridian.control.Health
-	(*Clock)(nil),             // 37: meridian.control.Clock
-	(*GatewayClock)(nil),      // 38: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 39: meridian.control.Backlog
-	(*Load)(nil),              // 40: meridian.control.Load
-	(*Pool)(nil),              // 41: meridian.control.Pool
-	(*Refused)(nil),           // 42: meridian.control.Refused
-	(*CalendarLead)(nil),      // 43: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 44: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 45: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 46: meridian.control.ExportPage
+	(*Overtime)(nil),          // 26: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 27: meridian.control.DiskCredit
+	(*Standing)(nil),          // 28: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 29: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 30: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 31: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 32: meridian.control.Timeline
+	(*Addresses)(nil),         // 33: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 34: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 35: meridian.control.ExportQuestion
+	(*Report)(nil),            // 36: meridian.control.Report
+	(*Health)(nil),            // 37: meridian.control.Health
+	(*Clock)(nil),             // 38: meridian.control.Clock
+	(*GatewayClock)(nil),      // 39: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 40: meridian.control.Backlog
+	(*Load)(nil),              // 41: meridian.control.Load
+	(*Pool)(nil),              // 42: meridian.control.Pool
+	(*Refused)(nil),           // 43: meridian.control.Refused
+	(*CalendarLead)(nil),      // 44: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 45: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 46: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 47: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4402,37 +4479,38 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	17, // 22: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	1,  // 23: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
 	24, // 24: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	26, // 25: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	24, // 26: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	26, // 27: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	28, // 28: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	32, // 29: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	33, // 30: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	34, // 31: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	30, // 32: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 33: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	36, // 34: meridian.control.Report.health:type_name -> meridian.control.Health
-	40, // 35: meridian.control.Report.load:type_name -> meridian.control.Load
-	46, // 36: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	31, // 37: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	39, // 38: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	37, // 39: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	38, // 40: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	37, // 41: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	45, // 42: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	44, // 43: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	43, // 44: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	41, // 45: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	41, // 46: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	41, // 47: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	42, // 48: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	2,  // 49: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 50: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	27, // 25: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	26, // 26: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	24, // 27: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	27, // 28: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	29, // 29: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	33, // 30: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	34, // 31: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	35, // 32: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	31, // 33: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 34: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	37, // 35: meridian.control.Report.health:type_name -> meridian.control.Health
+	41, // 36: meridian.control.Report.load:type_name -> meridian.control.Load
+	47, // 37: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	32, // 38: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	40, // 39: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	38, // 40: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	39, // 41: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	38, // 42: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	46, // 43: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	45, // 44: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	44, // 45: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	42, // 46: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	42, // 47: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	42, // 48: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	43, // 49: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	2,  // 50: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 51: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4461,8 +4539,8 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Mirror)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4477,7 +4555,7 @@ func file_internal_grid_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -100,7 +100,7 @@ func (f *function) followBranches(in wasm.Instruction) {
 	if in.Op == wasm.Loop {
 		f.endStretch()
 		f.beginStretch()
-		f.stretch.price = uint32(len(f.locals) / 8) // a turn may have to move every local
+		f.stretch.price = 1 + uint32(len(f.locals)/8) // a turn tests the fuel, and may have to move every local
 		f.out = trapIfNegative(f.out.Op(wasm.GlobalGet, f.fuel))
 	} else if f.stretch.price > longStretch {
 		f.endStretch()

@@ -1,0 +1,175 @@
+package host
+
+import (
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
+	"meridian/internal/wire"
+)
+
+// The time of the threads that run calls is charged to the service that causes it, in fuel. Charges decide the order of
+// turns, and so outcomes, so they are the same on all replicas. There are three parts to it:
+//
+//  1. Prices. A handler pays the sandbox's. What the host does for a service beside that is charged here, by counts and
+//     sizes that are replicated, and is cut into steps of about ChoreWork.
+//  2. Overtime. No price can say whether a key is in this replica's cache, or a guest's memory in the processor's. So the
+//     leader times each step. If a service takes far longer than it is charged, the leader logs that. The service then
+//     owes the difference, and for a few seconds its charges are multiplied.
+//  3. Long steps. A handler can't be interrupted. So a service that has had a long step counts as slow for a while, only
+//     one crew runs slow services in a round, and none does until the entries have made up for the last overrun.
+
+// The prices of the host's work, in fuel.
+const (
+	stepWork      = 1 * sandbox.FuelPerMicrosecond  // each message, beside its handler
+	outcomeWork   = 1 * sandbox.FuelPerMicrosecond  // reading or dropping a saved outcome
+	recordWork    = 2 * sandbox.FuelPerMicrosecond  // making a record that lasts, or ending or copying one
+	reviewWork    = sandbox.FuelPerMicrosecond / 16 // looking at a record
+	readByteWork  = 2
+	undoByteWork  = 4  // of a value that a handler replaces: it is read, summed, kept, and maybe put back
+	writeByteWork = 10 // that is stored or sent
+)
+
+// fuel returns the fuel that stands for this much of handlers' time.
+func fuel(d time.Duration) int64 { return d.Microseconds() * sandbox.FuelPerMicrosecond }
+
+// timeOf returns the time that fuel stands for.
+func timeOf(fuel int64) time.Duration {
+	return time.Duration(fuel / (sandbox.FuelPerMicrosecond / int64(time.Microsecond)))
+}
+
+// charge adds to the cost of the step at hand. Nothing that differs between replicas may go into it.
+func (w *crew) charge(work, byteWork int) { w.charged += int64(work + byteWork) }
+
+// choresDone reports whether the step at hand should leave the rest of its housekeeping to a later one.
+func (w *crew) choresDone() bool { return w.limits.ChoreWork.Reached(timeOf(w.charged)) }
+
+// A conduct is what the group remembers of the time that a service has taken. It doesn't move with the service.
+type conduct struct {
+	slowUntil grid.Time // it has had a long step
+	restUntil grid.Time // it has held up the group
+	factor    int64     // that its charges were multiplied by at factorAt, or 0
+	factorAt  grid.Time
+}
+
+func (c *conduct) append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.slowUntil), c.restUntil), c.factor), c.factorAt)
+}
+
+func readConduct(r *wire.Reader) conduct {
+	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint())}
+}
+
+// bill returns what a step that has used this much fuel is charged.
+func (w *crew) bill(s *service, used int64) int64 {
+	if used == 0 {
+		return 0
+	}
+	now, charge := w.env.Now, used
+	if s.factor > 0 {
+		charge *= max(1, s.factor>>(now.Sub(s.factorAt)/w.limits.FactorHalfLife.Use()))
+	}
+	if took := timeOf(charge); w.host.isLong(charge) {
+		s.slowUntil = max(s.slowUntil, now.Add(min(took, timeOf(sandbox.MaxFuel))*time.Duration(w.limits.SlowSteps.Use())))
+		w.slowUntil = max(w.slowUntil, s.slowUntil)
+	}
+	if w.watch != nil {
+		w.time(s, used, charge)
+	}
+	return charge
+}
+
+// isLong reports whether so much fuel is long for a step of this entry. A leader allows an entry more when it finds
+// that work takes less time than it is charged.
+func (h *Host) isLong(fuel int64) bool {
+	return fuel > h.round.budget/longShare && h.limits.LongStep.Exceeded(timeOf(fuel))
+}
+
+const longShare = 4
+
+func (s *service) slow() bool { return s.crew.env.Now < s.slowUntil }
+
+// chooseSlowCrew returns the one crew that may run slow services in the next round, if any may. They take turns at that.
+func (h *Host) chooseSlowCrew() *crew {
+	for i := 1; i <= len(h.crews) && h.overrun == 0; i++ {
+		next := (h.lastSlowCrew + i) % len(h.crews)
+		if w := h.crews[next]; h.env.Now < w.slowUntil && w.hasSlowService() {
+			h.lastSlowCrew = next
+			return w
+		}
+	}
+	return nil
+}
+
+func (w *crew) hasSlowService() bool {
+	for s := range w.turns.all {
+		if s.slow() {
+			return true
+		}
+	}
+	return false
+}
+
+// A Stopwatch times the steps of one crew's rounds, on the goroutine that runs them.
+type Stopwatch interface {
+	Start()
+	// Lap returns how long the thread has worked since Start or the last Lap. Up to the time that is allowed, it may also
+	// count time in which the thread didn't run.
+	Lap(allowed time.Duration) time.Duration
+	Stop()
+}
+
+// A timing is how long a service's recent steps took on this replica, and what they were priced at and charged.
+type timing struct {
+	took, priced, charged time.Duration
+}
+
+func (t *timing) fade() { *t = timing{t.took / 2, t.priced / 2, t.charged / 2} }
+
+const (
+	// tolerance is how many times its charge a service may take before it has overtime.
+	tolerance = 2
+	// lapSlack is what a step may take beyond that before it is worth asking the system what the thread really did.
+	lapSlack = 10 * time.Microsecond
+	// maxFactor keeps the arithmetic of charges from overflowing.
+	maxFactor = 1 << 10
+)
+
+// time notes how long the last step took.
+func (w *crew) time(s *service, used, charge int64) {
+	t, least := &s.meter.timing, &w.limits.LeastOvertime
+	t.took += w.watch.Lap(tolerance*timeOf(charge) + lapSlack)
+	t.priced, t.charged = t.priced+timeOf(used), t.charged+timeOf(charge)
+	if !least.Reached(t.took - tolerance*t.charged) {
+		return
+	}
+	// One hitch in a service that has hardly run says little about its next step, so the factor is damped.
+	factor := t.took / (t.priced + least.Get()/4 + 1)
+	w.overtime = append(w.overtime, &control.Overtime{Service: uint32(s.id), Nanos: int64(t.took - t.charged), Factor: uint32(min(factor, maxFactor))})
+	t.charged = t.took
+}
+
+// Overtime returns what has been measured since it was last called, for the leader to put in the log.
+func (h *Host) Overtime() (all []*control.Overtime) {
+	for _, w := range h.crews {
+		all, w.overtime = append(all, w.overtime...), nil
+	}
+	return all
+}
+
+func (h *Host) onOvertime(o *control.Overtime) {
+	id, over := grid.ServiceID(o.Service), min(max(time.Duration(o.Nanos), 0), h.limits.LongestRest.Get())
+	if !h.knows(id) || h.rows[id].service == nil {
+		return
+	}
+	h.env.Note("overtime")
+	s := h.rows[id].service
+	s.debt = max(s.debt, 0) + fuel(over)
+	s.factor, s.factorAt = min(int64(o.Factor), maxFactor), h.env.Now
+	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
+	// this gets a share of the time that falls as its steps get longer.
+	if holdUp := &h.limits.HoldUp; holdUp.Reached(over) {
+		s.restUntil = max(s.restUntil, h.env.Now.Add(h.limits.LongestRest.Clamp(over*(over/holdUp.Get()))))
+	}
+}
