@@ -132,7 +132,7 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 
 func (h *Host) refuseArrival(a *arrival, reason string) {
 	h.env.Note("destination gave up")
-	a.stage, a.copy.batches, h.choresChanged = refused, nil, true
+	a.stage, a.copy.batches, a.copy.saved, h.choresChanged = refused, nil, 0, true
 	h.giveUp(a.move, reason)
 }
 
