@@ -93,3 +93,4 @@ because what a seed does changes with the code.
 | a review | Two tokens could take all of a gateway's room, and every other token was then refused. | Tokens share it as an `admission.Pool`. | `internal/gateway`: `TestTokensThatFillTheGatewayLeaveRoomForAnother` |
 | a story, with 3 seeds of 60 | After a power cut that cost one machine of five, two replicas gave up their states before they had counted. Their new lives were never admitted, and the group waited for `trust-disks`. | A recovering replica keeps its life, and counts in elections once it is admitted: see [recovery](recovery.md#counting-in-elections-before-the-state-has-caught-up). | `TestAPowerCutIsOutlivedByReplicasThatMustThenFetchAState`, `TestALeaderMayBeLostOnceTheLogsHaveCaughtUpAfterAPowerCut` |
 | a seed | A destination refused a move after a checkpoint had counted its held writes. Its next checkpoint panicked. | The count is cleared with the writes. | `host`: `TestAnArrivalThatIsRefusedBetweenTwoCheckpointsIsSaved` |
+| a story, after an unrelated change | A restarted group jumped two days on the word of the first gateway that it heard, though the other's clock was right. | A new leader waits for the nodes that could outvote a jump: see [wrong-clocks](wrong-clocks.md#a-jump-needs-the-gateways). | `TestANewLeaderWaitsForTheClocksThatCouldOutvoteAJump` |

@@ -116,9 +116,15 @@ are right too: `TestAForgottenCallDoesNotRunAgainWhenAllClocksGoBack` failed at 
 clocks right. Steps of under 10 s are still taken on the replicas' word, so many of those can add up.
 
 **Wrong guesses.** I expected a tie between two gateways to need no rule. Either choice lets one clock decide, so a tie goes to the
-replicas only if all of them agree. And a new leader waits up to 3 s for a gateway's clock before it stamps an entry that needs one, but only
-for the first gateway. If that one is behind, handlers can see the time of the outage until the next is heard, up to a second later. If it is
-as far ahead as most replicas, the group jumps. Waiting for all would make each such restart wait for any gateway that is dead.
+replicas only if all of them agree. And I thought it enough for a new leader to wait, up to 3 s, for the first gateway's clock. The story with
+one wrong gateway of two passed only because the right one happened to probe first. When a change to the router altered which gateway
+held a call, the restarted group heard the wrong one 0.9 s earlier, and jumped two days.
+
+Waiting for all nodes would make each such restart wait for any that is dead. So a probe now says how many gateways there are, and a new
+leader works out its time twice: from the clocks that it has heard, and with every silent replica and gateway counted as showing the kept
+time. It waits, for those 3 s at most, only while the two differ. That costs 3 s after a long outage if half of the gateways are dead,
+unless it is exactly half and all replicas are up. If the first gateway is behind, handlers can still see the time of the outage until
+the next is heard, up to a second later.
 
 **Status.** A leader reports the group's time, and how many services' calendars are ahead of it. The lead is worked out for the present,
 since an idle group makes no entry that would show it shrinking.

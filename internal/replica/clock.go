@@ -99,7 +99,7 @@ func (c *leaderClock) take(s *control.Standing) {
 
 // knowsTime reports whether the leader can stamp an entry.
 func (l *leader) knowsTime() bool {
-	return l.facts.steady.known && l.facts.wall.known && !l.awaitsGatewayClock()
+	return l.facts.steady.known && l.facts.wall.known && !l.awaitsClocks()
 }
 
 // stamp returns the steady time for an entry, and its facts with the wall time added if that has changed.

@@ -59,7 +59,7 @@ func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
 		g := r.gateways[index]
 		if age := r.world.Elapsed() - g.clockAt; g.clock != nil && !r.cfg.Limits.Clock.ReadingLife.Exceeded(age) {
-			now := &control.Clock{Shown: g.clock.Shown + int64(age), Followed: g.clock.Followed + int64(age)}
+			now := &control.Clock{Shown: g.clock.Shown + int64(age), Followed: g.clock.Followed + int64(age), Gateways: g.clock.Gateways}
 			clocks = append(clocks, &control.GatewayClock{Index: uint32(index), Clock: now})
 		}
 	}

@@ -25,11 +25,8 @@ import (
 type wallEstimate struct {
 	// These are offsets from the leader's Elapsed.
 	readings [grid.MaxReplicas]time.Duration // of each replica's clock
-	replicas time.Duration                   // the median of the recent ones
-	// The gateways' median. If their number is even, one replica's clock is counted with theirs, so the median
-	// is early with the earliest replica and late with the latest. A tie among gateways therefore
-	// lets the group jump only as far as all of its replicas agree.
-	early, late time.Duration
+	// heard sums up the recent readings. In all, each replica and gateway that has none is counted as showing the kept time.
+	heard, all clockMedians
 
 	known         bool // a majority of the replicas has been heard from
 	hearsGateways bool
@@ -38,6 +35,27 @@ type wallEstimate struct {
 	logged    time.Duration // by this leader
 	kept      time.Duration // the same or, before that, as in the newest state of any replica
 	keptIndex uint64        // of that state
+}
+
+// clockMedians sums up readings of clocks.
+type clockMedians struct {
+	replicas time.Duration
+	// The gateways' median. If their number is even, one replica's clock is counted with theirs, so the median
+	// is early with the earliest replica and late with the latest. A tie among gateways therefore
+	// lets the group jump only as far as all of its replicas agree.
+	early, late time.Duration
+}
+
+func mediansOf(replicas, gateways []time.Duration) clockMedians {
+	if len(gateways)%2 == 1 {
+		return clockMedians{median(replicas), median(gateways), median(gateways)}
+	}
+	return clockMedians{median(replicas), median(append(gateways, slices.Min(replicas))), median(append(gateways, slices.Max(replicas)))}
+}
+
+// middle returns the middle one of the three estimates.
+func (m clockMedians) middle(kept time.Duration) time.Duration {
+	return min(max(kept, min(m.replicas, m.early)), max(m.replicas, m.late))
 }
 
 func (w *wallEstimate) noteLogged(offset time.Duration) { w.logged, w.kept = offset, offset }
@@ -65,15 +83,16 @@ func (f *facts) readClocks() {
 	if len(replicas) < grid.Majority(len(f.standings)) {
 		return
 	}
+	allGateways := 0
 	for _, g := range f.r.gatewayClocks() {
 		gateways = append(gateways, time.Duration(g.Clock.Followed)-now)
+		allGateways = max(allGateways, len(gateways), int(min(g.Clock.Gateways, maxGateways)))
 	}
-	w.replicas, w.known, w.hearsGateways = median(replicas), true, len(gateways) > 0
-	if len(gateways)%2 == 1 {
-		w.early, w.late = median(gateways), median(gateways)
-	} else {
-		w.early, w.late = median(append(gateways, slices.Min(replicas))), median(append(gateways, slices.Max(replicas)))
+	padded := func(readings []time.Duration, n int) []time.Duration {
+		return append(readings, slices.Repeat([]time.Duration{w.kept + f.steady.offset}, n-len(readings))...)
 	}
+	w.heard, w.known, w.hearsGateways = mediansOf(replicas, gateways), true, len(gateways) > 0
+	w.all = mediansOf(padded(replicas, len(f.standings)), padded(gateways, allGateways))
 }
 
 // median returns the earlier of two middle values, which does less harm.
@@ -86,25 +105,29 @@ func (l *leader) wallOffset() time.Duration {
 	w, steady := &l.facts.wall, l.facts.steady.offset
 	switch {
 	case !l.needsGatewayClock():
-		return w.replicas - steady
+		return w.heard.replicas - steady
 	case !w.hearsGateways:
-		return cmp.Or(w.kept, w.replicas-steady) // a new group has no time to keep
+		return cmp.Or(w.kept, w.heard.replicas-steady) // a new group has no time to keep
 	}
-	return min(max(w.kept, min(w.replicas, w.early)-steady), max(w.replicas, w.late)-steady)
+	return w.heard.middle(w.kept+steady) - steady
 }
 
 // needsGatewayClock reports whether following the replicas' clocks would be a large jump. For a new group it always
 // is, since a kept time of 0 is long ago. So that group starts with the earlier of the two medians.
 func (l *leader) needsGatewayClock() bool {
 	w := &l.facts.wall
-	return l.r.cfg.Limits.Clock.MaxOwnStep.Exceeded((w.replicas - l.facts.steady.offset - w.kept).Abs())
+	return l.r.cfg.Limits.Clock.MaxOwnStep.Exceeded((w.heard.replicas - l.facts.steady.offset - w.kept).Abs())
 }
 
-// awaitsGatewayClock reports whether a new leader should wait for a gateway's probe before it stamps an entry.
-// After an outage, handlers would otherwise run for a moment with the time at which the outage began.
-func (l *leader) awaitsGatewayClock() bool {
-	return !l.facts.wall.hearsGateways && l.needsGatewayClock() &&
-		!l.r.cfg.Limits.Clock.ReadingLife.Exceeded(l.r.world.Elapsed()-l.since)
+// awaitsClocks reports whether a new leader should wait for more readings before it stamps an entry. It waits for the
+// first gateway's, since after an outage handlers would otherwise run for a moment with the time at which the outage
+// began. And it waits before a jump that the nodes which it has yet to hear could outvote, since the first that it hears
+// may be the wrong ones. A node that is still silent after ReadingLife is taken for dead.
+func (l *leader) awaitsClocks() bool {
+	w, limits := &l.facts.wall, &l.r.cfg.Limits.Clock
+	kept := w.kept + l.facts.steady.offset
+	return l.needsGatewayClock() && (!w.hearsGateways || limits.MaxOwnStep.Exceeded((w.heard.middle(kept) - w.all.middle(kept)).Abs())) &&
+		!limits.ReadingLife.Exceeded(l.r.world.Elapsed()-l.since)
 }
 
 // wallChange returns how far the wall time in the log is from the leader's.

@@ -42,7 +42,8 @@ func (r *Router) takeRelay(sender grid.NodeID, frame []byte) {
 
 // probeFrame carries this gateway's clock, against which a group checks its own: see replica/wall.go.
 func (r *Router) probeFrame() []byte {
-	return control.Append([]byte{byte(grid.FrameProbe)}, &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())})
+	clock := &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now()), Gateways: uint32(r.cfg.Gateways)}
+	return control.Append([]byte{byte(grid.FrameProbe)}, clock)
 }
 
 // probe asks every replica, which also makes each announce itself here if it comes to lead.

@@ -166,6 +166,32 @@ func TestThreeWrongClocksDoNotMisleadANewLeader(t *testing.T) {
 	})
 }
 
+// After a restart a leader hears the nodes one by one, and the first of them may all be wrong.
+func TestANewLeaderWaitsForTheClocksThatCouldOutvoteAJump(t *testing.T) {
+	for name, late := range map[string]func(s *simulation, n grid.NodeID) bool{
+		"a gateway": func(_ *simulation, n grid.NodeID) bool { return n == grid.NodeID{Group: grid.Gateways, Index: 1} },
+		"a replica": func(s *simulation, n grid.NodeID) bool { return n == s.groups[0].members[6].id },
+	} {
+		t.Run(name, func(t *testing.T) {
+			story(t, calm(1, 7), func(s *simulation) {
+				c, g := s.deployOn(0)[0], s.groups[0]
+				timed := s.ask(c, witness.Task{Ending: witness.AfterTimer, Timer: time.Minute})
+				s.setClocks(twoDays, append(clocksOf(g.members[:6]...), &s.gateways[0].hardware)...)
+				s.pass(believed)
+				restart := s.cutPower(g.members)
+				mend := s.sever(func(from, _ grid.NodeID) bool { return late(s, from) })
+				restart()
+				s.await(patience, func() string { return unless(g.leader() != nil, "the group has no leader") })
+				s.pass(1500 * time.Millisecond)
+				mend()
+				s.pass(3 * time.Second)
+				s.expect(timed.outcome == nil, "a timer has fired early")
+				s.expectOnTime(c, 0)
+			})
+		})
+	}
+}
+
 func TestAGroupThatHearsNoGatewayKeepsItsTime(t *testing.T) {
 	story(t, calm(1, 3), func(s *simulation) {
 		c := s.deployOn(0)[0]

@@ -3207,6 +3207,7 @@ type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shown         int64                  `protobuf:"varint,1,opt,name=shown,proto3" json:"shown,omitempty"`       // by its machine
 	Followed      int64                  `protobuf:"varint,2,opt,name=followed,proto3" json:"followed,omitempty"` // by the node
+	Gateways      uint32                 `protobuf:"varint,3,opt,name=gateways,proto3" json:"gateways,omitempty"` // in a gateway's probe, how many gateways the grid has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3251,6 +3252,13 @@ func (x *Clock) GetShown() int64 {
 func (x *Clock) GetFollowed() int64 {
 	if x != nil {
 		return x.Followed
+	}
+	return 0
+}
+
+func (x *Clock) GetGateways() uint32 {
+	if x != nil {
+		return x.Gateways
 	}
 	return 0
 }
@@ -4299,10 +4307,11 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"group_time\x18  \x01(\x03R\tgroupTime\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12$\n" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
-	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"9\n" +
+	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"U\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
-	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\"S\n" +
+	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\x12\x1a\n" +
+	"\bgateways\x18\x03 \x01(\rR\bgateways\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"w\n" +
