@@ -94,3 +94,4 @@ because what a seed does changes with the code.
 | a story, with 3 seeds of 60 | After a power cut that cost one machine of five, two replicas gave up their states before they had counted. Their new lives were never admitted, and the group waited for `trust-disks`. | A recovering replica keeps its life, and counts in elections once it is admitted: see [recovery](recovery.md#counting-in-elections-before-the-state-has-caught-up). | `TestAPowerCutIsOutlivedByReplicasThatMustThenFetchAState`, `TestALeaderMayBeLostOnceTheLogsHaveCaughtUpAfterAPowerCut` |
 | a seed | A destination refused a move after a checkpoint had counted its held writes. Its next checkpoint panicked. | The count is cleared with the writes. | `host`: `TestAnArrivalThatIsRefusedBetweenTwoCheckpointsIsSaved` |
 | a story, after an unrelated change | A restarted group jumped two days on the word of the first gateway that it heard, though the other's clock was right. | A new leader waits for the nodes that could outvote a jump: see [wrong-clocks](wrong-clocks.md#a-jump-needs-the-gateways). | `TestANewLeaderWaitsForTheClocksThatCouldOutvoteAJump` |
+| a seed, with drawn limits | A move whose window was full waited for each acknowledgement to be delayed at both ends, 24 ms in all. With a window of 1 KiB it sent 41 kB/s, and its backlog of 2.6 MB took over a minute. The delay grows with the number of groups. | An acknowledgement of half a window is sent and logged at once. That seed then sent 147 kB/s. | `TestAMoveWithAFullWindowDoesNotWaitForDelayedAcknowledgements` |

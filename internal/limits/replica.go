@@ -119,6 +119,7 @@ type Replica struct {
 	// MinPause is the shortest pause between rounds that is worth a timer.
 	MinPause Duration `default:"1ms" draw:"1us..10ms"`
 	// AckDelay is how long an acknowledgement waits for something to travel with, plus a millisecond for each peer.
+	// One for half of Move.WindowBytes doesn't wait.
 	AckDelay Duration `default:"8ms" draw:"1us..30ms"`
 	// ProbeAfter is the time without an acknowledgement after which a group's leader is polled, and if that is silent,
 	// its other replicas are asked who leads.

@@ -30,9 +30,9 @@ type courier struct {
 	sendAt    time.Duration
 	sendTimer bool
 	ackTimer  bool
-	unlogged  []*link // with an acknowledgement that isn't in the log yet
-	acksSince time.Duration
-	missing   bool // some link may have missed slices
+	unlogged  []*link       // with an acknowledgement that isn't in the log yet
+	acksDue   time.Duration // when the log must have those
+	missing   bool          // some link may have missed slices
 }
 
 // A link is the two streams shared with one group.
@@ -50,11 +50,13 @@ type link struct {
 	sent     uint64
 	flying   int           // bytes sent and not acknowledged
 	waitedAt time.Duration // since when we have waited for the next acknowledgement
+	freed    int           // bytes whose acknowledgement isn't in the log yet
 	pass     uint64        // counts the times that we have gone back to send slices again
 
 	queued   uint64 // the peer's slices that are in our log, or about to be
 	received uint64 // and applied
 	told     uint64 // what we last acknowledged
+	untold   int    // bytes that have been queued since we last acknowledged all that was
 	peerPass uint64 // of its last frame
 	missed   bool   // some of its slices were lost or had no room, and we have yet to ask for them
 
@@ -93,8 +95,8 @@ func (c *courier) update(updates []stream.Update) {
 		c.recordProduced(k, len(u.Slices))
 		c.drop(k, u.Acked)
 		k.received, k.queued = u.Received, max(k.queued, u.Received)
-		if u.Urgent {
-			k.urgent = true
+		if u.Urgent || c.opensWindow(k.untold) {
+			k.urgent = k.urgent || u.Urgent
 			c.send(k)
 		} else if len(u.Slices) > 0 && !k.dirty {
 			k.dirty, c.dirty = true, append(c.dirty, k)
@@ -142,6 +144,12 @@ func (c *courier) sendDirty() {
 // less each link carries.
 func (c *courier) ackDelay() time.Duration {
 	return c.r.limits.AckDelay.Use() + time.Duration(len(c.all))*time.Millisecond
+}
+
+// opensWindow reports whether an acknowledgement of so many bytes should be sent and logged without that delay. A move
+// that has filled its window has nothing more for it to travel with, and would send only one window for every two delays.
+func (c *courier) opensWindow(bytes int) bool {
+	return bytes >= c.r.cfg.Limits.Move.WindowBytes.Get()/2
 }
 
 // sendAcks sends the acknowledgements that no slice has carried or is about to.
@@ -221,7 +229,9 @@ func (c *courier) sendFrame(k *link, h stream.Header) {
 	if len(slices) > 0 {
 		c.recordSlices(timeline.Sent, k, k.sent)
 	}
-	k.told, k.urgent = k.received, false
+	if k.told, k.urgent = k.received, false; k.told == k.queued {
+		k.untold = 0
+	}
 	c.r.world.Send(grid.NodeID{Group: k.group, Index: k.leader.Index}, grid.Urgent, frame)
 }
 
@@ -260,12 +270,16 @@ func (c *courier) takeAck(k *link, acked uint64) {
 	if acked <= k.acked {
 		return
 	}
+	flying, now := k.flying, c.r.world.Elapsed()
 	c.drop(k, acked)
 	if !k.unlogged {
-		k.unlogged, c.unlogged = true, append(c.unlogged, k)
+		k.unlogged, k.freed, c.unlogged = true, 0, append(c.unlogged, k)
 		if len(c.unlogged) == 1 {
-			c.acksSince = c.r.world.Elapsed()
+			c.acksDue = now + c.ackDelay()
 		}
+	}
+	if k.freed += flying - k.flying; c.opensWindow(k.freed) {
+		c.acksDue = min(c.acksDue, now)
 	}
 }
 
@@ -275,7 +289,7 @@ func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 		switch data := r.Bytes(); {
 		case r.Err() != nil || number <= k.queued:
 		case c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }):
-			k.queued, k.missed = number, false
+			k.queued, k.missed, k.untold = number, false, k.untold+len(data)
 			c.recordSlices(timeline.Received, k, number)
 			c.l.urgent = c.l.urgent || h.Urgent
 		default:

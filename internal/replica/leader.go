@@ -266,7 +266,7 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 	if l.queuedBytes > 0 || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
 		return now, true
 	}
-	at, due = l.courier.acksSince+l.courier.ackDelay(), len(l.courier.unlogged) > 0
+	at, due = l.courier.acksDue, len(l.courier.unlogged) > 0
 	if l.wake == grid.Never {
 		return at, due
 	}

@@ -210,6 +210,33 @@ func TestACopyInRoundsResumesAfterAPowerCutAtEitherEnd(t *testing.T) {
 	})
 }
 
+// Nothing else travels between the two groups, so an acknowledgement that waited for company would wait at both ends.
+func TestAMoveWithAFullWindowDoesNotWaitForDelayedAcknowledgements(t *testing.T) {
+	const window, backlog = 1 << 10, 500 << 10
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) { l.Move.WindowBytes.Set(window); l.Move.BatchBytes.Set(1) }
+	story(t, shape, func(s *simulation) {
+		mover := s.deployOn(0)[0]
+		s.fill(mover, 200<<10)
+		s.awaitCalls()
+		var mend func()
+		s.when(phaseMirroring, func(*sighting) { mend = s.cutLinks(1, 0) })
+		id := s.startMove(mover, 1)
+		s.awaitPhase(id, phaseMirroring)
+		for range backlog / window {
+			s.outcomeOf(s.ask(mover, witness.Task{Keys: 50, Writes: 1, ValueBytes: window}))
+		}
+		s.expect(s.reached["event: source following"] == 0, "the writes have not been held back")
+		mend()
+		s.expectEvent("source following")
+		began := s.Now()
+		s.expectEvent("source frozen")
+		took := (s.Now() - began) / (backlog / window)
+		s.expect(took < limits.Default().Replica.AckDelay.Get(), "each window took %v", took)
+		s.expectDone(id)
+	})
+}
+
 func TestAStuckMoveIsAbortedBeforeItsMirrorFillsTheDisk(t *testing.T) {
 	shape := calm(2, 3)
 	shape.limits = func(l *limits.Set) { l.Move.MirrorBytes.Set(1 << 20) }
