@@ -115,7 +115,8 @@ func (h *Host) advanceArrivals(facts *control.Facts) {
 	}
 	for _, stage := range [...]arrivalStage{verifying, awaitingSeal} {
 		for a := range h.arrivalsAt(stage, facts.Invalid) {
-			h.refuseArrival(a, "too few of its replicas have a copy that matches the source's digest")
+			h.refuseArrival(a, "too few of its replicas have a copy that they can use: the others have yet to fetch one "+
+				"from the source, or have one that doesn't match its digest")
 		}
 	}
 	if facts.Applied == 0 {
