@@ -100,6 +100,10 @@ At `361ccaf` all of these were searched again, with no finding and the same numb
 Since a disk that was empty [stays marked through restarts](limits-of-the-guarantees.md#mended), the searches have up to 5% more states.
 All were run again then, with no finding.
 
+Since a life [is steady before it counts in full](recovery.md#counting-in-elections-before-the-state-has-caught-up), the small searches have 2,547,741 states, and
+the table's have 56.2, 98.3, 11.5, 12.0, 90.6, 12.6, 2.7, 11.8, 18.0, 6.4 and 2.3 million, with no finding. The fifth and the eighth leave that stage out: with it, the eighth
+had taken 13 GB when it was stopped, and the fifth was not tried. They have each life count in full at once, which lets it give every answer that a steady one could.
+
 **What keeps it small.** There is no queue of messages: a request stays in flight for ever, and an answer is recorded where it was
 given. Replicas have no names. An old disk goes back to the base, since old appends can bring it to any log that it ever had.
 Three more reductions together took one search from 5,389,756 states to 1,107,567: a candidate wins as soon as it can, an append

@@ -64,6 +64,7 @@ needs already has a majority without such disks, so that would mend nothing here
 a few messages, and no longer includes replaying the log, waiting for a copy, or fetching a state. In groups of 3, 5 and 7 whose leader was lost while a minority waited at a
 takeover, the old rules waited for good, and the new ones serve. The simulation now loses machines at that stage too, and expects the group to serve. It doesn't count a replica
 with an old disk until its state has caught up, since the group may have relied on the state that it had.
+1,000 seeds from 9,710,000 passed. With the old rules and the new expectation, the 39th and the 226th of them failed, and that sweep was stopped there.
 
 **What is left.** The admissions of one fence are separate messages. If a leader's reach only some replicas, and it is then replaced while a machine is down, the group still waits.
 

@@ -59,7 +59,7 @@ var largeBounds = []bounds{
 	of(5, budget{campaigns: 2, appends: 1, badDisks: 2, powerCuts: 1}).countingAtOnce(),
 	of(5, budget{campaigns: 2, badDisks: 2, powerCuts: 1}).whenAllReturn(),
 	of(5, budget{campaigns: 1, appends: 1, restarts: 1, badDisks: 3}),
-	of(7, budget{campaigns: 2, badDisks: 1, powerCuts: 1}),
+	of(7, budget{campaigns: 2, badDisks: 1, powerCuts: 1}).countingAtOnce(),
 	of(7, budget{campaigns: 2, badDisks: 2}),
 	of(7, budget{campaigns: 1, appends: 1, badDisks: 3, powerCuts: 1}),
 	of(7, budget{campaigns: 1, badDisks: 3, rebuilds: 1}),
