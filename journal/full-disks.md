@@ -104,6 +104,11 @@ keeps more than the group now holds.
 **The log's spare segments** were bounded by the reserve only while the disk was low. In 1 run of 3 under a very heavy load, three replicas
 kept 120 MiB of them for good, on disks of 512 MiB. The bound now always holds. With a full-sized reserve it is the 128 MiB that it was.
 
+**Since the last of these fixes,** with a load of 150 to 230 on 32 cores, no test of `e2e/fulldisk` has failed: 84 to 90 runs of each of the
+six with three replicas, and 31 and 32 of the two with seven. The user's steps, with three replicas paused once, ran on seven disks of 5 GiB. The
+group had healed 1.9 s after the deletion, a restart then took 0.5 s, and three quarters of each disk were free 10.5 s later. The run on 8 GiB
+has not been repeated: the machine lacked the memory.
+
 ## What is left
 
 - Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in
