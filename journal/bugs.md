@@ -95,3 +95,5 @@ because what a seed does changes with the code.
 | a seed | A destination refused a move after a checkpoint had counted its held writes. Its next checkpoint panicked. | The count is cleared with the writes. | `host`: `TestAnArrivalThatIsRefusedBetweenTwoCheckpointsIsSaved` |
 | a story, after an unrelated change | A restarted group jumped two days on the word of the first gateway that it heard, though the other's clock was right. | A new leader waits for the nodes that could outvote a jump: see [wrong-clocks](wrong-clocks.md#a-jump-needs-the-gateways). | `TestANewLeaderWaitsForTheClocksThatCouldOutvoteAJump` |
 | a seed, with drawn limits | A move whose window was full waited for each acknowledgement to be delayed at both ends, 24 ms in all. With a window of 1 KiB it sent 41 kB/s, and its backlog of 2.6 MB took over a minute. The delay grows with the number of groups. | An acknowledgement of half a window is sent and logged at once. That seed then sent 147 kB/s. | `TestAMoveWithAFullWindowDoesNotWaitForDelayedAcknowledgements` |
+| a review of changed tests | With the lobby went its rule that one client is let in each second. A service with many stuck calls served no client for as long as another service kept its mailbox, or its callee's, long. | It begins a client's call after each `LongestHold`. | `host`: `TestALastingBacklogStillLetsAClientInEachSecond`, `TestAFloodedServiceWithStuckCallsStillLetsAClientInEachSecond` |
+| the same review | A large reply to a full mailbox in the same group was no longer refused in its handler. Of 200 calls, 136 ran and then lost their replies. The test looked only at memory. | It is refused again, once the caller's mailbox is over its share. | `host`: `TestLargeRepliesDoNotPileUpInAMailbox` |

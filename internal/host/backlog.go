@@ -34,17 +34,20 @@ type notice struct {
 type mailbox struct {
 	queue[[]byte]
 	estimate admission.Queue
+	movedAt  grid.Time // when a message last left it, or joined it while it was empty
 }
 
 func (m *mailbox) add(message []byte, now grid.Time) {
 	if m.len() == 0 {
 		m.estimate.Begin(time.Duration(now))
+		m.movedAt = now
 	}
 	m.push(message)
 }
 
 func (m *mailbox) take(now grid.Time) []byte {
 	m.estimate.Serve(time.Duration(now))
+	m.movedAt = now
 	return m.pop()
 }
 
@@ -128,7 +131,8 @@ func (w *crew) tooBusy(callee *row, deadline grid.Time) bool {
 // calleeWork is the fuel that is charged for looking at one of a service's callees.
 const calleeWork = sandbox.FuelPerMicrosecond / 64
 
-// holdsClients reports whether a service must have some outcomes before it begins another client's call.
+// holdsClients reports whether a service must have some outcomes before it begins another client's call. Those may
+// be long in coming, while other services keep it or its callees busy. So one client is let in after each LongestHold.
 func (s *service) holdsClients() bool {
 	h := s.crew.host
 	if pool := h.round.unanswered; pool.Admits(s.unanswered.calls, 0) || pool.Admits(s.backloggedCalls(), 0) {
@@ -136,7 +140,7 @@ func (s *service) holdsClients() bool {
 	}
 	h.limits.UnansweredCalls.Use()
 	h.limits.ReserveCalls.Use()
-	return true
+	return !h.limits.LongestHold.Reached(h.env.Now.Sub(s.clients.movedAt))
 }
 
 // backloggedCalls counts the service's unanswered calls that wait long in a mailbox, or whose outcomes will.
@@ -199,7 +203,7 @@ func (s *service) waitsForStream() bool {
 
 func (s *service) appendBacklog(b []byte) []byte {
 	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
-		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.estimate.Since), m.estimate.From), m.estimate.Served), m.len())
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.estimate.Since), m.estimate.From), m.estimate.Served), m.movedAt), m.len())
 		for message := range m.all {
 			b = wire.Bytes(b, message)
 		}
@@ -210,6 +214,7 @@ func (s *service) appendBacklog(b []byte) []byte {
 func (s *service) readBacklog(r *wire.Reader) {
 	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
 		m.estimate = admission.Queue{Since: time.Duration(r.Uint()), From: time.Duration(r.Uint()), Served: int(r.Uint())}
+		m.movedAt = grid.Time(r.Uint())
 		for _, message := range readMessages(r) {
 			m.push(message)
 			s.countMail(message, +1)

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +49,33 @@ func TestACalleeThatFallsSilentHoldsNoClientsForLong(t *testing.T) {
 	g := withTwoClientsHeld(t)
 	g.wait(defaults.Host.NoticeLife.Get())
 	g.expect(g.told(), "11 replied 10, 12 replied 11")
+}
+
+// The callee has put its replies to a off, and goes on telling b of a backlog that others have caused.
+func TestALastingBacklogStillLetsAClientInEachSecond(t *testing.T) {
+	g := withTwoClientsHeld(t)
+	news := grid.Message{Kind: grid.KindOutcome, To: b, Epoch: 1, From: far, Number: 1, Backlog: grid.Backlog{Wait: time.Second}}
+	for _, want := range []string{"", "11 replied 10", "", "12 replied 11"} {
+		g.restart()
+		g.now = g.now.Add(time.Second / 2)
+		g.stream(1, news.Append(nil))
+		g.expect(g.told(), want)
+	}
+}
+
+// Its 2,000 calls are to a group that is down, and another service keeps its own mailbox long.
+func TestAFloodedServiceWithStuckCallsStillLetsAClientInEachSecond(t *testing.T) {
+	g := newBench(t)
+	for n := range uint64(10) {
+		g.client(n+1, g.now, "ask")
+	}
+	g.flood(a)
+	g.wait(300 * time.Millisecond)
+	g.expect(g.client(11, g.now, "set"), "")
+	for range 100 {
+		g.wait(10 * time.Millisecond)
+	}
+	g.expect(g.host.rows[a].service.longWait() > 0 && strings.HasPrefix(g.told(), "11 replied"), "true")
 }
 
 func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testing.T) {

@@ -17,10 +17,11 @@ func TestEarlyCallsLeaveRoomForTheOneThatTheyWaitFor(t *testing.T) {
 		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
 	}
 	held := len(g.host.rows[a].service.earlyClients)
-	g.expect(g.answers[held].Status == grid.Gap, "true")
+	g.expect(held > 0 && g.answers[0].Status == grid.Taken && g.answers[held].Status == grid.Gap, "true")
 	g.restart()
 	g.client(1, g.now, "set")
 	g.drain(nil) // each replaces a large value, and is charged for that
 	g.expect(len(g.ran), fmt.Sprint(1+held))
 	g.expect(g.host.rows[a].service.earlyBytes, "0")
+	g.expect(g.host.waitingPool().Used, "0")
 }

@@ -317,7 +317,8 @@ func (t *handler) full(made int, body []byte) bool {
 	return l.MaxEffects.Reached(made) || l.MaxEffectBytes.Exceeded(t.spent+len(body))
 }
 
-// roomForReply keeps large replies from piling up toward a group that is down, or on a full disk.
+// roomForReply keeps large replies from piling up toward a group that is down, in a mailbox here, or on a full disk.
+// A reply that is refused now has had no effect, but one that is dropped from a mailbox is lost.
 func (t *handler) roomForReply(to *asker, body []byte) bool {
 	w := t.service.crew
 	if !w.limits.SmallReplyBytes.Exceeded(len(body)) {
@@ -326,7 +327,8 @@ func (t *handler) roomForReply(to *asker, body []byte) bool {
 	if to.service == 0 {
 		return w.diskAllows(diskspace.LargeReply)
 	}
-	return w.env.Streams.Backlog(w.host.rows[to.service].Owner) < 2*w.limits.BacklogBytes.Get()
+	caller := &w.host.rows[to.service]
+	return !slices.Contains(w.host.round.full, caller.service) && w.env.Streams.Backlog(caller.Owner) < 2*w.limits.BacklogBytes.Get()
 }
 
 // roomToSave reports whether a reply that was put off can be saved for its client. Its call was let in when little was

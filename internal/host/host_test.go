@@ -71,12 +71,16 @@ func (g *bench) open() {
 	g.machine.Lead(true)
 }
 
-func (g *bench) restart() {
+func (g *bench) checkpoint() {
 	c := g.machine.Cut()
 	if err := c.Write(); err != nil {
 		g.t.Fatal(err)
 	}
 	g.store.Finish(c)
+}
+
+func (g *bench) restart() {
+	g.checkpoint()
 	g.open()
 }
 
@@ -264,13 +268,28 @@ func TestARefusalNamesItsAttempt(t *testing.T) {
 	}
 	g.restart()
 	g.wait(grid.MaxGapWait + time.Second)
-	var refused []grid.AttemptID
+	g.expect(g.attemptsTold(grid.Taken), "[7 2147483648]")
+	g.expect(g.attemptsTold(grid.UnknownSession), "[7 2147483648]")
+	g.expect(len(g.answers), "4")
+}
+
+func (g *bench) attemptsTold(status grid.Status) (attempts []grid.AttemptID) {
 	for _, answer := range g.answers {
-		if answer.Status != grid.Taken {
-			refused = append(refused, answer.Attempt)
+		if answer.Status == status {
+			attempts = append(attempts, answer.Attempt)
 		}
 	}
-	g.expect(refused, "[7 2147483648]")
+	return attempts
+}
+
+// The other tests overlook these answers. Without them a gateway would count the call as queued, and send fewer.
+func TestAGatewayIsToldOfACallThatLeavesTheQueueWithNoOutcome(t *testing.T) {
+	g := newBench(t)
+	for i, method := range []string{"set", "defer", "defer"} { // the last is a resend
+		c := grid.ClientCall{To: a, Epoch: 1, Attempt: grid.AttemptID(i), Number: uint64(min(i+1, 2)), FirstSent: g.now, Method: []byte(method)}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+	}
+	g.expect(g.attemptsTold(grid.Taken), "[1 2]")
 }
 
 func TestACallWithoutItsBodyNeverRuns(t *testing.T) {

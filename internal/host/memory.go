@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"meridian/internal/admission"
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
@@ -60,6 +62,22 @@ func (s *service) countMail(message []byte, sign int) {
 	s.mailBytes += sign * chargeFor(message)
 	s.crew.mailBytes += sign * chargeFor(message)
 	s.crew.messages += sign
+}
+
+// fullMailboxes returns the services that have work, and whose mailboxes are over their share. Usually all of them
+// together have less than one share, and none needs looking at.
+func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
+	if waiting.Admits(waiting.Used, 0) {
+		return nil
+	}
+	for _, w := range h.crews {
+		for _, s := range slices.AppendSeq(slices.Concat(w.resting, w.passed), w.turns.all) {
+			if !waiting.Admits(s.mailBytes, 0) {
+				full = append(full, s)
+			}
+		}
+	}
+	return full
 }
 
 // fit returns as much of a message as may wait beside so many bytes of others. It returns nil for a client's call that

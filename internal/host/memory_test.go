@@ -30,12 +30,32 @@ func (g *bench) expectServed() {
 	g.expect(g.told(), "1 replied")
 }
 
+// Within a group, the callee is told that its reply has no room. So no call has its effect and then loses its reply.
 func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
-	g := newBench(t)
-	g.client(1, g.now, "flood")
-	for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
-		if used := g.host.waitingPool().Used; used > 128<<20 {
-			t.Fatalf("one call has left %d MiB waiting", used>>20)
+	for _, callee := range []string{"a", "b"} {
+		g := newBench(t)
+		heard := map[grid.Status]int{}
+		g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+			switch string(m.Method) {
+			case "flood":
+				for range 200 {
+					err = errors.Join(err, h.Call([]byte(callee), []byte("large"), nil, []byte("heard"), nil, 0))
+				}
+			case "large":
+				err = h.Reply(make([]byte, grid.MaxBodyBytes))
+			case "heard":
+				heard[grid.Status(m.Status)]++
+			}
+			return err
+		}
+		g.expect(g.client(1, g.now, "flood"), "1 replied")
+		for ; g.host.rows[a].service.pending.len() > 0; g.wait(time.Millisecond) {
+			if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()/4 {
+				t.Fatalf("one call has left %d MiB waiting", used>>20)
+			}
+		}
+		if heard[grid.Replied] < 32 || heard[grid.Replied]+heard[grid.Rejected] != 200 {
+			t.Errorf("the outcomes from %s, by status: %v", callee, heard)
 		}
 	}
 }

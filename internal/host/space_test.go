@@ -58,7 +58,7 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 	g.grant(diskspace.Write, 2*calls<<20)
 	g.settle()
 	s := g.host.rows[a].service
-	g.expect(fmt.Sprint(s.data.Keys, s.pending.len(), s.callees.len(), g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 0 0")
+	g.expect(fmt.Sprint(s.data.Keys, s.pending.len(), s.callees.len(), s.unanswered, g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 {0 0} 0 0")
 }
 
 func TestDeferredRepliesDoNotFillADisk(t *testing.T) {

@@ -52,13 +52,15 @@ func (s *service) delist() {
 // A round is what the crews know of the rest of the group while they run: how things stood when they began.
 type round struct {
 	waiting, records, unanswered admission.Pool
-	services, messages           int   // that are waiting
-	budget                       int64 // of the whole entry
-	slowCrew                     *crew // the one that may run slow services, or nil
+	services, messages           int        // that are waiting
+	budget                       int64      // of the whole entry
+	slowCrew                     *crew      // the one that may run slow services, or nil
+	full                         []*service // those with work whose mailboxes are over their share
 }
 
 func (h *Host) survey() round {
-	return round{waiting: h.waitingPool(), records: h.recordPool(), unanswered: h.unansweredPool()}
+	waiting := h.waitingPool()
+	return round{waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(), full: h.fullMailboxes(waiting)}
 }
 
 // takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when

@@ -58,6 +58,8 @@ type Host struct {
 	UnansweredCalls Count `default:"8192" draw:"1.."`
 	// RecheckInterval is how soon such a caller gets another turn, if it has no outcome before.
 	RecheckInterval Duration `default:"50ms" draw:"100us.."`
+	// LongestHold is the time after which it begins one client's call all the same.
+	LongestHold Duration `default:"1s" draw:"1ms.."`
 	// ReserveCalls is how many of those each caller may always have.
 	ReserveCalls Count `default:"4" draw:"1.."`
 
