@@ -14,6 +14,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [transcripts](transcripts.md): running a handler on two replicas, not seven.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
 - [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
+- [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
 - [drawing-the-limits](drawing-the-limits.md): why 30,000 seeds missed three bugs, and how each seed now shrinks the bounds and leaves machines down.
 
 ## Moves

@@ -39,7 +39,7 @@ Each rule of the fix has a mutant. At `fbd084a`, where the unbroken system passe
 | `release-before-the-takeover-is-stable` | 1 | the check | 3 |
 | `cut-the-log-ahead-of-the-checkpoint` | 1 | the check | |
 | `take-over-without-a-copy` | 1 | a service has forked | |
-| `take-over-with-a-wrong-copy` | **not in 1,000** | it takes a source that has diverged; `TestACopyThatIsWrongCostsOnlyThatCopy` catches it | |
+| `take-over-with-a-wrong-copy` | **not in 1,000** | it takes a source that has diverged. Seeds have [reached it since](checking-changed-tests.md#the-mutants) | |
 
 What the check doesn't see:
 

@@ -80,12 +80,11 @@ func TestALongStepOfMostClocksCostsOnlyTime(t *testing.T) {
 				s.expect(unanswered.outcome == nil, "the deadline of a reply has come early")
 
 				s.setClocks(0, s.firstClocks(2)...)
-				servedBy := s.Now() + clockRecovery/2
 				s.expectServed(c, witness.Task{}, clockRecovery/2)
 				stop()
 				s.move(c, 0)
-				// Each group follows its clocks by itself, so this one may still refuse stamps. It has no more time than the other.
-				s.expectServed(c, witness.Task{}, servedBy-s.Now())
+				// Each group follows its clocks by itself, and hears of them once a second. So this one may refuse stamps a little longer.
+				s.expectServed(c, witness.Task{}, 2*time.Second)
 				// Its handlers' time can't go back, and may be an hour ahead. Its timers must still keep pace.
 				s.expectServed(c, witness.Task{Ending: witness.AfterTimer, Timer: 2 * time.Second}, 2500*time.Millisecond)
 				s.Leap(grid.MaxReplyWait)

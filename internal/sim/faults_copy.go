@@ -3,8 +3,12 @@ package sim
 import (
 	"maps"
 	"slices"
+	"time"
 
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
 	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/witness"
 )
 
 // damageCopies damages the copy of a service that is moving into a group. If there is none, it waits for the next move
@@ -54,4 +58,33 @@ func (s *simulation) damageCopiesOf(move *sighting) (undo func()) {
 		s.count("copies damaged on all replicas, " + move.phases[len(move.phases)-1])
 	}
 	return func() { s.restart(victims) }
+}
+
+// misleadFetchers has some replicas of a move's destination take their pages from a replica of the source that has
+// diverged, and is kept from hearing of that. Chance hardly ever brings this about, since an audit soon finds such a replica.
+//
+// It takes a grid whose first services have just been deployed, and returns while the move may still be under way.
+func (s *simulation) misleadFetchers() {
+	mover, source, destination := s.services[0], s.groups[0], s.groups[1]
+	s.fill(mover, 100<<10)
+	s.pass(300 * time.Millisecond)
+	s.await(patience, s.unreadyReplicas)
+	diverged := pick(s.Rand, except(source.members, source.leader())...)
+	disarm := s.diverge(diverged)
+	if disarm == nil {
+		return
+	}
+	misled := slices.DeleteFunc(slices.Clone(destination.members), func(*member) bool { return s.Chance(0.6) })
+	s.say("FAULT %d replicas of group %v can fetch copies only from %v", len(misled), destination.id, diverged.id)
+	s.count("fault: copies from a diverged replica")
+	lasts := s.Between(time.Second, 4*time.Second)
+	s.repairAfter(lasts, disarm)
+	s.repairAfter(lasts, s.sever(func(from, to grid.NodeID) bool {
+		isMisled := slices.ContainsFunc(misled, func(m *member) bool { return m.id == from })
+		return to.Group == source.id && (from == diverged.id || from.Group == destination.id && isMisled != (to == diverged.id))
+	}))
+	s.perform(s.newSession(mover), witness.Task{})
+	s.pass(50 * time.Millisecond)
+	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, destination.id)}}, func(*apiv1.OrderResponse) {})
+	s.pass(s.Between(10*time.Millisecond, lasts))
 }

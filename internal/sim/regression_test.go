@@ -181,6 +181,7 @@ func TestALeaderWithNoStateGivesWayToFollowersThatLackACopy(t *testing.T) {
 		leader.stray.armed = true
 		stop := s.keepCalling(services[1], time.Millisecond, witness.Task{})
 		s.expectEvent("catch-up done")
+		s.expect(g.leader() != leader && s.reached["event: leadership handed over"] > 0, "the replica led on while it had no state")
 		stop()
 		mend()
 		thaw()
@@ -450,7 +451,9 @@ func TestEarlyCallsDoNotSlowTheGatewaysOfACrowdedService(t *testing.T) {
 				s.perform(from, witness.Task{})
 			}
 		}
+		began := s.Now()
 		s.awaitCalls()
+		s.expect(s.Now()-began < 20*time.Second, "the calls took %v", s.Now()-began) // over 30 s, if early calls lengthen the pause
 	})
 }
 

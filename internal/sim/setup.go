@@ -38,6 +38,7 @@ type setup struct {
 	lossAt   string // one of recoveryEvents, at which they are most often
 	sieges   int    // groups that suffer short faults, one upon another
 	laggards bool   // the run begins with a move whose holders are left behind
+	misled   bool   // or else with one in which some replicas fetch a wrong copy
 }
 
 func (s setup) String() string {
@@ -73,6 +74,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.tuning = func() replica.Tuning { return drawTuning(u) }
 	s.deadlines = pick(r, 0, 0, 0.1, 0.5)
 	s.hitches = pick(r, 0, 0, 0.002, 0.02)
+	s.misled = u.Chance(0.1)
 	return s
 }
 

@@ -53,6 +53,8 @@ func Run(seed uint64, log io.Writer) Result {
 		s.deploy(s.setup.services)
 		if s.setup.laggards {
 			s.leaveHoldersBehind()
+		} else if s.setup.misled {
+			s.misleadFetchers()
 		}
 		s.unleash(s.setup.duration)
 		if s.setup.losses {

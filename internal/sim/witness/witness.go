@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
@@ -82,7 +83,7 @@ const (
 	prefixSum  = 's' // and a shelf: the sum of its pairs
 	prefixRoom = 'r' // and a handler's kind and number: room that is set aside for it
 	keyStray   = "x" // changed only by a replica that is made to diverge
-	keySteady  = "y" // rewritten unchanged by the others
+	keySteady  = "y" // set to the same by the others, so that a replica with a wrong copy of it differs from its group
 )
 
 // head is the service's summary of itself.
@@ -237,7 +238,8 @@ func (r *run) maybeStray(t *Task) {
 	if t.Ending != Reject && r.observer.Stray() {
 		r.put([]byte(keyStray), wire.Fixed(nil, r.head.Line))
 	} else {
-		r.put([]byte(keySteady), zero)
+		stray, _ := r.host.Get([]byte(keyStray))
+		r.put([]byte(keySteady), slices.Clone(stray))
 	}
 }
 
