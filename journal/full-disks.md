@@ -105,9 +105,8 @@ keeps more than the group now holds.
 kept 120 MiB of them for good, on disks of 512 MiB. The bound now always holds. With a full-sized reserve it is the 128 MiB that it was.
 
 **Since the last of these fixes,** with a load of 150 to 230 on 32 cores, no test of `e2e/fulldisk` has failed: 84 to 90 runs of each of the
-six with three replicas, and 31 and 32 of the two with seven. The user's steps, with three replicas paused once, ran on seven disks of 5 GiB. The
-group had healed 1.9 s after the deletion, a restart then took 0.5 s, and three quarters of each disk were free 10.5 s later. The run on 8 GiB
-has not been repeated: the machine lacked the memory.
+six with three replicas, and 31 and 32 of the two with seven. The user's steps, with three replicas paused once, ran on seven disks of 8 GiB. The
+group had healed 1.9 s after the deletion, a restart then took 0.5 s, and three quarters of each disk were free 14 s later.
 
 ## What is left
 
