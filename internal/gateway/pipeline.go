@@ -23,6 +23,9 @@ const (
 	// would pass it is closed; its client loses nothing, as it can ask for the outcomes again.
 	maxUnsentBytes    = 256 << 20
 	maxCachedSessions = 4096
+	// maxCopiedBytes is the largest body that the router's lane copies. It serves all clients, and one answer from a
+	// group may be for thousands of resends.
+	maxCopiedBytes = 4 << 10
 )
 
 var errUnread = errors.New("the client doesn't read its outcomes")
@@ -38,8 +41,41 @@ type pipe struct {
 	wake     chan struct{}
 
 	mu     sync.Mutex
-	batch  pipeline.Batch
+	unsent unsent
 	closed bool
+}
+
+// unsent holds the outcomes that a pipe has yet to write. They may go in any order.
+type unsent struct {
+	batch pipeline.Batch
+	large []pipeline.Outcome // whose bodies are shared, until they are written
+	bytes int64
+}
+
+func (u *unsent) add(o *pipeline.Outcome) (bytes int64) {
+	if len(o.Body) > maxCopiedBytes {
+		u.large, bytes = append(u.large, *o), int64(len(o.Body))
+	} else {
+		before := u.batch.Len()
+		u.batch.AddOutcome(o)
+		bytes = int64(u.batch.Len() - before)
+	}
+	u.bytes += bytes
+	return bytes
+}
+
+// flush writes the outcomes, or a heartbeat if there is none.
+func (u *unsent) flush(w io.Writer) error {
+	for i := range u.large {
+		if u.batch.Len() >= grid.MaxBodyBytes/2 {
+			if err := u.batch.Flush(w); err != nil {
+				return err
+			}
+		}
+		u.batch.AddOutcome(&u.large[i])
+	}
+	u.large, u.bytes = nil, 0
+	return u.batch.Flush(w)
 }
 
 func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *bearer) {
@@ -153,9 +189,8 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 	if p.closed {
 		return
 	}
-	before := p.batch.Len()
-	p.batch.AddOutcome(o)
-	if p.bearer.unsent.Add(int64(p.batch.Len()-before)) > maxUnsentBytes && before > 0 {
+	before := p.unsent.bytes
+	if p.bearer.unsent.Add(p.unsent.add(o)) > maxUnsentBytes && before > 0 {
 		p.closed = true
 		p.cancel(errUnread)
 	}
@@ -170,8 +205,8 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 func (p *pipe) discard() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bearer.unsent.Add(-int64(p.batch.Len()))
-	p.closed, p.batch = true, pipeline.Batch{}
+	p.bearer.unsent.Add(-p.unsent.bytes)
+	p.closed, p.unsent = true, unsent{}
 }
 
 // writeOutcomes sends all that gathered during its last write, so batches grow with the load.
@@ -180,7 +215,7 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n\r\n")
 	heartbeat := time.NewTicker(pipeline.Heartbeat)
 	defer heartbeat.Stop()
-	var batch pipeline.Batch
+	var outcomes unsent
 	for err == nil {
 		select {
 		case <-p.ctx.Done():
@@ -190,10 +225,10 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 			conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
 		}
 		p.mu.Lock()
-		batch, p.batch = p.batch, batch
+		outcomes, p.unsent = p.unsent, outcomes
 		p.mu.Unlock()
-		size := int64(batch.Len())
-		err = batch.Flush(conn)
+		size := outcomes.bytes
+		err = outcomes.flush(conn)
 		p.bearer.unsent.Add(-size)
 	}
 	return err
