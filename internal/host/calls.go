@@ -29,7 +29,13 @@ func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally
 	c, _ := s.callees.get(calleeID(p.callee))
 	r := &w.host.rows[p.callee]
 	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
-		!w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(r.Owner)) && w.diskAllows(diskspace.Write)
+		!w.streamFull(r.Owner) && w.diskAllows(diskspace.Write)
+}
+
+// streamFull reports whether a group that isn't answering has had all the calls that are kept for it. Toward a group
+// that answers, nobody is refused for what others have sent: those sit out their turns instead (see streamUse).
+func (w *crew) streamFull(to grid.GroupID) bool {
+	return w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(to)) && w.stalled(to)
 }
 
 // stalled reports whether a group has long acknowledged nothing.

@@ -39,19 +39,20 @@ type handler struct {
 	caller    asker
 	recording bool
 
-	arena    []byte // holds every slice below
-	key      []byte
-	undo     []undo
-	grown    store.Sum
-	mirrored int // the length of the open batch of the service's mirror, before this run
-	spent    int // toward MaxEffectBytes
-	replaced int // bytes of the old values that it has read in order to change them
-	calls    []stagedCall
-	sent     tally
-	replies  []stagedReply
-	timers   []stagedTimer
-	reply    []byte
-	ticket   ticketID // if the reply is put off
+	arena      []byte // holds every slice below
+	key        []byte
+	undo       []undo
+	grown      store.Sum
+	mirrored   int // the length of the open batch of the service's mirror, before this run
+	spent      int // toward MaxEffectBytes
+	replaced   int // bytes of the old values that it has read in order to change them
+	calls      []stagedCall
+	sent       tally
+	replies    []stagedReply
+	timers     []stagedTimer
+	timerBytes int // that those add to the service's records
+	reply      []byte
+	ticket     ticketID // if the reply is put off
 }
 
 type undo struct {
@@ -124,7 +125,7 @@ func (t *handler) begin(s *service, from *asker) {
 		t.asker = &t.caller
 	}
 	t.arena, t.undo, t.calls, t.replies, t.timers = t.arena[:0], t.undo[:0], t.calls[:0], t.replies[:0], t.timers[:0]
-	t.grown, t.spent, t.replaced, t.sent, t.reply, t.ticket = store.Sum{}, 0, 0, tally{}, nil, 0
+	t.grown, t.spent, t.replaced, t.timerBytes, t.sent, t.reply, t.ticket = store.Sum{}, 0, 0, 0, tally{}, nil, 0
 	if m := s.mirrored(); m != nil {
 		t.mirrored = len(m.open)
 	}
@@ -375,18 +376,24 @@ func (t *handler) ReplyTo(number uint64, body []byte) error {
 }
 
 func (t *handler) SetTimer(name []byte, at int64, method, body []byte) error {
-	_, replaces := t.service.timers.get(timerName(name))
+	old, replaces := t.service.timers.get(timerName(name))
 	l := t.service.crew.limits
 	if l.MaxTimerBytes.Exceeded(len(name)+len(method)+len(body)) || !replaces && l.MaxTimers.Reached(t.service.timers.len()+len(t.timers)) {
 		return errTimers
 	}
-	if held := t.service.timerBytes; !replaces && !t.service.mayRecord(held, held, timerBytes) {
+	// The timers that this handler has set count as well, or one handler could take megabytes within the reserve.
+	more := timer{method: method, body: body}.charge(timerName(name))
+	if replaces {
+		more -= old.charge(timerName(name))
+	}
+	if held := t.service.timerBytes; more > 0 && !t.service.mayRecord(held+t.timerBytes, held+2*t.timerBytes, more) {
 		t.service.crew.countRefusal(t.service.id, control.Refused_NO_ROOM)
 		return errTimers
 	}
 	if !replaces && !t.service.crew.diskAllows(diskspace.Write) {
 		return errReadOnly
 	}
+	t.timerBytes += max(0, more)
 	// A timer fires in a later entry at the earliest, so one that sets itself again can't use up this one.
 	when := max(grid.Time(at), t.service.calendar+1)
 	return t.stageTimer(stagedTimer{name: timerName(name), timer: timer{when, slices.Clone(method), slices.Clone(body)}})

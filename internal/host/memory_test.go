@@ -150,3 +150,42 @@ func TestOneKindOfRecordLeavesRoomForTheOthers(t *testing.T) {
 	g.clientOf(a, 2, 1, []byte("b"))
 	g.expect(made-before, "1")
 }
+
+func TestTheTimersOfOneHandlerCountAgainstTheShare(t *testing.T) {
+	for _, replacing := range []bool{false, true} {
+		g := newBench(t)
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			for i := 0; i < 500 && h.SetTimer(fmt.Append(nil, i), m.Now+int64(time.Hour), nil, m.Body) == nil; i++ {
+			}
+			return nil
+		}
+		if replacing {
+			g.clientOf(a, 1, 1, nil)
+		}
+		const left = 1 << 20
+		g.host.desk().recordBytes += defaults.Host.RecordBytes.Get() - left // as if other services held that
+		g.clientOf(a, 2, 1, make([]byte, 3000))
+		if held := g.host.rows[a].service.timerBytes; held < left/16 || held > left/4 {
+			t.Errorf("its timers have %d KiB of the last %d", held>>10, left>>10)
+		}
+	}
+}
+
+// The messages of a service that has moved away can make a stream long at any moment.
+func TestALongStreamRefusesCallsOnlyOnceItsGroupIsSilent(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		return h.Call([]byte("far"), []byte("x"), nil, nil, nil, 0)
+	}
+	for n := range uint64(defaults.Host.BacklogBytes.Get()/grid.MaxBodyBytes + 8) {
+		m := grid.Message{Kind: grid.KindCall, To: far, Epoch: 1, From: b, Number: n + 1, Body: make([]byte, grid.MaxBodyBytes)}
+		g.stream(2, m.Append(nil))
+	}
+	for n := range uint64(4) {
+		g.wait(defaults.Host.Stalled.Get() / 2)
+		g.apply(machine.Inputs{}.Ack(1, n+1))
+		g.expect(g.client(n+1, g.now, "set"), fmt.Sprint(n+1, " replied"))
+	}
+	g.wait(defaults.Host.Stalled.Get())
+	g.expect(g.client(5, g.now, "set"), "5 rejected "+sandbox.ErrNoRoom.Error())
+}

@@ -69,7 +69,7 @@ type Host struct {
 	LongStreamBytes Bytes `default:"1MiB" draw:"1B.."`
 	// StreamShareBytes is how much a service may then add before it waits for the stream.
 	StreamShareBytes Bytes `default:"256KiB" draw:"1B.."`
-	// Stalled is the age of a stream's oldest slice at which its group is taken not to be answering.
+	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering.
 	Stalled Duration `default:"1s" draw:"1ms.."`
 	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Large replies are at twice
 	// that.

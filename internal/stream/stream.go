@@ -40,6 +40,7 @@ type ends struct {
 	fresh    int     // how many of those this entry made
 	bytes    int     // in open and unacked
 	acked    uint64
+	ackedAt  grid.Time // when that last rose
 	received uint64
 	closed   bool
 	touched  bool
@@ -133,7 +134,7 @@ func (s *Set) Ack(from grid.GroupID, number uint64) {
 		e.bytes -= len(e.unacked[0].Data)
 		e.unacked[0] = Slice{}
 		e.unacked = e.unacked[1:]
-		e.acked++
+		e.acked, e.ackedAt = e.acked+1, s.now
 	}
 }
 
@@ -182,10 +183,10 @@ func (s *Set) Backlog(to grid.GroupID) int {
 	return 0
 }
 
-// Waited returns how long the oldest slice for a group has gone unacknowledged.
+// Waited returns for how long a group has acknowledged nothing, though it had something to acknowledge.
 func (s *Set) Waited(to grid.GroupID) time.Duration {
 	if e := s.peers[to]; e != nil && len(e.unacked) > 0 {
-		return s.now.Sub(e.unacked[0].At)
+		return s.now.Sub(max(e.unacked[0].At, e.ackedAt))
 	}
 	return 0
 }
@@ -213,7 +214,8 @@ func (s *Set) Save() (parts [][]byte) {
 	all := s.All()
 	parts = append(parts, wire.Uint(nil, len(all)))
 	for _, u := range all {
-		parts = append(parts, wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(nil, u.Peer), u.Acked), u.Received), u.Closed), len(u.Slices)))
+		head := wire.Uint(wire.Uint(wire.Uint(nil, u.Peer), u.Acked), s.peers[u.Peer].ackedAt)
+		parts = append(parts, wire.Uint(wire.Bool(wire.Uint(head, u.Received), u.Closed), len(u.Slices)))
 		for _, slice := range u.Slices {
 			parts = append(parts, wire.Uint(wire.Uint(nil, slice.At), len(slice.Data)), slice.Data)
 		}
@@ -229,7 +231,7 @@ func (s *Set) Load(r *wire.Reader) {
 			r.Fail()
 			return
 		}
-		e := &ends{peer: grid.GroupID(peer), acked: r.Uint(), received: r.Uint(), closed: r.Bool()}
+		e := &ends{peer: grid.GroupID(peer), acked: r.Uint(), ackedAt: grid.Time(r.Uint()), received: r.Uint(), closed: r.Bool()}
 		for range r.Count() {
 			slice := Slice{At: grid.Time(r.Uint()), Data: slices.Clone(r.Bytes())}
 			e.unacked = append(e.unacked, slice)
