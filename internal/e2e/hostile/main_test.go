@@ -1,0 +1,252 @@
+package hostile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/client"
+	_ "meridian/internal/cli" // so that go test runs these again when the program has changed
+	"meridian/internal/grid"
+	"meridian/internal/guestbuild"
+	"meridian/internal/localgrid"
+	"meridian/internal/localgrid/gridtest"
+)
+
+var (
+	replicas = flag.Int("replicas", 3, "replicas in each group")
+	more     = flag.Bool("more", false, "also run the cases that take long, or are known to fail")
+	attack   = flag.Duration("attack", 3*time.Second, "how long each attack runs before its services are moved")
+)
+
+const (
+	// patience only keeps a broken test from hanging. Nothing that passes comes near it.
+	patience     = 2 * time.Minute
+	mostResident = 1536 << 20
+)
+
+func TestMain(m *testing.M) { gridtest.Main(m) }
+
+var module = sync.OnceValues(func() ([]byte, error) { return guestbuild.Dir(context.Background(), "testdata/service") })
+
+// A trial is one case, on a grid of its own. The offenders begin in group 0, and are later moved to group 1.
+type trial struct {
+	*testing.T
+	grid      *localgrid.Grid
+	operator  *client.Client
+	hostile   string // the attackers' token
+	offenders []string
+
+	moved, deleted string // how long that took
+
+	load  context.Context // ends when the clients are to stop
+	loads sync.WaitGroup
+
+	mu    sync.Mutex
+	waits [stages][]time.Duration // of the neighbours' calls, by the stage in which they were made
+	stage stage
+}
+
+type stage int
+
+const (
+	attacking stage = iota
+	removing        // the attack goes on, while the offenders are moved and then deleted
+	stages
+)
+
+// try runs a case. The function begins the attack, and returns when that has run for long enough.
+func try(t *testing.T, groups, offenders int, run func(*trial)) {
+	r := &trial{T: t, grid: gridtest.Start(t, localgrid.Options{Groups: groups, Replicas: *replicas})}
+	r.operator = r.dial(r.grid.Token(), patience)
+	r.hostile = r.token("attackers")
+	for i := range offenders {
+		r.offenders = append(r.offenders, fmt.Sprint("offender-", i))
+	}
+	r.deploy(0, append([]string{"calm", "relay"}, r.offenders...)...)
+	r.deploy(1, "far")
+
+	var stop context.CancelFunc
+	r.load, stop = context.WithCancel(t.Context())
+	defer func() {
+		stop()
+		r.loads.Wait()
+		r.report()
+	}()
+	r.atRate(10, func(int) { r.spareTheMachine() })
+	neighbours := r.dial(r.token("neighbours"), patience)
+	r.watch(neighbours, "calm", "count", "")
+	r.watch(neighbours, "relay", "relay", "far")
+
+	run(r)
+	r.mu.Lock()
+	r.stage = removing
+	r.mu.Unlock()
+	r.moved = timed(func() { r.awaitMoves(r.order(1, r.offenders...), apiv1.Phase_PHASE_DONE) })
+	r.deleted = timed(r.deleteOffenders)
+}
+
+// spareTheMachine kills a node that is far beyond the limit, before the system has to choose what to kill.
+func (r *trial) spareTheMachine() {
+	for _, n := range r.grid.Nodes() {
+		if resident := n.Resident(); resident > 3*mostResident {
+			r.Errorf("node %v was killed at %d MiB: %v", n.ID, resident>>20, n.Kill())
+		}
+	}
+}
+
+func (r *trial) report() {
+	resident, gateway := r.grid.Usage().PeakRSS, r.grid.Group(grid.Gateways)[0].Usage().PeakRSS
+	fmt.Printf("%-44s neighbours' p99/longest %s, in the move and deletion %s; peak RSS %d MiB (gateway %d); moved in %s, deleted in %s\n",
+		r.Name(), summary(r.waits[attacking]), summary(r.waits[removing]), resident>>20, gateway>>20, cmp.Or(r.moved, "NEVER"), cmp.Or(r.deleted, "NEVER"))
+	if resident > mostResident {
+		r.Errorf("a replica took %d MiB of memory", resident>>20)
+	}
+}
+
+func timed(f func()) string {
+	began := time.Now()
+	f()
+	return fmt.Sprintf("%.2f s", time.Since(began).Seconds())
+}
+
+func summary(waits []time.Duration) string {
+	if slices.Sort(waits); len(waits) == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d/%d ms", waits[len(waits)*99/100].Milliseconds(), waits[len(waits)-1].Milliseconds())
+}
+
+func (r *trial) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *trial) token(subject string) string {
+	issued, err := r.operator.Grid().IssueToken(r.Context(), connect.NewRequest(&apiv1.IssueTokenRequest{Subject: subject, Role: "call"}))
+	r.must(err)
+	return issued.Msg.Secret
+}
+
+func (r *trial) dial(token string, timeout time.Duration) *client.Client {
+	c, err := client.Dial(r.Context(), client.Config{Gateways: r.grid.Gateways(), Token: token, Timeout: timeout})
+	r.must(err)
+	r.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (r *trial) deploy(group uint32, addresses ...string) {
+	code, err := module()
+	r.must(err)
+	request := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}}
+	for _, address := range addresses {
+		request.Services = append(request.Services, &apiv1.NewService{Address: address, Group: &group})
+	}
+	_, err = r.operator.Grid().Deploy(r.Context(), connect.NewRequest(request))
+	r.must(err)
+}
+
+// atRate calls f so many times a second, with the numbers from 0, until the load ends.
+func (r *trial) atRate(rate int, f func(i int)) {
+	r.loads.Go(func() {
+		for i, began := 0, time.Now(); r.load.Err() == nil; i++ {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(rate))))
+			f(i)
+		}
+	})
+}
+
+// watch calls a neighbour 100 times a second. The nth call has run once and in order exactly if its reply is n.
+func (r *trial) watch(c *client.Client, address, method, body string) {
+	session := c.NewSession()
+	_, err := session.Call(r.Context(), address, method, []byte(body))
+	r.must(err)
+	var complaint sync.Once
+	r.atRate(100, func(i int) {
+		r.mu.Lock()
+		began, stage := time.Now(), r.stage
+		r.mu.Unlock()
+		r.loads.Add(1)
+		session.Go(address, method, []byte(body), func(reply client.Reply, err error) {
+			defer r.loads.Done()
+			if err != nil || string(reply.Body) != strconv.Itoa(i+2) {
+				complaint.Do(func() { r.Errorf("call %d to %s got %q, %v", i+2, address, reply.Body, err) })
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.waits[stage] = append(r.waits[stage], time.Since(began))
+		})
+	})
+}
+
+func (r *trial) order(group uint32, addresses ...string) uint64 {
+	request := new(apiv1.OrderRequest)
+	for _, address := range addresses {
+		request.Moves = append(request.Moves, &apiv1.Placement{Address: address, Group: group})
+	}
+	ordered, err := r.operator.Grid().Order(r.Context(), connect.NewRequest(request))
+	r.must(err)
+	if refusals := ordered.Msg.Refusals; len(refusals) > 0 {
+		r.Fatal(refusals)
+	}
+	return ordered.Msg.Order
+}
+
+// awaitMoves waits until each of an order's moves has reached a phase, and returns them. None may be aborted unless
+// that is the phase.
+func (r *trial) awaitMoves(order uint64, phase apiv1.Phase) (moves []*apiv1.Move) {
+	r.await(func() error {
+		listed, err := r.operator.Grid().ListMoves(r.Context(), connect.NewRequest(&apiv1.ListMovesRequest{Order: order}))
+		if err != nil {
+			return err
+		}
+		moves = listed.Msg.Moves
+		for _, m := range moves {
+			if m.Phase == apiv1.Phase_PHASE_ABORTED && phase != m.Phase {
+				r.Fatalf("the move of %s was aborted: %s", m.Address, m.AbortReason)
+			} else if m.Phase < min(phase, apiv1.Phase_PHASE_DONE) {
+				return fmt.Errorf("the move of %s is in %v, and waits for %q", m.Address, m.Phase, m.WaitingFor)
+			}
+		}
+		return nil
+	})
+	return moves
+}
+
+func (r *trial) await(unmet func() error) {
+	r.Helper()
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if err := unmet(); err == nil {
+			return
+		} else if time.Since(began) > patience {
+			r.Fatal(err)
+		}
+	}
+}
+
+// deleteOffenders returns when the group that owns them has deleted them all.
+func (r *trial) deleteOffenders() {
+	var requests sync.WaitGroup
+	failures, open := make([]error, len(r.offenders)), make(chan struct{}, 256)
+	for i, address := range r.offenders {
+		open <- struct{}{}
+		requests.Go(func() {
+			_, failures[i] = r.operator.Grid().Delete(r.Context(), connect.NewRequest(&apiv1.DeleteRequest{Address: address}))
+			<-open
+		})
+	}
+	requests.Wait()
+	r.must(errors.Join(failures...))
+}
