@@ -42,6 +42,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
+- [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
 

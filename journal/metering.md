@@ -4,7 +4,8 @@ wazero has no fuel, and its stack limit depends on the frames that its compiler 
 on all replicas, so one pass rewrites each module. Package `rewrite` says what it adds.
 
 **Fuel** is paid for each *stretch* of code with one entrance, and checked only at calls and loops. Paying for each basic
-block would be more exact and slower; that was only reasoned about. The limit is meant to be about 100 ms. Single runs
+block would be more exact and slower; that was only reasoned about. The limit was 500 million, meant to be about 100 ms,
+and is [now a fifth of that](charges.md). Single runs
 of `BenchmarkHostile` and `BenchmarkGoGuest`, on a busy machine:
 
 | what uses 500 million | lasts |
@@ -16,7 +17,7 @@ of `BenchmarkHostile` and `BenchmarkGoGuest`, on a busy machine:
 | an empty loop | 253 ms |
 | a cache miss at each turn | 358 ms |
 
-So a hostile guest gets about four times its share, and chains of dependent misses, not tried, may get more. Go can't
+So a hostile guest gets about four times its share, and chains of dependent misses get [far more](charges.md#what-is-left). Go can't
 preempt a guest between imports: a collection that starts then stops the whole process until the handler ends.
 
 **Depth** is counted in bytes of an upper bound of each frame. A count of calls would let huge frames reach wazero's

@@ -46,3 +46,4 @@ That wasn't enough for queues. Taking the first key of a 100,000-key range and a
 **1,620 µs** (commit d0ee369, mean of 20,000 turns), as each scan stepped over every key deleted so
 far, in the cache and in Pebble. A scan that steps over 16 dead keys now remembers the gap, and a
 write into a gap shortens it: **8.9 µs**. The first scan after a restart still pays for the walk.
+A hostile service could get round that, and [charges](charges.md#scans) says what was done.
