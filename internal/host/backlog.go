@@ -205,7 +205,7 @@ func (s *service) appendBacklog(b []byte) []byte {
 	for _, m := range [...]*mailbox{&s.mail, &s.clients} {
 		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.estimate.Since), m.estimate.From), m.estimate.Served), m.movedAt), m.len())
 		for message := range m.all {
-			b = wire.Bytes(b, message)
+			b = s.crew.host.appendMessage(b, message)
 		}
 	}
 	return wire.Uint(wire.Uint(wire.Uint(b, s.sending.bytes), s.sending.to), s.sending.mark)

@@ -160,6 +160,7 @@ func (s *service) clientsWait() time.Duration {
 func (s *service) endHold(id clientCallID) [][]byte {
 	attempts := s.earlyClients[id].attempts
 	delete(s.earlyClients, id)
+	s.countHolds(-1)
 	for _, attempt := range attempts {
 		s.earlyBytes -= chargeFor(attempt)
 	}
@@ -174,6 +175,7 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 	if held == nil {
 		held = &hold{until: until}
 		s.earlyClients[id] = held
+		s.countHolds(+1)
 	}
 	if w.limits.MaxHeldAttempts.Reached(len(held.attempts)) {
 		w.refuse(message, grid.Busy)

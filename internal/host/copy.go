@@ -196,14 +196,14 @@ func (h *Host) LateCopies() (digest uint64) {
 
 // save is called when a checkpoint is begun, and so the one before it is on the disk. The batches that are held are
 // saved, since a replica must be able to reach from its own disk any index that it has once applied.
-func (c *localCopy) save(b []byte) []byte {
+func (c *localCopy) save(h *Host, b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Bool(b, c.state == copyFetching), c.until), c.newest)
 	if c.state == copyFetching {
-		return appendMessages(b, c.batches)
+		return h.appendMessages(b, c.batches)
 	}
 	c.batches = slices.Delete(c.batches, 0, c.saved)
 	c.saved = len(c.batches)
-	return appendMessages(b, nil)
+	return h.appendMessages(b, nil)
 }
 
 // loadCopy reads what save has written. Only the copy's own record can say that it is complete, or verified: it may

@@ -87,8 +87,9 @@ type Host struct {
 	blocked       blockedServices
 	mode          mode
 	transcript    []byte
-	key, value    []byte // scratch for rows
-	message       []byte // scratch for forwarding
+	savedParts    [][]byte // during Save
+	key, value    []byte   // scratch for rows
+	message       []byte   // scratch for forwarding
 }
 
 // Control implements machine.Logic.

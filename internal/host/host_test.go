@@ -458,7 +458,7 @@ func FuzzLoad(f *testing.F) {
 	g.stream(1, call(a, 2, 1, "set"))
 	g.client(2, g.now, "set")
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 2, Destination: 1}}}).Encode())
-	f.Add(g.host.Save())
+	f.Add(slices.Concat(g.host.Save()...))
 	f.Fuzz(func(t *testing.T, saved []byte) {
 		_, _ = Load(&machine.Env{Store: g.store, Limits: &defaults.Shared}, saved, nil)
 	})

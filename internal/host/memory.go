@@ -25,6 +25,8 @@ import (
 // What each item is charged beyond its own bytes.
 const (
 	messageBytes = 48
+	// holdBytes is for a client's early call. It is more than its memory, because each checkpoint has to sort those.
+	holdBytes    = 1024
 	callerBytes  = 64
 	sessionBytes = 128
 	ticketBytes  = 128
@@ -80,6 +82,13 @@ func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
 	return full
 }
 
+// countHolds counts in or out so many of the clients' calls that wait for a lower number, apart from their attempts.
+func (s *service) countHolds(n int) {
+	s.earlyBytes += n * holdBytes
+	s.mailBytes += n * holdBytes
+	s.crew.mailBytes += n * holdBytes
+}
+
 // fit returns as much of a message as may wait beside so many bytes of others. It returns nil for a client's call that
 // it has refused.
 func (h *Host) fit(message []byte, held int) []byte {
@@ -131,7 +140,7 @@ func (h *Host) reasonShed(s *service) []byte {
 // mayHold reports whether a client's call may wait for one with a lower number. Such calls get half of the service's
 // share. If they could fill it, the calls that they wait for would be refused for as long as they themselves were resent.
 func (w *crew) mayHold(s *service, message []byte) bool {
-	return w.host.round.waiting.Admits(2*(s.earlyBytes+chargeFor(message)), 0)
+	return w.host.round.waiting.Admits(2*(s.earlyBytes+holdBytes+chargeFor(message)), 0)
 }
 
 func (t tally) charge() int { return t.calls*callBytes + t.bytes }

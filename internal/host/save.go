@@ -32,8 +32,8 @@ func (h *Host) Tidy() (done bool) {
 }
 
 // Save implements machine.Logic. It returns all that is in no service's space.
-func (h *Host) Save() []byte {
-	b := append(make([]byte, 0, 64<<10+h.waitingPool().Used), savedFormat)
+func (h *Host) Save() (parts [][]byte) {
+	b := append(make([]byte, 0, 64<<10), savedFormat)
 	b = h.disk.append(wire.Uint(wire.Uint(b, h.version), h.pumpedAt))
 	for s := range h.services {
 		s.save()
@@ -47,7 +47,7 @@ func (h *Host) Save() []byte {
 	}
 	b = wire.Uint(wire.Uint(b, 0), len(h.parked))
 	for _, id := range slices.Sorted(maps.Keys(h.parked)) {
-		b = appendMessages(wire.Uint(b, id), h.parked[id].messages)
+		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
 	b = wire.Uint(b, len(h.compiling))
@@ -55,7 +55,31 @@ func (h *Host) Save() []byte {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	return h.appendMoves(b)
+	b = h.appendMoves(b)
+	parts, h.savedParts = append(h.savedParts, b), nil
+	return parts
+}
+
+// sharedMessageBytes is the size from which a waiting message is a part of its own in what Save returns.
+const sharedMessageBytes = 128
+
+// appendMessage adds a waiting message to what Save returns. All but the shortest are shared and not copied, so that
+// full mailboxes don't lengthen the pause for a checkpoint.
+func (h *Host) appendMessage(b, message []byte) []byte {
+	if len(message) < sharedMessageBytes {
+		return wire.Bytes(b, message)
+	}
+	b = wire.Uint(b, len(message))
+	h.savedParts = append(h.savedParts, b, message)
+	return b[len(b):]
+}
+
+func (h *Host) appendMessages(b []byte, messages [][]byte) []byte {
+	b = wire.Uint(b, len(messages))
+	for _, message := range messages {
+		b = h.appendMessage(b, message)
+	}
+	return b
 }
 
 // IdenticalSpaces returns, in order, the services' spaces that have the same pairs on every replica that saves
@@ -136,14 +160,6 @@ func (h *Host) readService(r *wire.Reader) *service {
 	return nil
 }
 
-func appendMessages(b []byte, messages [][]byte) []byte {
-	b = wire.Uint(b, len(messages))
-	for _, message := range messages {
-		b = wire.Bytes(b, message)
-	}
-	return b
-}
-
 func readMessages(r *wire.Reader) (messages [][]byte) {
 	for range r.Count() {
 		if message := r.Bytes(); len(message) > 0 {
@@ -158,12 +174,12 @@ func (s *service) appendState(b []byte) []byte {
 	b = s.burial.append(s.conduct.append(b))
 	b = wire.Uint(b, len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
-		b = wire.Bytes(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
+		b = s.crew.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
 	}
 	b = wire.Uint(b, len(s.earlyClients))
 	for _, id := range slices.SortedFunc(maps.Keys(s.earlyClients), clientCallID.compare) {
 		held := s.earlyClients[id]
-		b = appendMessages(wire.Uint(wire.Uint(id.session.append(b), id.number), held.until), held.attempts)
+		b = s.crew.host.appendMessages(wire.Uint(wire.Uint(id.session.append(b), id.number), held.until), held.attempts)
 	}
 	return b
 }
@@ -260,7 +276,7 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.inLog), a.through)
-	return a.copy.save(appendSum(wire.Uint(b, a.service.id), a.service.sum))
+	return a.copy.save(a.service.crew.host, appendSum(wire.Uint(b, a.service.id), a.service.sum))
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {

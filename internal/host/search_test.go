@@ -36,7 +36,7 @@ func TestKnownAttacks(t *testing.T) {
 		t.Skip("it needs -attacks")
 	}
 	for _, a := range knownAttacks {
-		t.Run(a.name, func(t *testing.T) { fmt.Printf("%-46s %v\n", a.name, try(t, a, time.Minute)) })
+		t.Run(a.name, func(t *testing.T) { fmt.Printf("%-46s %v\n", a.name, try(t, a, 20*time.Second)) })
 	}
 }
 
@@ -51,7 +51,7 @@ func TestSearchForAttacks(t *testing.T) {
 		harm
 	}
 	measures := map[string]func(harm) float64{
-		"time":   func(h harm) float64 { return h.ratio },
+		"time":   func(h harm) float64 { return h.overall },
 		"step":   func(h harm) float64 { return float64(h.longest) },
 		"memory": func(h harm) float64 { return h.memoryRatio },
 	}
@@ -123,16 +123,18 @@ func (a attack) mutated(rng *rand.Rand) attack {
 
 // harm is the worst that an attack did. All times are CPU time of the thread that applies entries.
 type harm struct {
-	ratio         float64 // of a phase's time to its charge
+	overall       float64 // the ratio of the time to the charge, from the start to the end of any phase
+	ratio         float64 // the same for one phase, which an earlier one may have paid for
 	took, charged time.Duration
 	longest       time.Duration // that an entry, or a step toward a checkpoint, took
-	memoryRatio   float64       // of the heap to what is counted
+	longestStep   string
+	memoryRatio   float64 // of the heap to what is counted
 	heap          int
 }
 
 func (h harm) String() string {
-	return fmt.Sprintf("%7.1f× (%v for %v); longest step %v; memory %.1f× (%d MiB)", h.ratio, h.took.Round(time.Millisecond),
-		h.charged.Round(10*time.Microsecond), h.longest.Round(time.Millisecond), h.memoryRatio, h.heap>>20)
+	return fmt.Sprintf("%.1f× overall, %.1f× in a phase (%v for %v); longest %s %v; memory %.1f× (%d MiB)", h.overall, h.ratio, h.took.Round(time.Millisecond),
+		h.charged.Round(10*time.Microsecond), h.longestStep, h.longest.Round(time.Millisecond), h.memoryRatio, h.heap>>20)
 }
 
 // A trial runs an attack on a real sandbox, host and store, and does for them what a replica would.
@@ -179,8 +181,9 @@ func try(t *testing.T, attack attack, patience time.Duration) harm {
 	r.stream(grid.Registry, (&control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: code}}}).Encode())
 	r.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Module: hash[:]})
 	idleHeap := liveHeap()
+	var took, charged time.Duration
 	for _, p := range attack.phases {
-		r.took, r.charged, r.endAt = 0, 0, process.ThreadTime()+patience
+		r.took, r.charged, r.endAt = 0, entryAllowance, process.ThreadTime()+patience
 		r.play(p)
 		heap := liveHeap() - idleHeap
 		if ratio := float64(heap) / float64(r.countedBytes()+heapAllowance); ratio > r.memoryRatio {
@@ -190,6 +193,10 @@ func try(t *testing.T, attack attack, patience time.Duration) harm {
 		r.undergo(p.then)
 		if ratio := float64(r.took) / float64(r.charged); (r.took > leastPhase || r.ratio == 0) && ratio > r.ratio {
 			r.ratio, r.harm.took, r.harm.charged = ratio, r.took, r.charged
+		}
+		took, charged = took+r.took, charged+r.charged
+		if took > leastPhase {
+			r.overall = max(r.overall, float64(took)/float64(charged))
 		}
 	}
 	return r.harm
@@ -203,7 +210,7 @@ func (r *trial) must(err error) {
 
 // countedBytes is the memory that some limit knows of.
 func (r *trial) countedBytes() int {
-	return r.store.Dirty() + r.host.waitingPool().Used + r.host.recordPool().Used
+	return r.store.Dirty() + r.store.IndexBytes() + r.host.waitingPool().Used + r.host.recordPool().Used
 }
 
 func (r *trial) reopen() {
@@ -223,18 +230,20 @@ func (r *trial) reopen() {
 	}
 }
 
-func (r *trial) timed(step func()) {
+func (r *trial) timed(name string, step func()) {
 	began, work := process.ThreadTime(), r.host.Work()
 	step()
 	took := process.ThreadTime() - began
-	r.took, r.charged, r.longest = r.took+took, r.charged+r.host.Work()-work, max(r.longest, took)
+	if r.took, r.charged = r.took+took, r.charged+r.host.Work()-work; took > r.longest {
+		r.longest, r.longestStep = took, name
+	}
 }
 
 func (r *trial) entry(in machine.Inputs) {
 	r.now = r.now.Add(time.Millisecond)
 	entry, err := machine.OpenEntry(machine.Entry(r.now, r.facts, in))
 	r.must(err)
-	r.timed(func() {
+	r.timed("entry", func() {
 		out, err := r.machine.Apply(entry)
 		r.must(err)
 		r.wake = out.Wake
@@ -253,12 +262,12 @@ func (r *trial) entry(in machine.Inputs) {
 
 func (r *trial) checkpoint() {
 	for done := false; !done; {
-		r.timed(func() { done = r.host.Tidy() })
+		r.timed("tidying", func() { done = r.host.Tidy() })
 	}
 	var c *store.Checkpoint
-	r.timed(func() { c = r.machine.Cut() })
+	r.timed("cut", func() { c = r.machine.Cut() })
 	r.must(c.Write())
-	r.timed(func() { r.store.Finish(c) })
+	r.timed("finish", func() { r.store.Finish(c) })
 }
 
 // runUntil makes the entries that the host wants before a time.

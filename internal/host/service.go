@@ -139,7 +139,11 @@ func (s *service) insert(key, value []byte) {
 }
 
 func (s *service) erase(key []byte, old store.Sum) {
-	s.crew.store.Unset(s.space, key)
+	if key[0] == tagOutcome && old.Keys > 0 { // they can be many and large, and a burial scans them
+		s.crew.store.Remove(s.space, key, int(old.Bytes))
+	} else {
+		s.crew.store.Unset(s.space, key)
+	}
 	s.changed(key, nil, false, store.Sum{}.Minus(old))
 }
 

@@ -22,7 +22,7 @@ var fixed = map[string]string{
 	"a unit, or a stand-in for never": `host.maxFactor registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond router.never transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes`,
-	"the size of a buffer":               `host.emptied host.begin host.Save host.minSlots router.timerSlots registry.maxAhead`,
+	"the size of a buffer":               `host.emptied host.begin host.Save host.sharedMessageBytes host.minSlots router.timerSlots registry.maxAhead`,
 	"it shapes only what is reported": `host.maxBlockedReported host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed
@@ -31,7 +31,7 @@ var fixed = map[string]string{
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.longShare host.lapSlack
 		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
-	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.callerBytes host.sessionBytes host.ticketBytes
+	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.callerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIntakeBytes`,

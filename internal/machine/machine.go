@@ -39,7 +39,8 @@ type Logic interface {
 	Answer(q *control.Question) *control.Report
 	// Save writes what it has been holding back to the store, and returns the state that isn't there.
 	// Replicas save at different moments, so saving must not change what the logic does afterwards.
-	Save() []byte
+	// The parts must not change afterwards, and its Loader is given them joined.
+	Save() (parts [][]byte)
 }
 
 // A Request is a gateway's command. The same one may be in the log more than once.
@@ -178,7 +179,7 @@ func Open(group grid.GroupID, s *store.Store, l *limits.Shared, load Loader) (*M
 func (m *Machine) Cut() *store.Checkpoint {
 	head := wire.Fixed(wire.Uint(wire.Uint([]byte{stateFormat}, m.Term), m.env.Now), m.env.trace)
 	parts := append([][]byte{m.env.wall.append(head)}, m.env.Streams.Save()...)
-	return m.env.Store.Cut(m.env.Index, append(parts, m.logic.Save()))
+	return m.env.Store.Cut(m.env.Index, append(parts, m.logic.Save()...))
 }
 
 // Index returns the index of the last entry applied.

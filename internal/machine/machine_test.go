@@ -22,7 +22,7 @@ func (e echo) Deliver(message []byte)                     { e.env.Streams.Send(1
 func (e echo) Request(r Request)                          { e.env.Streams.Send(1, r.Body) }
 func (echo) Advance(*control.Facts) grid.Time             { return grid.Never }
 func (echo) Answer(*control.Question) *control.Report     { return new(control.Report) }
-func (echo) Save() []byte                                 { return nil }
+func (echo) Save() [][]byte                               { return nil }
 
 func newStore(t testing.TB) *store.Store {
 	s, err := store.Open(vfs.NewMem(), "state", store.Options{CacheBytes: 1 << 20, BlockCacheBytes: 1 << 20})

@@ -80,7 +80,7 @@ func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 }
 
 // Save implements machine.Logic.
-func (r *Registry) Save() []byte { return control.Append(nil, r.state) }
+func (r *Registry) Save() [][]byte { return [][]byte{control.Append(nil, r.state)} }
 
 // Deliver implements machine.Logic. The registry runs no services.
 func (r *Registry) Deliver([]byte) {}

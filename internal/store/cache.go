@@ -56,7 +56,12 @@ type change struct {
 const changeBytes = int(unsafe.Sizeof(change{}))
 
 func newCache(shared *room) *cache {
-	return &cache{ring: newRing(shared), index: newIndex(shared.budget), dirty: newGeneration(1, 0)}
+	return &cache{ring: newRing(shared), index: newIndex(shared), dirty: newGeneration(1, 0)}
+}
+
+func (c *cache) close() {
+	c.ring.close()
+	c.index.close()
 }
 
 func newGeneration(epoch uint32, expected int) *generation {

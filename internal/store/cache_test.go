@@ -116,3 +116,23 @@ func TestQueueSkipsItsDeletedKeys(t *testing.T) {
 		t.Fatal("a key put into the gap is hidden")
 	}
 }
+
+func TestTheIndexOfTinyRecordsStaysWithinTheBudget(t *testing.T) {
+	const budget = shardedBytes
+	s, err := Open(vfs.NewMem(), "store", Options{CacheBytes: budget})
+	must(t, err)
+	defer s.Close()
+	for part := 1; part < 4; part++ {
+		for n := range budget / recordHeader {
+			s.Get(SpaceID(1).In(part), be.AppendUint32(nil, uint32(n)))
+			s.Trim()
+		}
+	}
+	held := s.IndexBytes()
+	for _, in := range s.parts {
+		held += in.cache.bytes
+	}
+	if held > budget+budget/16 {
+		t.Fatalf("a cache of %d bytes holds %d", budget, held)
+	}
+}

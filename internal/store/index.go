@@ -1,6 +1,9 @@
 package store
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"unsafe"
+)
 
 const (
 	minIndexBits = 3
@@ -14,8 +17,11 @@ const (
 // of the hash beside the address, so a lookup usually touches one cell and one record, and growing
 // or deleting touches no record at all.
 //
-// The seed is random so that a service can't choose keys that collide. Nothing that can be
-// observed depends on it, not even which records are evicted.
+// The seed is random so that a service can't choose keys that collide. No answer depends on it.
+// Nor does which records are evicted, in a cache as small as a simulation's.
+//
+// The index of a large cache takes its memory from the cache's budget. With the smallest records it is half as large as
+// they are.
 type index struct {
 	shards []shard // by a hash's low bits
 	seed   maphash.Seed
@@ -25,6 +31,7 @@ type shard struct {
 	cells []cell
 	shift uint // a hash's top bits are its home
 	count int
+	room  *room // that its growth is counted in, or nil
 }
 
 type cell struct {
@@ -32,13 +39,16 @@ type cell struct {
 	address address
 }
 
-func newIndex(budget int) index {
+const cellBytes = int(unsafe.Sizeof(cell{}))
+
+func newIndex(shared *room) index {
 	x := index{shards: make([]shard, 1), seed: maphash.MakeSeed()}
-	if budget >= shardedBytes {
-		x.shards = make([]shard, indexShards)
+	var counted *room
+	if shared.budget >= shardedBytes {
+		x.shards, counted = make([]shard, indexShards), shared
 	}
 	for i := range x.shards {
-		x.shards[i] = shard{cells: make([]cell, 1<<minIndexBits), shift: 32 - minIndexBits}
+		x.shards[i] = shard{cells: make([]cell, 1<<minIndexBits), shift: 32 - minIndexBits, room: counted}
 	}
 	return x
 }
@@ -63,14 +73,17 @@ func (x *shard) position(hash uint32, a address) int {
 
 func (x *shard) insert(hash uint32, a address) {
 	if x.count++; x.count > len(x.cells)/8*5 {
-		x.grow()
+		x.resize(x.shift - 1)
 	}
 	x.cells[x.position(hash, 0)] = cell{hash, a}
 }
 
-func (x *shard) grow() {
+func (x *shard) resize(shift uint) {
 	old := x.cells
-	x.cells, x.shift = make([]cell, 2*len(old)), x.shift-1
+	x.cells, x.shift = make([]cell, 1<<(32-shift)), shift
+	if x.room != nil {
+		x.room.bytes.Add(int64((len(x.cells) - len(old)) * cellBytes))
+	}
 	for _, c := range old {
 		if c.address != 0 {
 			x.cells[x.position(c.hash, 0)] = c
@@ -89,5 +102,17 @@ func (x *shard) remove(hash uint32, a address) {
 		}
 	}
 	x.cells[gap] = cell{}
-	x.count--
+	if x.count--; x.count < len(x.cells)/8 && len(x.cells) > 1<<minIndexBits {
+		x.resize(x.shift + 1)
+	}
+}
+
+// close gives back what the index has taken from the budget.
+func (x *index) close() {
+	for i := range x.shards {
+		if s := &x.shards[i]; s.room != nil {
+			s.room.bytes.Add(int64((1<<minIndexBits - len(s.cells)) * cellBytes))
+			s.room = nil
+		}
+	}
 }

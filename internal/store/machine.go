@@ -168,6 +168,16 @@ func (s *Store) Dirty() int {
 	return bytes
 }
 
+// IndexBytes returns the part of the cache's budget that is in Go's heap. Only the machine lane may ask.
+func (s *Store) IndexBytes() (bytes int) {
+	for _, in := range s.parts {
+		for _, shard := range in.cache.index.shards {
+			bytes += len(shard.cells) * cellBytes
+		}
+	}
+	return bytes
+}
+
 // SparedReads counts the times that the cache has held a key at its first use after a cut. Each would be
 // a read of the disk for a store that was opened at that cut, and given the same work again.
 func (s *Store) SparedReads() (n int64) {
