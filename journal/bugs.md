@@ -100,3 +100,6 @@ because what a seed does changes with the code.
 | a hostile service | When services with full mailboxes moved away, their forwarded calls made the stream long, and their neighbours' calls to that group were refused. A stream that was only slow also counted as stalled, which ended the holding back of its heavy senders. | Only a group that acknowledges nothing is stalled, and only calls to such a group are refused for its backlog. | `host`: `TestALongStreamRefusesCallsOnlyOnceItsGroupIsSilent`; `e2e/hostile`: `TestBreeders` |
 | a hostile service | One handler could set 3 MB of timers within its reserve of 16 KiB. 800 services took a replica to 4.6 GiB. | The timers that a handler has set, and the growth of one that it replaces, count at once. | `host`: `TestTheTimersOfOneHandlerCountAgainstTheShare` |
 | a hostile client | Resends of calls with replies of 1 MiB kept the router's lane copying, and other clients waited up to 40 s. | A pipeline's own goroutine copies large outcomes. | `e2e/hostile`: `TestResends` prints the waits |
+| a user, on overload | Scans over deleted keys, rollbacks, resends, acknowledgements, sweeps and deletions took seconds and were charged almost nothing. Deferred replies got past the limit on saved outcomes. | Each has a price, and is done in steps: see [charges](charges.md). | `host`: `charges_test.go`; `store`: `TestADeletedKeyIsSteppedOverOnlyOnce` |
+| a user, on overload | A service that burnt its fuel ran in every entry, so its neighbours waited for several of its handlers. | Short entries follow a long one. | `host`: `TestSlowServicesRunOneAtATimeWithShortEntriesBetween` |
+| the search for attacks | Reads of absent keys grew the cache's index by hundreds of MiB, outside any budget. | It is inside the cache's, and shrinks. | `store`: `TestTheIndexOfTinyRecordsStaysWithinTheBudget` |
