@@ -78,6 +78,14 @@ func TestAReplicaIsFoundedOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestALargeHeapMayNotDouble(t *testing.T) {
+	for live, want := range map[int]int{1 << 20: 100, 192 << 20: 100, 256 << 20: 75, 1 << 30: 50} {
+		if got := new(pacer).percent(time.Time{}, live, 0); got != want {
+			t.Errorf("%d MiB may grow by %d%%, want %d%%", live>>20, got, want)
+		}
+	}
+}
+
 func TestTheHeapsSlackFollowsTheLoadButNotABurst(t *testing.T) {
 	const live = 16 << 20
 	p := &pacer{most: 96 << 20}

@@ -26,6 +26,9 @@ const (
 	rateWindow = 2 * time.Second
 	// smallestHeap is what Go takes the live heap to be at least, when it applies its percentage.
 	smallestHeap = 4 << 20
+	// largeHeap is the size beyond which a heap may no longer double, but grow by that much or by half. Only a
+	// backlog makes it so large, and doubling would double every limit on memory.
+	largeHeap = 192 << 20
 )
 
 // tuneRuntime fits Go's defaults to a node, wherever the environment hasn't chosen.
@@ -69,5 +72,6 @@ func (p *pacer) percent(now time.Time, live int, allocated uint64) int {
 		p.slack = min(int(float64(allocated-p.allocated)*float64(wantedCycle)/float64(window)), p.most)
 		p.since, p.allocated = now, allocated
 	}
-	return max(100, 100*p.slack/max(live, smallestHeap))
+	live = max(live, smallestHeap)
+	return 100 * max(p.slack, min(live, largeHeap), live/2) / live
 }

@@ -380,5 +380,7 @@ func (r *Router) finish(c *call, o Outcome) {
 		clear(c.waiters)
 		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0]}
 		r.spare = append(r.spare, c)
+	} else {
+		c.payload = nil // its flow's array may point to the call for long yet
 	}
 }
