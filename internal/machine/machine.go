@@ -77,10 +77,12 @@ type Env struct {
 
 	wall    wallTime
 	leading bool
-	answers []Frame
-	frames  []Frame
-	trace   uint64
-	err     error
+	// Large answers have frames of their own. A link that is full drops large frames first, and the small answers of
+	// other services must not be lost with them.
+	answers, largeAnswers []Frame
+	frames                []Frame
+	trace                 uint64
+	err                   error
 }
 
 // Tell sends a control message to a group.
@@ -101,13 +103,17 @@ func (e *Env) Leading() bool { return e.leading }
 
 // Answer gives a gateway an encoded grid.Answer, which may be lost.
 func (e *Env) Answer(gateway uint16, answer []byte) {
-	for i := range e.answers {
-		if f := &e.answers[i]; f.Gateway == gateway && !e.Limits.Machine.AnswerFrameBytes.Reached(len(f.Data)) {
+	frames := &e.answers
+	if e.Limits.Host.SmallReplyBytes.Exceeded(len(answer)) {
+		frames = &e.largeAnswers
+	}
+	for i := range *frames {
+		if f := &(*frames)[i]; f.Gateway == gateway && !e.Limits.Machine.AnswerFrameBytes.Reached(len(f.Data)) {
 			f.Data = append(f.Data, answer...)
 			return
 		}
 	}
-	e.answers = append(e.answers, Frame{gateway, append(append(make([]byte, 0, 2048), byte(grid.FrameAnswers)), answer...)})
+	*frames = append(*frames, Frame{gateway, append(append(make([]byte, 0, 2048), byte(grid.FrameAnswers)), answer...)})
 }
 
 // Trace mixes a digest of changed state into the figure that replicas compare.
@@ -247,8 +253,8 @@ func (m *Machine) Apply(entry Opened) (Output, error) {
 		m.input(in)
 	}
 	out := Output{Now: e.Now, Wake: m.logic.Advance(entry.Facts)}
-	out.Streams, out.Frames = e.Streams.End(), append(e.answers, e.frames...)
-	e.answers, e.frames = nil, nil
+	out.Streams, out.Frames = e.Streams.End(), append(append(e.answers, e.largeAnswers...), e.frames...)
+	e.answers, e.largeAnswers, e.frames = nil, nil, nil
 	e.Store.Trim()
 	for _, u := range out.Streams {
 		for _, slice := range u.Slices {

@@ -63,9 +63,14 @@ func (l *link) spawn(f func()) {
 	}
 }
 
-// enqueue leaves a packet to another goroutine, and reports whether there was room.
+// enqueue leaves a packet to another goroutine, and reports whether there was room. Small packets may use a quarter
+// more, so that it is the sender of the large ones who pays for a full queue.
 func (l *link) enqueue(p packet) bool {
-	if l.queued >= maxQueuedBytes || len(l.queue) >= maxQueuedFrames {
+	room := maxQueuedBytes
+	if len(p.data) <= inlineBytes {
+		room += maxQueuedBytes / 4
+	}
+	if l.queued >= room || len(l.queue) >= maxQueuedFrames {
 		l.transport.counts.dropped.Add(1)
 		return false
 	}
