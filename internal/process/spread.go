@@ -38,6 +38,16 @@ func (w *World) Spread(n int, job func(i int)) {
 			}(w.spreads)
 		}
 	}
+	if w.hands == 1 {
+		since := w.Elapsed()
+		for i := range n {
+			if job(i); w.Elapsed()-since > yieldInterval {
+				yield()()
+				since = w.Elapsed()
+			}
+		}
+		return
+	}
 	s := &spread{job: job, n: int32(n)}
 	s.left.Add(n)
 	for range min(n, w.hands) - 1 {
