@@ -26,7 +26,7 @@ type crew struct {
 	limits *limits.Host
 	store  *store.Store
 
-	turns         queue[*service]
+	turns         ring
 	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
 	mailBytes     int        // what those are charged: see memory.go

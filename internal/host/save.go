@@ -40,12 +40,15 @@ func (h *Host) Save() (parts [][]byte) {
 		b = s.appendState(wire.Uint(b, s.id))
 	}
 	b = wire.Uint(b, 0)
-	for _, w := range h.crews {
-		for s := range w.turns.all {
-			b = wire.Uint(b, s.id)
+	for i := range len(h.desk().turns.queues()) {
+		for _, w := range h.crews {
+			for s := range w.turns.queues()[i].all {
+				b = wire.Uint(b, s.id)
+			}
 		}
+		b = wire.Uint(b, 0)
 	}
-	b = wire.Uint(wire.Uint(b, 0), len(h.parked))
+	b = wire.Uint(b, len(h.parked))
 	for _, id := range slices.Sorted(maps.Keys(h.parked)) {
 		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
@@ -124,8 +127,10 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		s.loadRecords()
 		h.adopt(s)
 	}
-	for s := h.readService(&r); s != nil; s = h.readService(&r) {
-		s.enlist()
+	for i := range len(h.desk().turns.queues()) {
+		for s := h.readService(&r); s != nil; s = h.readService(&r) {
+			s.enlistIn(s.crew.turns.queues()[i])
+		}
 	}
 	for range r.Count() {
 		id := grid.ServiceID(r.Uint())

@@ -29,23 +29,20 @@ func (h *Host) post(s *service, message []byte) {
 }
 
 // enlist puts a service in its crew's ring. A frozen one never is.
-func (s *service) enlist() {
+func (s *service) enlist() { s.enlistIn(&s.crew.turns.woken) }
+
+func (s *service) enlistIn(q *queue[*service]) {
 	s.crew.posted++
 	if !s.inTurns && !s.frozen() {
 		s.inTurns = true
-		s.crew.turns.push(s)
+		q.push(s)
 	}
 }
 
 func (s *service) delist() {
-	if !s.inTurns {
-		return
-	}
-	s.inTurns = false
-	for range s.crew.turns.len() {
-		if other := s.crew.turns.pop(); other != s {
-			s.crew.turns.push(other)
-		}
+	if s.inTurns {
+		s.inTurns = false
+		s.crew.turns.remove(s)
 	}
 }
 
@@ -111,7 +108,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			wake = min(wake, h.env.Now.Add(h.limits.RestTime.Use()))
 		}
 		for _, s := range w.resting {
-			w.turns.push(s)
+			w.turns.busy.push(s)
 		}
 		w.resting = nil
 		w.recallPassed()
@@ -122,7 +119,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 // recallPassed gives the slow services that have been passed over their places at the front of the ring again.
 func (w *crew) recallPassed() {
 	for _, s := range slices.Backward(w.passed) {
-		w.turns.pushFront(s)
+		w.turns.busy.pushFront(s)
 	}
 	w.passed = nil
 }
@@ -146,7 +143,7 @@ func (w *crew) work() {
 	}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
 	for w.turns.len() > 0 && !w.done(satOut) {
-		s := w.turns.pop()
+		s := w.turns.next(w.spent, w.budget)
 		if s.slow() && w != w.host.round.slowCrew {
 			w.passed = append(w.passed, s)
 			continue
@@ -166,10 +163,10 @@ func (w *crew) work() {
 		case s.sitsOut():
 			w.resting = append(w.resting, s)
 		case s.debt < 0:
-			w.turns.pushFront(s)
+			w.turns.busy.pushFront(s)
 			continue
 		default:
-			w.turns.push(s)
+			w.turns.busy.push(s)
 		}
 		s.debt = max(s.debt, 0)
 	}
