@@ -28,3 +28,7 @@ func (p Pool) Share() int { return max(0, p.Size-p.Used+freeShare-1) / freeShare
 // Admits reports whether a holder may take some more. The amount counts only against the reserve, so that one piece
 // which is larger than a share is not refused for ever.
 func (p Pool) Admits(held, more int) bool { return held+more <= p.Reserve || held < p.Share() }
+
+// Lends reports whether a holder may go beyond its share, for something that it is too late to refuse without loss. That
+// ends while enough is still free for the others to have a useful share.
+func (p Pool) Lends() bool { return p.Used < p.Size-p.Size/freeShare }

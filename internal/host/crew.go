@@ -50,7 +50,8 @@ type crew struct {
 	// The rest is this replica's own.
 	handler       handler
 	heldBytes     int       // of outcomes that wait for a checkpoint
-	watch         Stopwatch // nil unless it is leading
+	ownWatch      Stopwatch // nil unless it is leading
+	watch         Stopwatch // that times the round which it is in
 	overtime      []*control.Overtime
 	loans         []loan
 	transcript    []byte
@@ -155,12 +156,26 @@ type Hands struct {
 // Use sets the hands for the entries to come.
 func (h *Host) Use(hands Hands) { h.hands = hands }
 
-// Time has each crew time its steps with a new stopwatch from now on, or with nil stop doing so.
+// Time has the crews time their steps with new stopwatches from now on, or with nil stop doing so.
 func (h *Host) Time(newStopwatch func() Stopwatch) {
 	for _, w := range h.crews {
-		if w.watch, w.overtime = nil, nil; newStopwatch != nil {
-			w.watch = newStopwatch()
+		if w.ownWatch, w.overtime = nil, nil; newStopwatch != nil {
+			w.ownWatch = newStopwatch()
 		}
+	}
+}
+
+// workInOrder has some crews work one after another. They share a stopwatch, which is dear to start.
+func workInOrder(crews []*crew) {
+	watch := crews[0].ownWatch
+	if watch != nil {
+		watch.Start()
+		defer watch.Stop()
+	}
+	for _, w := range crews {
+		w.watch = watch
+		w.work()
+		w.watch = nil
 	}
 }
 
@@ -172,11 +187,9 @@ func (h *Host) runRound(crews []*crew) {
 	if h.hands.Spread != nil && len(crews) > 1 && all-most >= h.hands.Above.Microseconds()*sandbox.FuelPerMicrosecond {
 		longest := slices.Clone(crews)
 		slices.SortStableFunc(longest, func(a, b *crew) int { return cmp.Compare(b.expected(), a.expected()) })
-		h.hands.Spread(len(longest), func(i int) { longest[i].work() })
+		h.hands.Spread(len(longest), func(i int) { workInOrder(longest[i : i+1]) })
 	} else {
-		for _, w := range crews {
-			w.work()
-		}
+		workInOrder(crews)
 	}
 	for _, w := range crews {
 		h.meters.fuel += w.spent

@@ -14,9 +14,10 @@ import (
 // (admission.Pool). So whoever fills a pool is refused, and nobody else is.
 //
 //   - Waiting messages are charged to the service that they are for. When it is over its share, its clients are refused
-//     and its callers' groups are told to stop (backlog.go). A call that arrives all the same is shed: it keeps its
-//     place in the order, without its body, and is rejected in its turn. Nothing is ever pushed back, because two
-//     groups that did so could wait for each other.
+//     and its callers' groups are told to stop (backlog.go). Calls that were on their way are still taken, since
+//     other groups may have held many while this one was down. Only when the pool is nearly used up is such a call
+//     shed: it keeps its place in the order, without its body, and is rejected in its turn. Nothing is ever pushed back,
+//     because two groups that did so could wait for each other.
 //   - Records are what a service remembers: its unanswered calls, with their bodies, and its deferred replies, sessions,
 //     callers and timers. When it is over its share, it gets no new ones.
 //
@@ -103,7 +104,7 @@ func (h *Host) fit(message []byte, held int) []byte {
 	if kind == grid.KindOutcome {
 		held /= 2 // a reply can't be had again, so it may use twice the share
 	}
-	if pool.Admits(held, chargeFor(message)) {
+	if pool.Admits(held, chargeFor(message)) || kind != grid.KindClientCall && pool.Lends() {
 		return message
 	}
 	h.limits.WaitingBytes.Use()

@@ -75,7 +75,7 @@ func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
 		}
 		return fmt.Sprint(got.Number, got.Status, len(got.Body))
 	}
-	for s.mailBytes/2 < g.host.waitingPool().Share() {
+	for g.host.waitingPool().Lends() {
 		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
 	}
 	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
@@ -83,17 +83,33 @@ func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
 	g.expect(deliver(grid.Rejected, 1<<10), fmt.Sprint(7, grid.Rejected, keptReplyBytes))
 }
 
-func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
-	const calls = 100
-	g := newBench(t)
-	var flood [][]byte
-	for n := range uint64(calls) {
+func largeCalls(calls uint64) (flood [][]byte) {
+	for n := range calls {
 		m := grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: far, Number: n + 1, After: n, Method: []byte("slow"), Body: make([]byte, grid.MaxBodyBytes-16)}
 		flood = append(flood, m.Append(nil))
 	}
-	g.stream(1, flood...)
+	return flood
+}
+
+// Other groups hold calls for one that is down, and these arrive at once when it is back.
+func TestWhatFiveGroupsMayHoldForOneServiceIsNotShed(t *testing.T) {
+	calls := 5 * defaults.Host.BacklogBytes.Get() / grid.MaxBodyBytes
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Reply(nil) }
+	g.stream(1, largeCalls(uint64(calls))...)
+	for g.host.rows[a].service.mail.len() > 0 {
+		g.wait(time.Millisecond)
+	}
+	replies := slices.DeleteFunc(g.sent, func(m grid.Message) bool { return m.Kind != grid.KindOutcome || m.Status != grid.Replied })
+	g.expect(len(replies), fmt.Sprint(calls))
+}
+
+func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
+	const calls = 250
+	g := newBench(t)
+	g.stream(1, largeCalls(calls)...)
 	isWarning := func(m grid.Message) bool { return m.Kind == grid.KindBacklog && m.Backlog.Full }
-	if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()/4 || !slices.ContainsFunc(g.sent, isWarning) {
+	if used := g.host.waitingPool().Used; used > defaults.Host.WaitingBytes.Get()*4/5 || !slices.ContainsFunc(g.sent, isWarning) {
 		t.Fatalf("%d MiB are waiting, or the callers' group has not been told", used>>20)
 	}
 	g.restart()

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -138,8 +139,7 @@ func (h *Host) weight(services, messages int) int {
 func (w *crew) work() {
 	w.spent, w.steps = 0, 0
 	if w.watch != nil {
-		w.watch.Start()
-		defer w.watch.Stop()
+		w.watch.Lap(math.MaxInt64) // what came before is no service's
 	}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
 	for w.turns.len() > 0 && !w.done(satOut) {

@@ -39,7 +39,7 @@ type Host struct {
 	// Memory, which the services share by the rule of admission.Pool.
 
 	// WaitingBytes is the memory for messages that wait to be handled.
-	WaitingBytes Bytes `default:"192MiB" draw:"1B.."`
+	WaitingBytes Bytes `default:"256MiB" draw:"1B.."`
 	// RecordBytes is the memory for unanswered calls, deferred replies, sessions, callers and timers.
 	RecordBytes Bytes `default:"128MiB" draw:"1B.."`
 	// ReserveBytes is what each service may always have of its waiting messages, and of each kind of record. It must hold a session.
