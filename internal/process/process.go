@@ -41,8 +41,6 @@ type World struct {
 	stopped   atomic.Bool
 	congested atomic.Int32 // lanes
 
-	idle idleMeter
-
 	mu    sync.Mutex
 	lanes []*lane
 
@@ -76,7 +74,7 @@ func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 
 // NewLane implements world.World.
 func (w *World) NewLane(_ string, work world.Work) world.Lane {
-	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync, bulk: work == world.Bulk}
+	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync}
 	l.busy = map[world.Work]timeline.Kind{world.Brief: timeline.ControlBusy, world.Compute: timeline.MachineBusy}[work]
 	l.changed.L = &l.mu
 	w.mu.Lock()
@@ -119,7 +117,6 @@ func (w *World) Stop() {
 type lane struct {
 	world  *World
 	inline bool
-	bulk   bool
 	syncs  bool
 	busy   timeline.Kind // as which its long functions are recorded, or 0
 
@@ -210,11 +207,7 @@ func (l *lane) run(next int, limit time.Duration) {
 			}
 			f := l.taken[next]
 			l.taken[next] = nil
-			if l.bulk {
-				l.callAndRest(f)
-			} else {
-				l.call(f)
-			}
+			l.call(f)
 		}
 		if next = 0; !l.take() {
 			return

@@ -86,7 +86,7 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 			return
 		}
 		if a.rereader == nil {
-			a.rereader = r.world.NewLane("reread", world.Bulk)
+			a.rereader = r.world.NewLane("reread", world.Background)
 		}
 		a.rereader.Do(func() {
 			began := r.world.Elapsed()

@@ -117,11 +117,11 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	}
 	r.applier = newApplier(r)
 	r.server = &transfer.Server{
-		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Bulk), Limits: &r.cfg.Limits.Transfer,
+		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
 		NeedCheckpoint: r.applier.needCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.inquire) },
 	}
-	r.pull = &heldLane{lane: w.NewLane("pull", world.Bulk)}
+	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
 	r.puller = &transfer.Puller{
 		Self: cfg.Self, Replicas: cfg.Replicas, Store: r.store, World: w, Lane: r.pull,
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
@@ -129,7 +129,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		NeedImage: r.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
 	}
 	r.verifier = &transfer.Verifier{
-		Store: r.store, Lane: w.NewLane("verify", world.Bulk), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
+		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
 	}
 	index, err := r.applier.open()
 	if err != nil {

@@ -2,8 +2,8 @@ package transfer
 
 import "time"
 
-// BytesPerSecond is only a ceiling, which the moves that name no rate share. Below it, a copy is slowed where it
-// would harm calls: by its lanes when CPU time is scarce (world.Bulk), and by its writes when the disk is congested.
+// BytesPerSecond is only a ceiling, which the moves that name no rate share. Below it, a copy is slowed only
+// when the disk is congested. It doesn't give way for CPU time, because that is scarcest when a move is needed most.
 
 // catchUpSpeed is how many times as fast a whole store may be fetched, since its group is short of a replica.
 const catchUpSpeed = 6

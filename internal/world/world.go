@@ -29,8 +29,6 @@ const (
 	Sync
 	// Background functions take long, and nothing urgent waits for them.
 	Background
-	// Bulk functions are the steps of a copy. They are background work that gives way when CPU time is scarce.
-	Bulk
 )
 
 // A World serves one life of one node. When that ends, its lanes run nothing more.

@@ -113,9 +113,6 @@ func (l *Life) Spread(n int, job func(i int)) {
 
 // NewLane implements world.World.
 func (l *Life) NewLane(_ string, work world.Work) world.Lane {
-	if work == world.Bulk {
-		work = world.Background // it is slowed in the same way
-	}
 	n := &lane{life: l, work: work}
 	n.step = n.runNext
 	l.lanes = append(l.lanes, n)
