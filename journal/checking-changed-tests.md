@@ -22,3 +22,9 @@ never dropped is 128 bytes, where it was 4 KiB.
 `take-over-with-a-wrong-copy` survived 1,000 seeds, for two reasons. An audit soon finds a diverged replica, so hardly any copy came from one.
 And the wrong key was never read, so a replica that had it still agreed with its group. About one seed in thirteen now begins with such a move, and each
 call copies that key to another.
+
+`leave-client-records-behind` had stopped compiling, which its test didn't notice. That test now builds each mutant.
+
+At `536818b`, where the unbroken system passes seeds 1 to 1,000, 24 of the others were caught within 60 seeds. These took longer: `judge-a-deadline-by-the-calendar` 285, `expire-calls-by-an-unsettled-clock` 253, `wall-time-never-goes-back` 194, `scribe-speaks-alone` 188, `truncate-beyond-the-stable-index` 162, `rebase-at-the-commit` 126.
+`leader-ignores-its-followers-commit` still survives 1,000. `TestACommitThatOnlyReplicasWithoutAStateKnowIsShared` no longer fails with it, since a replica is now
+rebased at the stable index, but `TestTwoStatesOneEntryApartCanVouchForEachOther` does.

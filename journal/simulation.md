@@ -276,7 +276,7 @@ system passes seeds 1 to 3,000.
 | `take-over-without-a-copy` | 3 | replicas differ at an index |
 
 The survivor took 273 seeds when it was written. At `7167b5d`, 1 of 7,452 seeds from 420,000 caught it (423388: a replica waits for a state), and
-`TestACommitThatOnlyReplicasWithoutAStateKnowIsShared` catches it at once. Each figure is one run: `rely-on-old-disks-without-a-power-cut` took 219
+`TestTwoStatesOneEntryApartCanVouchForEachOther` catches it at once. Each figure is one run: `rely-on-old-disks-without-a-power-cut` took 219
 seeds a few commits earlier. So a run of a hundred seeds is weak evidence for several rules.
 
 The command counts any failing seed as a catch. At `d1efd46` two mutants were "caught" by seed 590, which failed without them too, so the same

@@ -9,8 +9,9 @@ import (
 	"meridian/internal/sim/witness"
 )
 
-// A minority returns from a cut, and is told to fetch a state as of the leader's commit index. The leader
-// dies before the others have heard of that commit, and they are too few to commit anything.
+// A minority returns from a cut, and is told to fetch a state. The leader dies before the others have heard of its
+// last commit, and they are too few to commit anything. The state that is needed was once as of that commit. It is now
+// as of the stable index, so the story passes even if no follower tells its leader of a commit.
 func TestACommitThatOnlyReplicasWithoutAStateKnowIsShared(t *testing.T) {
 	shape := calm(1, 7)
 	shape.tuning = shortLog

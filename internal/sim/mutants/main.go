@@ -73,8 +73,8 @@ func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
 		return failure{}, err
 	}
 	defer os.RemoveAll(dir)
-	binary, err := m.build(ctx, dir)
-	if err != nil {
+	binary := filepath.Join(dir, "meridian")
+	if err := m.build(ctx, dir, "-o", binary, "./cmd/meridian"); err != nil {
 		return failure{}, err
 	}
 	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1",
@@ -89,10 +89,11 @@ func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
 	return summary.Failures[0], nil
 }
 
-func (m mutant) build(ctx context.Context, dir string) (binary string, err error) {
+// build runs go build with these arguments on the edited source, which it keeps in dir.
+func (m mutant) build(ctx context.Context, dir string, args ...string) error {
 	sources, err := m.apply(".")
 	if err != nil {
-		return "", err
+		return err
 	}
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
 	for file, source := range sources {
@@ -100,14 +101,14 @@ func (m mutant) build(ctx context.Context, dir string) (binary string, err error
 		err = errors.Join(err, os.WriteFile(overlay.Replace[file], []byte(source), 0o600))
 	}
 	encoded, encodeErr := json.Marshal(overlay)
-	overlayFile, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "meridian")
+	overlayFile := filepath.Join(dir, "overlay.json")
 	if err = errors.Join(err, encodeErr, os.WriteFile(overlayFile, encoded, 0o600)); err != nil {
-		return "", err
+		return err
 	}
-	if out, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlayFile, "-o", binary, "./cmd/meridian").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
+	if out, err := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", overlayFile}, args...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, out)
 	}
-	return binary, nil
+	return nil
 }
 
 // apply returns the edited source of each file that the mutant changes.

@@ -40,7 +40,7 @@ var mutants = []mutant{
 	{"leave-client-records-behind", []edit{{
 		"internal/host/arrival.go",
 		"	h.adopt(a.service)\n",
-		"	ids, _ := a.service.sessions.due(grid.Never, func(session) grid.Time { return 0 }, sessionID.compare)\n	for _, id := range ids {\n		a.service.sessions.remove(a.service, id)\n	}\n	h.adopt(a.service)\n",
+		"	var ids []sessionID\n	for id := range a.service.sessions.rows.all {\n		ids = append(ids, id)\n	}\n	for _, id := range ids {\n		a.service.sessions.remove(a.service, id)\n	}\n	h.adopt(a.service)\n",
 	}}},
 	{"leave-timers-behind", []edit{{
 		"internal/host/arrival.go",

@@ -1,10 +1,18 @@
 package main
 
-import "testing"
+import (
+	"path"
+	"testing"
+)
 
 func TestEveryMutantStillFitsTheCode(t *testing.T) {
+	t.Chdir("../../..")
 	for _, m := range mutants {
-		if _, err := m.apply("../../.."); err != nil {
+		var packages []string
+		for _, e := range m.edits {
+			packages = append(packages, "./"+path.Dir(e.file))
+		}
+		if err := m.build(t.Context(), t.TempDir(), packages...); err != nil {
 			t.Errorf("%s: %v", m.name, err)
 		}
 	}
