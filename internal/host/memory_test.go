@@ -65,7 +65,7 @@ func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
 	g := newBench(t)
 	s := g.host.rows[a].service
 	deliver := func(status grid.Status, size int) string {
-		sent := grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}
+		sent := grid.Message{Kind: grid.KindOutcome, To: s.id, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}
 		g.host.Deliver(sent.Append(nil))
 		var got grid.Message
 		for message := range s.mail.all {
@@ -81,6 +81,20 @@ func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
 	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
 	g.expect(deliver(grid.Replied, keptReplyBytes), fmt.Sprint(7, grid.Replied, keptReplyBytes))
 	g.expect(deliver(grid.Rejected, 1<<10), fmt.Sprint(7, grid.Rejected, keptReplyBytes))
+
+	// Nothing is lent any more, but a neighbour's replies may still take twice its share.
+	for s = g.host.rows[b].service; s.mailBytes/2 < g.host.waitingPool().Share(); {
+		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
+	}
+	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
+}
+
+// A client's call can be refused without loss.
+func TestNoMemoryIsLentForAClientsCall(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, largeCalls(100)...)
+	g.expect(g.host.waitingPool().Lends(), "true")
+	g.expect(g.client(1, g.now, "set"), "1 busy")
 }
 
 func largeCalls(calls uint64) (flood [][]byte) {
