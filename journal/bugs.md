@@ -97,7 +97,7 @@ because what a seed does changes with the code.
 | a seed, with drawn limits | A move whose window was full waited for each acknowledgement to be delayed at both ends, 24 ms in all. With a window of 1 KiB it sent 41 kB/s, and its backlog of 2.6 MB took over a minute. The delay grows with the number of groups. | An acknowledgement of half a window is sent and logged at once. That seed then sent 147 kB/s. | `TestAMoveWithAFullWindowDoesNotWaitForDelayedAcknowledgements` |
 | a review of changed tests | With the lobby went its rule that one client is let in each second. A service with many stuck calls served no client for as long as another service kept its mailbox, or its callee's, long. | It begins a client's call after each `LongestHold`. | `host`: `TestALastingBacklogStillLetsAClientInEachSecond`, `TestAFloodedServiceWithStuckCallsStillLetsAClientInEachSecond` |
 | the same review | A large reply to a full mailbox in the same group was no longer refused in its handler. Of 200 calls, 136 ran and then lost their replies. The test looked only at memory. | It is refused again, once the caller's mailbox is over its share. | `host`: `TestLargeRepliesDoNotPileUpInAMailbox` |
-| a hostile service | When services with full mailboxes moved away, their forwarded calls made the stream long, and their neighbours' calls to that group were refused. A stream that was only slow also counted as stalled, which ended the holding back of its heavy senders. | Only a group that acknowledges nothing is stalled, and only calls to such a group are refused for its backlog. | `host`: `TestALongStreamRefusesCallsOnlyOnceItsGroupIsSilent`; `e2e/hostile`: `TestBreeders` |
+| a hostile service | When services with full mailboxes moved away, their forwarded calls made the stream long, and their neighbours' calls to that group were refused. A stream that was only slow also counted as stalled, which ended the holding back of its heavy senders. | Only a group that acknowledges nothing is stalled, and toward any other only the callers that have much unanswered are refused. | `host`: `TestALongStreamRefusesSmallCallersOnlyOnceItsGroupIsSilent`; `e2e/hostile`: `TestBreeders` |
 | a hostile service | One handler could set 3 MB of timers within its reserve of 16 KiB. 800 services took a replica to 4.6 GiB. | The timers that a handler has set, and the growth of one that it replaces, count at once. | `host`: `TestTheTimersOfOneHandlerCountAgainstTheShare` |
 | a hostile client | Resends of calls with replies of 1 MiB kept the router's lane copying, and other clients waited up to 40 s. | A pipeline's own goroutine copies large outcomes. | `e2e/hostile`: `TestResends` prints the waits |
 | a user, on overload | Scans over deleted keys, rollbacks, resends, acknowledgements, sweeps and deletions took seconds and were charged almost nothing. Deferred replies got past the limit on saved outcomes. | Each has a price, and is done in steps: see [charges](charges.md). | `host`: `charges_test.go`; `store`: `TestADeletedKeyIsSteppedOverOnlyOnce` |

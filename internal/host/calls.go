@@ -29,13 +29,13 @@ func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally
 	c, _ := s.callees.get(calleeID(p.callee))
 	r := &w.host.rows[p.callee]
 	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
-		!w.streamFull(r.Owner) && w.diskAllows(diskspace.Write)
+		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes)) && w.diskAllows(diskspace.Write)
 }
 
-// streamFull reports whether a group that isn't answering has had all the calls that are kept for it. Toward a group
-// that answers, nobody is refused for what others have sent: those sit out their turns instead (see streamUse).
-func (w *crew) streamFull(to grid.GroupID) bool {
-	return w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(to)) && w.stalled(to)
+// streamFull reports whether the stream to a group is too long for a caller with so many bytes of unanswered calls.
+// While the group answers, a caller that has little is not refused for what others have sent.
+func (w *crew) streamFull(to grid.GroupID, unanswered int) bool {
+	return w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(to)) && (w.stalled(to) || w.limits.StreamShareBytes.Exceeded(unanswered))
 }
 
 // stalled reports whether a group has long acknowledged nothing.

@@ -202,10 +202,10 @@ func TestTheTimersOfOneHandlerCountAgainstTheShare(t *testing.T) {
 }
 
 // The messages of a service that has moved away can make a stream long at any moment.
-func TestALongStreamRefusesCallsOnlyOnceItsGroupIsSilent(t *testing.T) {
+func TestALongStreamRefusesSmallCallersOnlyOnceItsGroupIsSilent(t *testing.T) {
 	g := newBench(t)
-	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
-		return h.Call([]byte("far"), []byte("x"), nil, nil, nil, 0)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		return h.Call([]byte("far"), []byte("x"), m.Body, nil, nil, 0)
 	}
 	for n := range uint64(defaults.Host.BacklogBytes.Get()/grid.MaxBodyBytes + 8) {
 		m := grid.Message{Kind: grid.KindCall, To: far, Epoch: 1, From: b, Number: n + 1, Body: make([]byte, grid.MaxBodyBytes)}
@@ -216,6 +216,9 @@ func TestALongStreamRefusesCallsOnlyOnceItsGroupIsSilent(t *testing.T) {
 		g.apply(machine.Inputs{}.Ack(1, n+1))
 		g.expect(g.client(n+1, g.now, "set"), fmt.Sprint(n+1, " replied"))
 	}
+	g.answers = nil
+	g.clientOf(b, 1, 1, make([]byte, 512<<10))
+	g.expect(g.told(), "1 rejected "+sandbox.ErrNoRoom.Error())
 	g.wait(defaults.Host.Stalled.Get())
 	g.expect(g.client(5, g.now, "set"), "5 rejected "+sandbox.ErrNoRoom.Error())
 }

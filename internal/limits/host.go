@@ -71,8 +71,8 @@ type Host struct {
 	StreamShareBytes Bytes `default:"256KiB" draw:"1B.."`
 	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering.
 	Stalled Duration `default:"1s" draw:"1ms.."`
-	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Large replies are at twice
-	// that.
+	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Toward one that answers, only
+	// those of callers with over StreamShareBytes unanswered are. Large replies are refused at twice that backlog.
 	BacklogBytes Bytes `default:"32MiB" draw:"1B.."`
 	// SmallReplyBytes is the size of a reply that is not refused for that, or for a full disk.
 	SmallReplyBytes Bytes `default:"4KiB" draw:"64B.."`
