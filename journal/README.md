@@ -43,6 +43,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.
 - [charges](charges.md): charging each service for the time that it really takes, and a search for what escapes that.
+- [hostile-services](hostile-services.md): attacks on real processes, what they led to mending, and what still breaks.
 - [metering](metering.md): fuel and a stack limit that are the same on every replica.
 - [guest-reset](guest-reset.md): putting a guest's memory back after each message.
 

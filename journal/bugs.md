@@ -103,3 +103,4 @@ because what a seed does changes with the code.
 | a user, on overload | Scans over deleted keys, rollbacks, resends, acknowledgements, sweeps and deletions took seconds and were charged almost nothing. Deferred replies got past the limit on saved outcomes. | Each has a price, and is done in steps: see [charges](charges.md). | `host`: `charges_test.go`; `store`: `TestADeletedKeyIsSteppedOverOnlyOnce` |
 | a user, on overload | A service that burnt its fuel ran in every entry, so its neighbours waited for several of its handlers. | Short entries follow a long one. | `host`: `TestSlowServicesRunOneAtATimeWithShortEntriesBetween` |
 | the search for attacks | Reads of absent keys grew the cache's index by hundreds of MiB, outside any budget. | It is inside the cache's, and shrinks. | `store`: `TestTheIndexOfTinyRecordsStaysWithinTheBudget` |
+| a hostile client | A leader's link to a gateway filled with large answers, and other services' answers were dropped with them and came 8 s late. | Large answers have their own frames, and small frames have more room: see [hostile-services](hostile-services.md). | `e2e/hostile`: `TestResends` prints the waits |

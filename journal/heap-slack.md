@@ -25,3 +25,6 @@ be shown on a quiet machine. `GOGC=100` switches it off.
 
 **The most that a replica may keep** was 96 MiB, and is 40. With that, and with the registry's 48 copies of a module shared among its streams, the
 largest replica of `grid-on-one.toml` went from about 370 MiB to 285. That one is a quarter cache, and two fifths heap.
+
+**A large heap may not double.** Beyond 192 MiB it may grow by that much, or by half. Only a backlog makes a heap so large, and doubling
+doubled every limit on memory: see [hostile-services](hostile-services.md). What the further collections cost in CPU was not measured.

@@ -73,8 +73,7 @@ func try(t *testing.T, groups, offenders int, run func(*trial)) {
 	for i := range offenders {
 		r.offenders = append(r.offenders, fmt.Sprint("offender-", i))
 	}
-	r.deploy(0, append([]string{"calm", "relay"}, r.offenders...)...)
-	r.deploy(1, "far")
+	r.deployAll(slices.Concat(placed(0, "calm", "relay"), placed(0, r.offenders...), placed(1, "far")))
 
 	var stop context.CancelFunc
 	r.load, stop = context.WithCancel(t.Context())
@@ -147,14 +146,19 @@ func (r *trial) dial(token string, timeout time.Duration) *client.Client {
 	return c
 }
 
-func (r *trial) deploy(group uint32, addresses ...string) {
+func placed(group uint32, addresses ...string) (services []*apiv1.NewService) {
+	for _, address := range addresses {
+		services = append(services, &apiv1.NewService{Address: address, Group: &group})
+	}
+	return services
+}
+
+func (r *trial) deploy(group uint32, address string) { r.deployAll(placed(group, address)) }
+
+func (r *trial) deployAll(services []*apiv1.NewService) {
 	code, err := module()
 	r.must(err)
-	request := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}}
-	for _, address := range addresses {
-		request.Services = append(request.Services, &apiv1.NewService{Address: address, Group: &group})
-	}
-	_, err = r.operator.Grid().Deploy(r.Context(), connect.NewRequest(request))
+	_, err = r.operator.Grid().Deploy(r.Context(), connect.NewRequest(&apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: services}))
 	r.must(err)
 }
 
