@@ -64,6 +64,7 @@ type Node struct {
 	floor    uint64 // every replica's log reaches this far
 	eager    bool
 	hurried  bool // by the leader
+	refused  bool // entries, since the last tick
 	ticks    int
 	beatenAt uint64 // the log's last index at the last heartbeat
 
@@ -197,6 +198,7 @@ func (n *Node) Propose(data []byte) bool { return n.raft.Propose(data) == nil }
 
 // Tick lets time pass. It is to be called every Limits.TickInterval.
 func (n *Node) Tick() {
+	n.refused = false
 	if n.Leading() {
 		n.learnCommit(n.knownCommit())
 		n.choosePrompt()

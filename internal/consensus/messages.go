@@ -89,8 +89,11 @@ func (n *Node) Receive(from int, content []byte) {
 			}
 		}
 		if len(m.GetEntries()) > 0 && n.LogFull != nil && n.LogFull() {
+			if n.refused {
+				return // the leader answers each reply with a whole window of appends, so replies to all would multiply
+			}
 			n.Event("entries refused for lack of disk space")
-			m.Entries = nil // the rest still says who leads, and what is committed
+			m.Entries, n.refused = nil, true // the rest still says who leads, and what is committed
 		}
 		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
 			n.step(m)
