@@ -38,7 +38,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [backlog-at-the-gateway](backlog-at-the-gateway.md): one window for each service, and refusing early and evenly.
 - [refusals-and-holes](refusals-and-holes.md): when a call may be called refused, and what becomes of its number.
 - [who-carries-streams](who-carries-streams.md): why the leader sends the slices, though any replica could.
-- [overload](overload.md): finishing calls when more are offered than can be.
+- [overload](overload.md): finishing old work first, and moving a backlog back to where it comes from.
 - [after-an-outage](after-an-outage.md): four reasons why calls stuck or crawled when a group came back.
 - [waiting-for-memory](waiting-for-memory.md): what a call costs when nothing is in the processor's cache.
 - [resident-records](resident-records.md): where a service's bookkeeping lives.

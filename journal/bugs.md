@@ -104,3 +104,5 @@ because what a seed does changes with the code.
 | a user, on overload | A service that burnt its fuel ran in every entry, so its neighbours waited for several of its handlers. | Short entries follow a long one. | `host`: `TestSlowServicesRunOneAtATimeWithShortEntriesBetween` |
 | the search for attacks | Reads of absent keys grew the cache's index by hundreds of MiB, outside any budget. | It is inside the cache's, and shrinks. | `store`: `TestTheIndexOfTinyRecordsStaysWithinTheBudget` |
 | a hostile client | A leader's link to a gateway filled with large answers, and other services' answers were dropped with them and came 8 s late. | Large answers have their own frames, and small frames have more room: see [hostile-services](hostile-services.md). | `e2e/hostile`: `TestResends` prints the waits |
+| the check from outside | After a restart under load, accepted calls were shed: what other groups had held for one service exceeded its share. | Memory is lent for them while a quarter of the pool is free. | `host`: `TestWhatFiveGroupsMayHoldForOneServiceIsNotShed` |
+| seed 3302483 on `cfe9bb2` | A follower with a full log answered each append, and the leader sent a window of appends for each answer: 320 million events in 3 simulated seconds. | It answers one in each tick. | that seed then takes 275,000 events; no test |

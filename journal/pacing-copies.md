@@ -51,7 +51,7 @@ That takes the machine to 27 or 28 busy CPUs. The source's leader does hardly mo
 - **Resting too early is worse than not resting.** The 50 small services of that order are mirrored for as long as their copies take, and mirroring
   writes their records back after every entry. That was 30% of the leader's machine lane in a profile. So a slow copy lengthens the very thing that hurts.
 
-**The choice** is to rest in proportion to the work just done, from 35% idle time down, and at most seven times as long (`process/spare.go`). It covers serving,
+**The choice**, since [undone](overload.md#copies-no-longer-rest), was to rest in proportion to the work just done, from 35% idle time down, and at most seven times as long (`process/spare.go`). It covers serving,
 ingesting and reading back alike. It replaces the signal by which an overloaded source had its copies go six times as fast.
 
 At first "the work just done" was the time that had passed, which on a full machine is mostly waiting for a CPU. `storm` then took 23.2 s. With the thread's CPU time it takes 14.8,

@@ -10,9 +10,10 @@ package admission
 // A Pool is an amount, such as bytes of memory, that many holders share.
 //
 // Each holder has a small reserve, whatever the others do. Beyond that it may grow while it holds less than a quarter
-// of what is free. One holder alone thus stops at a fifth of the pool, and n greedy ones at 1/(n+4) each. Something is
-// always left, and a holder that has less than the greedy ones is never refused. Ethernet switches share their buffers by
-// this rule (Choudhury and Hahne, "Dynamic queue length thresholds", 1998). It needs no list of the holders.
+// of what is free. One holder alone thus stops at a fifth of the pool, and n greedy ones that keep giving back and taking
+// at 1/(n+4) each. Holders that come in turn and keep what they take can leave the others only their reserves. Ethernet
+// switches share their buffers by this rule (Choudhury and Hahne, "Dynamic queue length thresholds", 1998). It needs no
+// list of the holders.
 type Pool struct {
 	Size    int
 	Reserve int // of each holder
