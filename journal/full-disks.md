@@ -119,3 +119,6 @@ group had healed 1.9 s after the deletion, a restart then took 0.5 s, and three 
 - On a file system that copies on write, allocated space is no promise. Only tmpfs and ext4 were tried.
 - The simulated disks charge only what the replica writes on its own lanes, so that seeds replay. Compactions are tested in `store`, and on
   real processes.
+- **`TestAFullMinorityWaitsAndItsGroupDoesNot` fails about once in 200 runs.** With three suites at a time on machines of 8 cores, all eight tests passed 204 times of 204 on `cfe9bb2`.
+  On `a63357f` that one failed 2 times of 210: after about 140 of 170 MiB, a write was rejected because a *healthy* replica's disk of 512 MiB was nearly full, "until its compactions have
+  caught up". The cause was not found. The log that is kept for the full replica is a suspect.

@@ -86,7 +86,15 @@ Copies [rested](pacing-copies.md) when CPUs were scarce, which is when a move is
 | with rests | 8.5 s | 15.4 s | 7.8 s |
 | **without** | 8.1 s | 7.1 s | 3.8 s |
 
-STALL
+One host does not collapse without them. `stall`, cut to 42 s, alternately, with a new seed for each pair:
+
+| | stall, ms | the host was crowded | calm again after the order |
+|---|---|---|---|
+| `f5dafe7` | 10,141; 111; 205 | in the first run | not in the first run |
+| `a63357f` | 405; 2,192; 182 | in the second | at once, in all three |
+
+On a quiet host the stall may be somewhat longer than with rests; three runs can't say. Separate machines were not tried. At 1.3 times its rate `stall` fell behind before
+its first order and stayed there, at about 110,000 calls/s, with refusals. The cause was not found; it wrote 15 GB, so I suspect the shared disk.
 
 ## Before: the lobby
 
