@@ -1,8 +1,9 @@
 // Package admission holds the rules by which a group, and a gateway, decide whose work to take when there is too much.
 //
-// There are two. A [Pool] divides something that is limited among its holders, so that it is always the largest who is
-// refused. A [Queue] estimates how long new work would wait, so that it can be held or refused where it comes from.
-// Both are pure arithmetic on integers, because the state machine's decisions must be the same on all replicas.
+// A [Pool] divides something that is limited among its holders, so that the largest is refused first. A [Queue]
+// estimates how long new work would wait, so that it can be held or refused where it comes from. A gateway's [Window]
+// keeps a backlog out of the group, and its [Ceiling] keeps that backlog from growing for ever. All are pure
+// arithmetic on integers, because the state machine's decisions must be the same on all replicas.
 //
 // docs/overload.md says what is charged to whom, and journal/overload.md what else was tried.
 package admission

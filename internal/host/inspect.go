@@ -62,7 +62,7 @@ func (h *Host) Sample(period time.Duration, busy float64) {
 	h.sampleRefused(period)
 	for s := range h.services {
 		m := &s.meter
-		waiting := s.mail.len() + s.clients.len()
+		waiting := s.queued()
 		share := busy * float64(m.fuel) / float64(fuel)
 		blend(&m.busy, share)
 		blend(&m.demand, share*(1+float64(max(0, waiting-m.waiting))/float64(max(1, m.calls))))
@@ -156,7 +156,7 @@ func (s *service) expectedWait() time.Duration {
 }
 
 func (s *service) waiting() int64 {
-	return int64(s.mail.len() + s.clients.len() + len(s.early) + len(s.earlyClients))
+	return int64(s.queued() + len(s.early) + len(s.earlyClients))
 }
 
 func (h *Host) stuck() (reasons []string) {

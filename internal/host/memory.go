@@ -11,7 +11,7 @@ import (
 )
 
 // All the memory that services and their callers can make a group hold is charged to one service, in one of two pools
-// (admission.Pool). So whoever fills a pool is refused, and nobody else is.
+// (admission.Pool). So whoever fills a pool is refused first.
 //
 //   - Waiting messages are charged to the service that they are for. When it is over its share, its clients are refused
 //     and its callers' groups are told to stop (backlog.go). Calls that were on their way are still taken, since

@@ -124,7 +124,7 @@ func (h *Host) Observe(to Observer) (address string, ran time.Duration) {
 func (h *Host) observeMailboxes(to Observer) {
 	for _, w := range h.crews {
 		for s := range w.turns.all {
-			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.mail.len() + s.clients.len()}
+			box := timeline.Mailbox{Service: s.id, Why: timeline.Backlog, Handled: s.handled, Waiting: s.queued()}
 			if s.slowed() {
 				box.Why = timeline.Slowed
 			}

@@ -29,6 +29,9 @@ func (h *Host) post(s *service, message []byte) {
 	s.enlist()
 }
 
+// queued counts the messages in both of a service's mailboxes.
+func (s *service) queued() int { return s.mail.len() + s.clients.len() }
+
 // enlist puts a service in its crew's ring. A frozen one never is.
 func (s *service) enlist() { s.enlistIn(&s.crew.turns.woken) }
 
@@ -56,19 +59,17 @@ type round struct {
 	full                         []*service // those with work whose mailboxes are over their share
 }
 
-func (h *Host) survey() round {
-	waiting := h.waitingPool()
-	return round{waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(), full: h.fullMailboxes(waiting)}
-}
-
 // takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when
 // it wants the next entry.
 func (h *Host) takeTurns(budget int64) grid.Time {
 	h.dropLapsedNotices()
 	whole := budget
 	for budget > 0 {
-		h.round = h.survey()
-		h.round.budget, h.round.slowCrew = whole, h.chooseSlowCrew()
+		waiting := h.waitingPool()
+		h.round = round{
+			waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(),
+			budget: whole, full: h.fullMailboxes(waiting), slowCrew: h.chooseSlowCrew(),
+		}
 		var all [store.Parts]*crew
 		busy := all[:0]
 		for _, w := range h.crews {
@@ -149,7 +150,7 @@ func (w *crew) work() {
 			continue
 		}
 		if s.debt >= 0 { // otherwise it goes on with a turn that the last round cut short
-			turn := turnWork * int64(w.host.weight(1, s.mail.len()+s.clients.len()))
+			turn := turnWork * int64(w.host.weight(1, s.queued()))
 			satOut += min(s.debt, turn)
 			s.debt -= turn
 		}

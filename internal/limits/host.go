@@ -60,7 +60,7 @@ type Host struct {
 	RecheckInterval Duration `default:"50ms" draw:"100us.."`
 	// LongestHold is the time after which it begins one client's call all the same.
 	LongestHold Duration `default:"1s" draw:"1ms.."`
-	// ReserveCalls is how many of those each caller may always have.
+	// ReserveCalls is how many of UnansweredCalls each caller may always have.
 	ReserveCalls Count `default:"4" draw:"1.."`
 
 	// Streams.
