@@ -171,19 +171,21 @@ moves = [{at = "500ms", class = "app", count = 4, to = "swap"}]`)
 			t.Fatal(err)
 		}
 	}
-	var urls []string
-	for _, n := range g.Nodes() {
-		urls = append(urls, n.Admin())
-	}
 	parts, start := make([]*Part, 4), time.Now().Add(100*ms)
 	var all errgroup.Group
 	for i, generator := range generators {
-		all.Go(func() (err error) { parts[i], err = generator.Run(t.Context(), start); return err })
+		all.Go(func() (err error) {
+			parts[i], err = generator.Run(t.Context(), start, func() error { return nil })
+			return err
+		})
 	}
-	all.Go(func() (err error) { parts[3], err = Meter(t.Context(), plan, urls, target, start); return err })
-	if err := all.Wait(); err != nil {
+	m := newMeter(g, "localhost")
+	stopMeter := m.run(t.Context(), clock{start})
+	err = all.Wait()
+	if stopMeter(); err != nil {
 		t.Fatal(err)
 	}
+	parts[3] = &Part{Workload: plan.Fingerprint(), Start: start, Nodes: m.nodes}
 	r, err := Merge(t.Context(), plan, target, parts, t.Logf)
 	if err != nil {
 		t.Fatal(err)

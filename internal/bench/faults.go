@@ -20,12 +20,18 @@ import (
 	"meridian/internal/workload"
 )
 
-// A saboteur injects a plan's faults into a local grid, and undoes them.
+// A saboteur injects a plan's faults into the nodes of one host, and undoes them.
+//
+// Every host has one, and each goes through all the faults. Which nodes a fault hits can depend on the state of the
+// grid, and a host that looked for itself might see what another's part of the same fault has done: a new leader,
+// for example, which it would then kill too. So the first host alone looks, and shares an observation. From that,
+// the workload and the seed, all hosts work out the same victims.
 type saboteur struct {
 	clock
 	plan     *workload.Plan
 	grid     *localgrid.Grid
-	follower *follower
+	team     team
+	follower *follower // of the first host
 	say      func(format string, args ...any)
 
 	mu      sync.Mutex
@@ -37,8 +43,16 @@ type saboteur struct {
 // An injury is a fault that has been injected and not yet undone. Injuries may overlap on a node.
 type injury struct {
 	do    string
-	nodes []*localgrid.Node
+	nodes []grid.NodeID  // on any host
 	apart []grid.GroupID // of a cut; none is all
+}
+
+// An observation is the state of the grid when a fault's time has come.
+type observation struct {
+	Source, Destination grid.GroupID // of the move that the fault is about, if any
+	Phase               string
+	Leader              uint16 // of the fault's group, if the fault depends on that
+	Injuries            []int  // that each replica of that group has already
 }
 
 var phases = map[string]apiv1.Phase{
@@ -70,9 +84,8 @@ func (s *saboteur) run(ctx context.Context) error {
 	for block, f := range s.plan.Faults {
 		faults.Go(func() error {
 			for _, at := range f.Times(s.plan.Duration) {
-				random := rand.New(rand.NewPCG(s.plan.Seed, uint64(at)+uint64(block)))
 				if s.sleep(ctx, at) {
-					faults.Go(func() error { return s.inject(ctx, f, at, random) })
+					faults.Go(func() error { return s.inject(ctx, block, at) })
 				}
 			}
 			return nil
@@ -81,31 +94,27 @@ func (s *saboteur) run(ctx context.Context) error {
 	return faults.Wait()
 }
 
-func (s *saboteur) inject(ctx context.Context, f workload.Fault, at time.Duration, random *rand.Rand) error {
-	move, ok := s.awaitMove(ctx, f, at)
-	if !ok {
-		s.skip("the %s at %v was not injected: no move came for it", f.Do, at)
+func (s *saboteur) inject(ctx context.Context, block int, at time.Duration) error {
+	f, key := s.plan.Faults[block], fmt.Sprintf("observation/%d/%d", block, at)
+	random := func() *rand.Rand { return rand.New(rand.NewPCG(s.plan.Seed, uint64(at)+uint64(block))) }
+	var seen observation
+	if s.team.first() && !s.observe(ctx, f, at, random(), &seen) {
 		return nil
 	}
-	group := s.resolve(f.Group, move, random)
-	nodes, err := s.victims(ctx, group, f.Who, random)
-	if err != nil {
-		s.skip("the %s at %v was not injected: group %v had no leader", f.Do, at, group)
-		return nil
+	if err := s.team.share(ctx, key, &seen); ctx.Err() != nil {
+		return nil // the traffic has ended first
+	} else if err != nil {
+		return err
 	}
-	in := &injury{do: f.Do, nodes: nodes}
-	if f.ApartFrom != "" {
-		in.apart = []grid.GroupID{s.resolve(f.ApartFrom, move, random)}
-	}
-	entry := FaultReport{At: Seconds(s.now()), Do: f.Do, When: f.When}
-	for _, n := range nodes {
+	in := s.injury(f, seen, random())
+	entry := FaultReport{Block: block, Due: Seconds(at), At: Seconds(s.now()), Do: f.Do, When: f.When, Seen: seen.Phase}
+	for _, n := range s.own(in) {
 		entry.Nodes = append(entry.Nodes, n.ID.String())
 	}
-	if f.When != "" {
-		entry.Seen = phaseName(move.Phase)
+	err := s.hurt(in)
+	if s.team.first() || len(entry.Nodes) > 0 {
+		s.say("fault: %s %s", f.Do, strings.Trim(fmt.Sprint(in.nodes), "[]"))
 	}
-	err = s.hurt(in)
-	s.say("fault: %s %s", f.Do, strings.Join(entry.Nodes, ", "))
 	if err == nil {
 		process.Sleep(ctx, cmp.Or(f.For, s.plan.Duration).D())
 	}
@@ -114,9 +123,52 @@ func (s *saboteur) inject(ctx context.Context, f workload.Fault, at time.Duratio
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	entry.Undone = Seconds(s.now())
-	s.log = append(s.log, entry)
+	if entry.Undone = Seconds(s.now()); len(entry.Nodes) > 0 {
+		s.log = append(s.log, entry)
+	}
 	return nil
+}
+
+// observe waits for the move and the leader that a fault needs, and reports whether they came.
+func (s *saboteur) observe(ctx context.Context, f workload.Fault, at time.Duration, random *rand.Rand, seen *observation) bool {
+	move, ok := s.awaitMove(ctx, f, at)
+	if !ok {
+		s.skip("the %s at %v was not injected: no move came for it", f.Do, at)
+		return false
+	}
+	seen.Source, seen.Destination = grid.GroupID(move.GetSource()), grid.GroupID(move.GetDestination())
+	if f.When != "" {
+		seen.Phase = phaseName(move.Phase)
+	}
+	group := s.resolve(f.Group, *seen, random)
+	s.mu.Lock()
+	for index := range uint16(s.plan.Grid.Replicas) {
+		seen.Injuries = append(seen.Injuries, len(s.injuries(grid.NodeID{Group: group, Index: index})))
+	}
+	s.mu.Unlock()
+	if f.Who == "leader" || f.Who == "follower" {
+		leader, err := s.grid.Leader(ctx, group)
+		if err != nil {
+			s.skip("the %s at %v was not injected: group %v had no leader", f.Do, at, group)
+			return false
+		}
+		seen.Leader = leader.ID.Index
+	}
+	return true
+}
+
+// injury works out what a fault does. It gives the same result on every host.
+func (s *saboteur) injury(f workload.Fault, seen observation, random *rand.Rand) *injury {
+	in := &injury{do: f.Do, nodes: victims(s.resolve(f.Group, seen, random), f.Who, seen, random)}
+	if f.ApartFrom != "" {
+		in.apart = []grid.GroupID{s.resolve(f.ApartFrom, seen, random)}
+	}
+	return in
+}
+
+// own returns those of an injury's nodes that are on this host.
+func (s *saboteur) own(in *injury) []*localgrid.Node {
+	return slices.DeleteFunc(s.grid.Nodes(), func(n *localgrid.Node) bool { return !slices.Contains(in.nodes, n.ID) })
 }
 
 func (s *saboteur) skip(format string, args ...any) {
@@ -169,12 +221,12 @@ func inPhase(moves []*apiv1.Move, phase apiv1.Phase, since time.Time) (passed *a
 	return passed
 }
 
-func (s *saboteur) resolve(t workload.Target, move *apiv1.Move, random *rand.Rand) grid.GroupID {
+func (s *saboteur) resolve(t workload.Target, seen observation, random *rand.Rand) grid.GroupID {
 	switch t {
 	case "source":
-		return grid.GroupID(move.Source)
+		return seen.Source
 	case "destination":
-		return grid.GroupID(move.Destination)
+		return seen.Destination
 	case "registry":
 		return grid.Registry
 	case "random":
@@ -186,28 +238,27 @@ func (s *saboteur) resolve(t workload.Target, move *apiv1.Move, random *rand.Ran
 
 // victims picks replicas of a group. A minority is the largest there is and a majority the smallest, and
 // either may hold the leader. Replicas that are not hurt already go first.
-func (s *saboteur) victims(ctx context.Context, group grid.GroupID, who string, random *rand.Rand) ([]*localgrid.Node, error) {
-	nodes := slices.Clone(s.grid.Group(group))
+func victims(group grid.GroupID, who string, seen observation, random *rand.Rand) []grid.NodeID {
+	nodes := make([]grid.NodeID, len(seen.Injuries))
+	for i := range nodes {
+		nodes[i] = grid.NodeID{Group: group, Index: uint16(i)}
+	}
 	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	s.mu.Lock()
-	slices.SortStableFunc(nodes, func(a, b *localgrid.Node) int { return len(s.injuries(a)) - len(s.injuries(b)) })
-	s.mu.Unlock()
+	slices.SortStableFunc(nodes, func(a, b grid.NodeID) int { return seen.Injuries[a.Index] - seen.Injuries[b.Index] })
 	switch who {
 	case "all":
-		return nodes, nil
+		return nodes
 	case "majority":
-		return nodes[:grid.Majority(len(nodes))], nil
+		return nodes[:grid.Majority(len(nodes))]
 	case "minority":
-		return nodes[:len(nodes)-grid.Majority(len(nodes))], nil
+		return nodes[:len(nodes)-grid.Majority(len(nodes))]
+	case "leader":
+		return []grid.NodeID{{Group: group, Index: seen.Leader}}
 	}
-	leader, err := s.grid.Leader(ctx, group)
-	if err != nil || who == "leader" {
-		return []*localgrid.Node{leader}, err
-	}
-	return slices.DeleteFunc(nodes, func(n *localgrid.Node) bool { return n == leader })[:1], nil
+	return slices.DeleteFunc(nodes, func(n grid.NodeID) bool { return n.Index == seen.Leader })[:1]
 }
 
-func (s *saboteur) injuries(n *localgrid.Node) (injuries []*injury) {
+func (s *saboteur) injuries(n grid.NodeID) (injuries []*injury) {
 	for _, in := range s.active {
 		if slices.Contains(in.nodes, n) {
 			injuries = append(injuries, in)
@@ -220,7 +271,7 @@ func (s *saboteur) hurt(in *injury) error {
 	s.mu.Lock()
 	s.active = append(s.active, in)
 	s.mu.Unlock()
-	return onEach(in.nodes, func(n *localgrid.Node) error {
+	return onEach(s.own(in), func(n *localgrid.Node) error {
 		switch in.do {
 		case "kill":
 			return n.Kill()
@@ -240,7 +291,7 @@ func (s *saboteur) mend(in *injury) error {
 	s.mu.Lock()
 	s.active = slices.DeleteFunc(s.active, func(other *injury) bool { return other == in })
 	s.mu.Unlock()
-	return onEach(in.nodes, func(n *localgrid.Node) error {
+	return onEach(s.own(in), func(n *localgrid.Node) error {
 		switch {
 		case in.do == "cut":
 			return s.rewire(n)
@@ -256,7 +307,7 @@ func (s *saboteur) mend(in *injury) error {
 func (s *saboteur) suffers(n *localgrid.Node, kinds ...string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.injuries(n), func(in *injury) bool { return slices.Contains(kinds, in.do) })
+	return slices.ContainsFunc(s.injuries(n.ID), func(in *injury) bool { return slices.Contains(kinds, in.do) })
 }
 
 // rewire makes a node lose the links of all its cuts, and no others.
@@ -264,7 +315,7 @@ func (s *saboteur) rewire(n *localgrid.Node) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var apart []grid.GroupID
-	for _, in := range s.injuries(n) {
+	for _, in := range s.injuries(n.ID) {
 		if in.do == "cut" && len(in.apart) == 0 {
 			return n.Cut()
 		}
@@ -284,11 +335,20 @@ func onEach(nodes []*localgrid.Node, f func(*localgrid.Node) error) error {
 	return all.Wait()
 }
 
-// addTo adds what was done to a report.
-func (s *saboteur) addTo(r *Report) {
-	slices.SortFunc(s.log, func(a, b FaultReport) int { return cmp.Compare(a.At, b.At) })
-	r.Faults, r.FaultLog, r.Notes = len(s.log), s.log, append(r.Notes, s.skipped...)
-	for _, f := range s.log {
+// addFaults joins the hosts' accounts of each fault. It lasts from the first host's injection to the last one's undoing.
+func (r *Report) addFaults(accounts []FaultReport) {
+	slices.SortStableFunc(accounts, func(a, b FaultReport) int { return cmp.Compare(a.At, b.At) })
+	for _, f := range accounts {
+		i := slices.IndexFunc(r.FaultLog, func(other FaultReport) bool { return other.Block == f.Block && other.Due == f.Due })
+		if i < 0 {
+			r.FaultLog = append(r.FaultLog, f)
+			continue
+		}
+		whole := &r.FaultLog[i]
+		whole.Nodes, whole.Undone = slices.Concat(whole.Nodes, f.Nodes), max(whole.Undone, f.Undone)
+	}
+	r.Faults = len(r.FaultLog)
+	for _, f := range r.FaultLog {
 		if f.Seen != f.When {
 			r.note("the %s at %s came late: no move was seen %s, but one was %s by then", f.Do, durationText(f.At.D()), f.When, f.Seen)
 		}

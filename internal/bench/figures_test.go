@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -65,12 +63,12 @@ func play(t testing.TB, plan *workload.Plan, wait func(callee string, due time.D
 			g.traffic.offered.Add(int64(len(f.Calls)))
 			g.traffic.recorder.record(f, f.Due+wait(plan.Services[f.Calls[0].Callee].Class, f.Due), 0, history.Tally{Answered: len(f.Calls)})
 		}
-		path := filepath.Join(t.TempDir(), "part")
-		if err := g.part(new(orderer), GeneratorUsage{}).Write(path); err != nil {
+		data, err := encode(g.part(new(orderer), GeneratorUsage{}))
+		if err != nil {
 			t.Fatal(err)
 		}
-		part, err := ReadPart(path)
-		if err != nil {
+		part := new(Part)
+		if err := decode(data, part); err != nil {
 			t.Fatal(err)
 		}
 		parts = append(parts, part)
@@ -258,20 +256,19 @@ func FuzzPart(f *testing.F) {
 grid.groups = 2
 services = [{name = "mover", count = 1}]`)
 	part := &Part{
-		Format: partFormat, Workload: plan.Fingerprint(), Share: &workload.Whole, Moves: scriptedMoves()[:1],
+		Workload: plan.Fingerprint(), Share: &workload.Whole, Moves: scriptedMoves()[:1],
 		History: &history.Digest{Services: make([]history.Account, 1)}, Blocks: []BlockSeconds{{Due: []Second{{Waits: Histogram{Buckets: map[uint16]int64{9: 1}}}}}},
 	}
-	path := filepath.Join(f.TempDir(), "part")
-	if err := part.Write(path); err != nil {
+	zipped, err := encode(part)
+	if err != nil {
 		f.Fatal(err)
 	}
-	zipped, _ := os.ReadFile(path)
 	text, _ := json.Marshal(part)
 	f.Add(zipped)
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		part, err := decodePart(bytes.NewReader(data))
-		if err != nil {
+		part := new(Part)
+		if decode(data, part) != nil {
 			// No mutation gets past gzip's checksum, so try what is behind it too.
 			if part = new(Part); json.Unmarshal(data, part) != nil {
 				return

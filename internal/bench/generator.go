@@ -101,14 +101,9 @@ func (g *Generator) greet(ctx context.Context) error {
 	return calls.Wait()
 }
 
-// Run sends the traffic from the given time on, and returns when all calls and moves have ended.
-func (g *Generator) Run(ctx context.Context, start time.Time) (*Part, error) {
-	return g.run(ctx, start, func(context.Context) error { return nil }, func() {})
-}
-
-// run calls beside, which must return by the end of the traffic, at its start, and drained once all calls
-// have their outcomes.
-func (g *Generator) run(ctx context.Context, start time.Time, beside func(context.Context) error, drained func()) (*Part, error) {
+// Run sends the traffic from the given time on, and returns when all calls and moves have ended. It calls
+// drained once all calls have their outcomes.
+func (g *Generator) Run(ctx context.Context, start time.Time, drained func() error) (*Part, error) {
 	t := g.traffic
 	t.start = time.Now().Add(time.Until(start)) // from here on the clock is monotonic
 	prober := newProber(t)
@@ -129,7 +124,6 @@ func (g *Generator) run(ctx context.Context, start time.Time, beside func(contex
 	defer stopTicks()
 
 	parts, partsCtx := errgroup.WithContext(background)
-	parts.Go(func() error { return beside(partsCtx) })
 	parts.Go(func() error { t.run(partsCtx); return nil })
 	switch {
 	case !g.leads():
@@ -148,7 +142,9 @@ func (g *Generator) run(ctx context.Context, start time.Time, beside func(contex
 		return nil, err
 	}
 	t.drain(ctx)
-	drained()
+	if err := drained(); err != nil {
+		return nil, err
+	}
 	used := ownUsage().since(before)
 	g.follower.finish(ctx)
 	stopTicks()

@@ -54,6 +54,7 @@ func Merge(ctx context.Context, plan *workload.Plan, target Target, parts []*Par
 		r.note("%v", back.err)
 	}
 	r.violate(violations.Lines()...)
+	r.violate(total.Violations...)
 	return r, nil
 }
 
@@ -93,7 +94,9 @@ func sum(plan *workload.Plan, parts []*Part) (*Part, error) {
 		case p.Start.Sub(lead.Start).Abs() > time.Second:
 			return nil, errors.New("the parts have different start times")
 		case p.Share == nil:
-			total.Nodes = append(total.Nodes, p.Nodes...)
+			total.Nodes, total.Hosts = append(total.Nodes, p.Nodes...), append(total.Hosts, p.Hosts...)
+			total.Faults, total.Notes = append(total.Faults, p.Faults...), append(total.Notes, p.Notes...)
+			total.Violations = append(total.Violations, p.Violations...)
 			continue
 		case p.Share.Of != lead.Share.Of || seen[p.Share.Index] || p.Control != lead.Control || p.Autopilot != lead.Autopilot:
 			return nil, fmt.Errorf("part %v is given twice, or doesn't belong with the others", p.Share)
@@ -114,6 +117,7 @@ func (p *Part) add(other *Part) {
 	p.Offered, p.Probed, p.Last = p.Offered+other.Offered, p.Probed+other.Probed, max(p.Last, other.Last)
 	p.Used = GeneratorUsage{p.Used.CPU + other.Used.CPU, p.Used.GCPauses + other.Used.GCPauses}
 	p.Lateness.merge(other.Lateness)
+	p.Ends = mergeEach(p.Ends, other.Ends, func(end *time.Duration, other time.Duration) { *end = max(*end, other) })
 	p.Blocks = mergeEach(p.Blocks, other.Blocks, (*BlockSeconds).merge)
 	for id, stall := range other.Stalls {
 		if stall > p.Stalls[id] {
@@ -147,7 +151,11 @@ func report(plan *workload.Plan, total *Part) *Report {
 	r.addMoves(plan, total)
 	r.addOrders(total)
 	r.addRelief(total.Stayers)
-	r.addUsage(plan, total.Nodes)
+	r.addUsage(total.Nodes)
+	r.addHosts(total.Hosts)
+	r.addFaults(total.Faults)
+	r.Healed = total.Ends.healed(r.FaultLog)
+	r.Notes = append(r.Notes, total.Notes...)
 	r.Generator = GeneratorReport{
 		Count: total.Share.Of, LateP50: Millis(total.Lateness.quantile(0.5)), LateP99: Millis(total.Lateness.p99()),
 		LateMax: Millis(total.Lateness.Max), CPUPerCall: perCall(total.Used.CPU, total.Offered),
@@ -310,31 +318,6 @@ func (r *Report) addRelief(s Stayers) {
 	}
 }
 
-func (r *Report) addUsage(plan *workload.Plan, nodes []NodeUsage) {
-	if len(nodes) == 0 || r.Calls.Answered == 0 {
-		return
-	}
-	var all time.Duration
-	var peak int64
-	replicas := 0
-	byRole := map[string]time.Duration{}
-	for _, n := range nodes {
-		all += n.CPU
-		byRole[n.Role] += n.CPU
-		if n.Role != roleGateway {
-			peak, replicas = max(peak, n.PeakRSS), replicas+1
-		}
-	}
-	r.CPUPerCall, r.PeakRSS, r.CPUByRole = new(perCall(all, r.Calls.Answered)), new(mebibytes(peak)), map[string]float64{}
-	for role, cpu := range byRole {
-		r.CPUByRole[role] = perCall(cpu, r.Calls.Answered)
-	}
-	if want := (plan.Grid.Groups + 1) * plan.Grid.Replicas; replicas < want || replicas == len(nodes) {
-		r.note("only %d of %d replicas and %d gateways were metered, and they used %.1f µs of CPU a call", replicas, want, len(nodes)-replicas, *r.CPUPerCall)
-		r.CPUPerCall = nil
-	}
-}
-
 // AddControl completes r with the report of its control.
 func (r *Report) AddControl(control *Report) error {
 	if !slices.EqualFunc(r.Moves.Each, control.Moves.Each, func(a, b Move) bool { return a.ID == b.ID && a.Ended == b.Ended }) {
@@ -352,7 +335,7 @@ func (r *Report) AddControl(control *Report) error {
 	if r.Moves.StallP99 != nil && r.Moves.ControlP99 != nil {
 		r.Moves.AboveControl = new(*r.Moves.StallP99 - *r.Moves.ControlP99)
 	}
-	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series, control.Worst}
+	r.Control = &Control{control.Calls, control.Traffic, control.BystanderRatio, control.Relief, control.CPUPerCall, control.Series, control.Worst, control.Nodes, control.Hosts}
 	for _, note := range control.Notes {
 		if !slices.Contains(r.Notes, note) {
 			r.note("in the control, %s", note)

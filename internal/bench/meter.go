@@ -2,28 +2,42 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"net/http"
-	"os"
-	"path/filepath"
-	"runtime/pprof"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/prometheus/procfs"
 
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
-	"meridian/internal/process"
+	"meridian/internal/topology"
 )
 
-// NodeUsage is what one node has used while the traffic ran.
+// NodeUsage is what one node has used from the first call to the last answer. Its lists have an entry for each whole second.
 type NodeUsage struct {
+	Node    topology.Name `json:"node"`
+	Host    string        `json:"host"`
 	Role    string        `json:"role"` // at the start
-	CPU     time.Duration `json:"cpu"`
-	PeakRSS int64         `json:"peak_rss"`
+	CPU     Seconds       `json:"cpu_s"`
+	PeakRSS float64       `json:"peak_rss_mib"` // loading included
+
+	Cores []float64 `json:"cores"`
+	// These are as at the end of the second.
+	Led  []bool    `json:"led"`
+	RSS  []float64 `json:"rss_mib"`
+	Disk []float64 `json:"disk_mib"` // sampled every 2 s
+}
+
+// HostUsage is what a whole machine has used, whatever for. Its lists have an entry for each whole second.
+type HostUsage struct {
+	Host       string  `json:"host"`
+	CPUs       int     `json:"cpus"`
+	ClockAhead Millis  `json:"clock_ahead_ms"` // of the first host's
+	PeakDisk   float64 `json:"peak_disk_mib"`  // of its replicas together, loading included
+
+	Cores  []float64 `json:"cores"`
+	Stolen []float64 `json:"stolen_cores"` // that a virtual machine wanted, and didn't get
 }
 
 const (
@@ -33,37 +47,98 @@ const (
 	roleGateway  = "gateways"
 )
 
-// A localMeter takes the nodes' usage from the operating system.
-type localMeter struct {
-	grid    *localgrid.Grid
-	leaders []*localgrid.Node // by group
-	nodes   []NodeUsage
+// A meter takes the usage of one host and its nodes from the operating system.
+type meter struct {
+	grid  *localgrid.Grid
+	nodes []NodeUsage // in the grid's order
+	host  HostUsage
+
+	mu       sync.Mutex
+	disks    []int64 // by node
+	peakDisk int64
 }
 
-func (m *localMeter) findLeaders(ctx context.Context, groups int) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for group := range grid.GroupID(groups) {
-		leader, err := m.grid.Leader(ctx, group)
-		if err != nil {
-			return err
-		}
-		m.leaders = append(m.leaders, leader)
+func newMeter(g *localgrid.Grid, host string) *meter {
+	m := &meter{grid: g, host: HostUsage{Host: host, CPUs: runtime.NumCPU()}, disks: make([]int64, len(g.Nodes()))}
+	for _, n := range g.Nodes() {
+		m.nodes = append(m.nodes, NodeUsage{Node: topology.Name(n.ID), Host: host})
 	}
-	return nil
+	return m
 }
 
-func (m *localMeter) begin() {
-	for _, n := range m.grid.Nodes() {
-		m.nodes = append(m.nodes, NodeUsage{Role: roleOf(n.ID.Group, slices.Contains(m.leaders, n)), CPU: -n.Usage().CPU})
-	}
-}
-
-func (m *localMeter) end() {
+func (m *meter) measureDisk() {
+	var disks []int64
+	var total int64
 	for i, n := range m.grid.Nodes() {
-		usage := n.Usage()
-		m.nodes[i].CPU, m.nodes[i].PeakRSS = m.nodes[i].CPU+usage.CPU, usage.PeakRSS
+		disks = append(disks, n.DiskBytes())
+		total += disks[i]
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.disks, m.peakDisk = disks, max(m.peakDisk, total)
+}
+
+func (m *meter) hostUsage() HostUsage {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.host.PeakDisk = mebibytes(m.peakDisk)
+	return m.host
+}
+
+// run meters from the start of the traffic until the function that it returns is called.
+func (m *meter) run(ctx context.Context, c clock) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for i, n := range m.grid.Nodes() {
+		running.Go(func() { m.followNode(ctx, c, i, n) })
+	}
+	running.Go(func() { m.followHost(ctx, c) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (m *meter) followNode(ctx context.Context, c clock, i int, n *localgrid.Node) {
+	u := &m.nodes[i]
+	u.Role = roleOf(n.ID.Group, leads(ctx, n))
+	c.sleep(ctx, 0)
+	first := n.Usage().CPU
+	for last, at := first, time.Second; c.sleep(ctx, at); at += time.Second {
+		used := n.Usage().CPU
+		u.Cores, last = append(u.Cores, rounded((used-last).Seconds())), used
+		m.mu.Lock()
+		u.Disk = append(u.Disk, mebibytes(m.disks[i]))
+		m.mu.Unlock()
+		u.RSS, u.Led = append(u.RSS, mebibytes(n.Resident())), append(u.Led, leads(context.WithoutCancel(ctx), n))
+	}
+	usage := n.Usage()
+	u.CPU, u.PeakRSS = Seconds(usage.CPU-first), mebibytes(usage.PeakRSS)
+}
+
+func (m *meter) followHost(ctx context.Context, c clock) {
+	proc, err := procfs.NewDefaultFS()
+	var last procfs.CPUStat
+	busy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
+	for at := time.Duration(0); err == nil && c.sleep(ctx, at); at += time.Second { // only Linux tells
+		var stat procfs.Stat
+		if stat, err = proc.Stat(); err == nil && at > 0 {
+			m.host.Cores = append(m.host.Cores, rounded(busy(stat.CPUTotal)-busy(last)))
+			m.host.Stolen = append(m.host.Stolen, rounded(stat.CPUTotal.Steal-last.Steal))
+		}
+		last = stat.CPUTotal
+	}
+}
+
+// leads asks a node whether it leads its group. One that is paused or dead doesn't.
+func leads(ctx context.Context, n *localgrid.Node) bool {
+	if n.ID.Group == grid.Gateways {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 900*time.Millisecond) // within the meter's second
+	defer cancel()
+	health, err := n.Health(ctx)
+	return err == nil && health.Role == "leader"
 }
 
 func roleOf(group grid.GroupID, leads bool) string {
@@ -78,71 +153,38 @@ func roleOf(group grid.GroupID, leads bool) string {
 	return roleFollower
 }
 
-// profile saves CPU and heap profiles of group 0's leader, one of its followers, a gateway and the generator.
-func (t *trial) profile(ctx context.Context, m *localMeter) {
-	seconds := max(int(t.plan.Duration.D()/time.Second)-1, 1)
-	nodes := map[string]*localgrid.Node{"leader": m.leaders[0], "gateway": t.grid.Group(grid.Gateways)[0]}
-	for _, n := range t.grid.Group(0) {
-		if n != m.leaders[0] {
-			nodes["follower"] = n
+func (r *Report) addUsage(nodes []NodeUsage) {
+	r.Nodes = slices.SortedFunc(slices.Values(nodes), func(a, b NodeUsage) int { return topology.Compare(grid.NodeID(a.Node), grid.NodeID(b.Node)) })
+	if len(nodes) == 0 || r.Calls.Answered == 0 {
+		return
+	}
+	var all time.Duration
+	var peak float64
+	byRole := map[string]time.Duration{}
+	for _, n := range nodes {
+		all += n.CPU.D()
+		byRole[n.Role] += n.CPU.D()
+		if n.Role != roleGateway {
+			peak = max(peak, n.PeakRSS)
 		}
 	}
-	save := func(name string, write func(io.Writer) error) {
-		if err := writeFile(filepath.Join(t.Profile, name+".pprof"), write); err != nil {
-			t.Say("no profile %s: %v", name, err)
-		}
+	r.CPUPerCall, r.PeakRSS, r.CPUByRole = new(perCall(all, r.Calls.Answered)), &peak, map[string]float64{}
+	for role, cpu := range byRole {
+		r.CPUByRole[role] = perCall(cpu, r.Calls.Answered)
 	}
-	ctx, cancel := context.WithTimeout(ctx, t.plan.Duration.D()+10*time.Second)
-	defer cancel()
-	var all errgroup.Group
-	for role, n := range nodes {
-		fetch := func(path string) func(io.Writer) error {
-			return func(w io.Writer) error { return get(ctx, http.DefaultClient, n.Admin()+path, t.grid.Token(), w) }
-		}
-		all.Go(func() error {
-			save(role+"-cpu", fetch(fmt.Sprintf("/debug/pprof/profile?seconds=%d", seconds)))
-			save(role+"-heap", fetch("/debug/pprof/heap"))
-			return nil
-		})
-	}
-	save("generator-cpu", func(w io.Writer) error {
-		if err := pprof.StartCPUProfile(w); err != nil {
-			return err
-		}
-		defer pprof.StopCPUProfile()
-		process.Sleep(ctx, time.Duration(seconds)*time.Second)
-		return nil
-	})
-	_ = all.Wait() // each failure has been told
 }
 
-func writeFile(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
+func (r *Report) addHosts(hosts []HostUsage) {
+	const tolerated = 10 * time.Millisecond // which is the width of a window's slots
+	if r.Hosts = hosts; len(hosts) == 0 {
+		return
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
+	var disk float64
+	var earliest, latest Millis
+	for _, h := range hosts {
+		disk, earliest, latest = disk+h.PeakDisk, min(earliest, h.ClockAhead), max(latest, h.ClockAhead)
 	}
-	return errors.Join(write(file), file.Close())
-}
-
-func get(ctx context.Context, c *http.Client, url, token string, w io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
+	if r.PeakDisk = new(rounded(disk)); (latest - earliest).D() > tolerated {
+		r.note("the hosts' clocks differ by up to %s: the moves' times and the causes of waits may be off by that much, but not the waits", durationText(latest-earliest))
 	}
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
-	response, err := c.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", url, response.Status)
-	}
-	_, err = io.Copy(w, response.Body)
-	return err
 }

@@ -1,13 +1,7 @@
 package bench
 
 import (
-	"compress/gzip"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -23,9 +17,8 @@ const (
 	calmStart   = 5 * time.Second // relief is a return to the waits of this long at the start
 )
 
-// A Part is what one generator, or one meter, has found: a few MiB however long the run. Parts add up.
+// A Part is what one generator, or the meter of one host, has found: a few MiB however long the run. Parts add up.
 type Part struct {
-	Format   int       `json:"format"`
 	Workload string    `json:"workload"` // its fingerprint
 	Start    time.Time `json:"start"`
 
@@ -37,6 +30,7 @@ type Part struct {
 	Probed    int64           `json:"probed"`
 	Blocks    []BlockSeconds  `json:"blocks"`
 	Last      time.Duration   `json:"last"` // when the last outcome came
+	Ends      outcomeTimes    `json:"ends"`
 	Lateness  Histogram       `json:"lateness"`
 	Used      GeneratorUsage  `json:"used"`
 	Rounds    float64         `json:"rounds_per_second,omitempty"`
@@ -52,10 +46,13 @@ type Part struct {
 	Refused    map[string]int           `json:"refused"` // by reason
 	NotOrdered int                      `json:"not_ordered"`
 
-	Nodes []NodeUsage `json:"nodes,omitempty"` // a meter's
+	// The rest is a meter's.
+	Nodes      []NodeUsage   `json:"nodes,omitempty"`
+	Hosts      []HostUsage   `json:"hosts,omitempty"`
+	Faults     []FaultReport `json:"faults,omitempty"` // as done to the host's own nodes
+	Violations []string      `json:"violations,omitempty"`
+	Notes      []string      `json:"notes,omitempty"`
 }
-
-const partFormat = 2
 
 // Bystanders are the waits of the bursts that touch no moving service.
 type Bystanders struct{ Before, During Histogram }
@@ -71,10 +68,10 @@ type Stayers struct {
 func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 	t := g.traffic
 	p := &Part{
-		Format: partFormat, Workload: g.Plan.Fingerprint(), Start: t.start, Share: &g.Share,
+		Workload: g.Plan.Fingerprint(), Start: t.start, Share: &g.Share,
 		Control: g.ControlOf != nil, Autopilot: g.Autopilot, History: t.checker.Digest(),
 		Offered: t.offered.Load(), Probed: t.probed.Load(), Blocks: t.recorder.blocks, Last: t.recorder.last,
-		Lateness: t.lateness, Used: used, Rounds: g.RoundsPerSecond, Sample: t.recorder.sample,
+		Ends: t.recorder.ends, Lateness: t.lateness, Used: used, Rounds: g.RoundsPerSecond, Sample: t.recorder.sample,
 		Stalls: map[uint64]time.Duration{}, Refused: o.refused, NotOrdered: o.notOrdered,
 	}
 	if p.Control {
@@ -233,48 +230,4 @@ func overloadBefore(plan *workload.Plan, order time.Duration) (at time.Duration)
 		}
 	}
 	return at
-}
-
-// Write saves p as gzipped JSON, which gives it a checksum.
-func (p *Part) Write(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	zip := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(zip).Encode(p), zip.Close(), file.Close())
-}
-
-// ReadPart is the inverse of Part.Write.
-func ReadPart(path string) (*Part, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	p, err := decodePart(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return p, nil
-}
-
-func decodePart(r io.Reader) (*Part, error) {
-	const maxBytes = 1 << 30
-	zip, err := gzip.NewReader(r)
-	if err != nil {
-		return nil, err
-	}
-	text, err := io.ReadAll(io.LimitReader(zip, maxBytes))
-	if err != nil {
-		return nil, err
-	}
-	p := new(Part)
-	if err := json.Unmarshal(text, p); err != nil {
-		return nil, err
-	}
-	if p.Format != partFormat {
-		return nil, fmt.Errorf("it has format %d, and this program reads %d", p.Format, partFormat)
-	}
-	return p, nil
 }

@@ -37,6 +37,8 @@ type Report struct {
 	Orders    []OrderReport      `json:"orders"`
 	Probes    []Probe            `json:"probes"`
 	FaultLog  []FaultReport      `json:"fault_log"`
+	Nodes     []NodeUsage        `json:"nodes,omitempty"`
+	Hosts     []HostUsage        `json:"hosts,omitempty"`
 	Control   *Control           `json:"control,omitempty"`
 }
 
@@ -157,12 +159,13 @@ type GeneratorReport struct {
 	Rounds     float64 `json:"work_rounds_per_us,omitempty"`
 }
 
-// Setup describes a local run, and says how long its other stages took.
+// Setup describes a run, and says how long its other stages took.
 type Setup struct {
 	Groups   int     `json:"groups"`
 	Replicas int     `json:"replicas"`
 	Gateways int     `json:"gateways"`
-	CPUs     int     `json:"cpus"`
+	Hosts    int     `json:"hosts"`
+	CPUs     int     `json:"cpus"` // of all hosts
 	Services int     `json:"services"`
 	StateMiB float64 `json:"state_mib"`
 	Start    Seconds `json:"start_s"`
@@ -173,6 +176,8 @@ type Setup struct {
 
 // A FaultReport is one fault that was injected.
 type FaultReport struct {
+	Block  int      `json:"block"` // in the order of the workload's file
+	Due    Seconds  `json:"due_s"`
 	At     Seconds  `json:"at_s"`
 	Undone Seconds  `json:"undone_s"`
 	Do     string   `json:"do"`
@@ -191,6 +196,8 @@ type Control struct {
 	CPUPerCall     *float64    `json:"cpu_us_per_call"`
 	Series         Series      `json:"series"`
 	Worst          []*SlowCall `json:"worst_waits"`
+	Nodes          []NodeUsage `json:"nodes,omitempty"`
+	Hosts          []HostUsage `json:"hosts,omitempty"`
 }
 
 // Passed reports whether every promise held.

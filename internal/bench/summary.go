@@ -53,7 +53,11 @@ func (r *Report) Summary() string {
 
 func (r *Report) summariseDetails(line func(label, format string, args ...any)) {
 	if s := r.Setup; s != nil {
-		line("setup", "%d groups of %d on %d CPUs; start %s, load %s, settle %s, read back %s", s.Groups, s.Replicas, s.CPUs,
+		hosts := ""
+		if s.Hosts > 1 {
+			hosts = fmt.Sprintf("%d hosts with ", s.Hosts)
+		}
+		line("setup", "%d groups of %d on %s%d CPUs; start %s, load %s, settle %s, read back %s", s.Groups, s.Replicas, hosts, s.CPUs,
 			durationText(s.Start), durationText(s.Load), durationText(s.Settle), durationText(s.ReadBack))
 	}
 	g := r.Generator

@@ -13,7 +13,6 @@ import (
 
 	"meridian/internal/bench"
 	"meridian/internal/localgrid"
-	"meridian/internal/workload"
 )
 
 func benchCommand() *cobra.Command {
@@ -27,14 +26,18 @@ orders and faults. It checks every answer, reads every stored value back, and ex
 non-zero if a promise broke. docs/bench.md describes workloads and each figure.
 
 The grid lives in a new folder under --dir, or else with the temporary files.
-The subcommands do the same, stage by stage, for a grid on other machines.`,
+"prepare" and "play" do the same on separate machines.`,
 		Example: `  meridian bench workloads/smoke.toml
   meridian bench workloads/stall.toml --control --report stall.json
   meridian bench workloads/throughput.toml --scale 2 --profile profiles`,
 		Args: arguments("WORKLOAD"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			plan, err := readPlan(cmd, args[0])
+			seed, scale := seedAndScale(cmd)
+			plan, err := bench.ReadPlan(args[0], seed, scale)
 			if err != nil {
+				return err
+			}
+			if err := readProfiling(cmd, &o.Profiling); err != nil {
 				return err
 			}
 			collectRarely()
@@ -48,33 +51,60 @@ The subcommands do the same, stage by stage, for a grid on other machines.`,
 			return deliver(cmd, report, reportFile)
 		},
 	}
-	cmd.PersistentFlags().Float64("scale", 1, "multiply all rates by this")
-	cmd.PersistentFlags().Uint64("seed", 0, "use this seed instead of the workload's")
+	addRunFlags(cmd, &o.Control, &o.Autopilot, &o.Gateways)
 	f := cmd.Flags()
 	f.StringVar(&reportFile, "report", "", "write the report to this file, as JSON")
-	f.BoolVar(&o.Control, "control", false, "run again with no moves or faults, and compare the stalls")
-	f.BoolVar(&o.Autopilot, "autopilot", false, "leave the orders out, and switch the autopilot on")
 	f.BoolVar(&o.Keep, "keep", false, "keep the nodes' logs, as is done anyway if the run fails")
-	f.StringVar(&o.Profile, "profile", "", "write profiles of a leader, a follower, a gateway and the generator to this folder")
-	f.IntVar(&o.Gateways, "gateways", 0, "how many gateways to start (default: by the load)")
-	cmd.AddCommand(benchLoadCommand(), benchGenerateCommand(), benchMeterCommand(), benchMergeCommand())
+	f.StringVar(&o.Profiling.Dir, "profile", "", "write CPU and heap profiles of the nodes and the generator to this folder")
+	addNodeFlags(cmd, &o.Binary)
+	cmd.AddCommand(benchPrepareCommand(), benchPlayCommand(), benchTableCommand())
 	return cmd
 }
 
-// readPlan reads a workload, and applies --seed and --scale.
-func readPlan(cmd *cobra.Command, path string) (*workload.Plan, error) {
-	w, err := workload.Read(path)
-	if err != nil {
-		return nil, err
-	}
+// addRunFlags adds the flags that say what a run is.
+func addRunFlags(cmd *cobra.Command, control, autopilot *bool, gateways *int) {
+	f := cmd.Flags()
+	f.Float64("scale", 1, "multiply all rates by this")
+	f.Uint64("seed", 0, "use this seed instead of the workload's")
+	f.BoolVar(control, "control", false, "run again with no moves or faults, and compare the stalls")
+	f.BoolVar(autopilot, "autopilot", false, "leave the orders out, and switch the autopilot on")
+	f.IntVar(gateways, "gateways", 0, "how many gateways to start (default: by the load)")
+}
+
+func seedAndScale(cmd *cobra.Command) (seed *uint64, scale float64) {
 	if cmd.Flags().Changed("seed") {
-		w.Seed, _ = cmd.Flags().GetUint64("seed")
+		given, _ := cmd.Flags().GetUint64("seed")
+		seed = &given
 	}
-	scale, _ := cmd.Flags().GetFloat64("scale")
-	if err := w.Scale(scale); err != nil {
-		return nil, fmt.Errorf("--scale %v: %w", scale, err)
+	scale, _ = cmd.Flags().GetFloat64("scale")
+	return seed, scale
+}
+
+// addNodeFlags adds the flags that say what the nodes run, and what --profile records of them.
+func addNodeFlags(cmd *cobra.Command, binary *string) {
+	f := cmd.Flags()
+	f.StringVar(binary, "binary", "", "start the nodes from this build of meridian (default: this one)")
+	f.StringSlice("windows", nil, "with --profile, the times of the CPU profiles, from the first order, as in -10s..0s,0s..10s (default: the whole traffic)")
+	f.StringSlice("profile-nodes", []string{"all"}, "which nodes to profile: all, leaders, groups such as 0 or gateway, or nodes such as 0/3 or 0/leader")
+	f.StringSlice("trace", nil, "with --profile, the times of Go execution traces, as in 0s..2s")
+	f.StringSlice("trace-nodes", []string{"0/leader"}, "which nodes to trace")
+}
+
+func readProfiling(cmd *cobra.Command, p *bench.Profiling) error {
+	list := func(flag string) []string {
+		values, _ := cmd.Flags().GetStringSlice(flag)
+		return values
 	}
-	return workload.NewPlan(w), nil
+	for _, flag := range []string{"windows", "profile-nodes", "trace", "trace-nodes"} {
+		if cmd.Flags().Changed(flag) && !cmd.Flags().Changed("profile") {
+			return fmt.Errorf("--%s needs --profile", flag)
+		}
+	}
+	var windowsErr, tracesErr error
+	p.Windows, windowsErr = bench.ParseWindows(list("windows"))
+	p.Traces, tracesErr = bench.ParseWindows(list("trace"))
+	p.Nodes, p.TraceNodes = list("profile-nodes"), list("trace-nodes")
+	return errors.Join(windowsErr, tracesErr, p.Nodes.Check(), p.TraceNodes.Check())
 }
 
 // collectRarely spends memory so that the generator's own garbage collector stays out of the waits.

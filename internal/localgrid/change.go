@@ -29,7 +29,9 @@ func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 	if err := g.join(ctx, g.plan.Grid.Group(group)); err != nil {
 		return 0, err
 	}
-	return group, g.retry(ctx, func(api apiv1connect.GridClient) error { return g.plan.AnnounceGroup(ctx, api, group) })
+	return group, g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
+		return g.plan.AnnounceGroup(ctx, api, group)
+	})
 }
 
 // Replace does what an operator does about a dead machine: it gives the node new credentials, a new
@@ -54,7 +56,9 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 	if err := g.join(ctx, []topology.Member{m}); err != nil {
 		return nil, err
 	}
-	return g.Node(id), g.retry(ctx, func(api apiv1connect.GridClient) error { return provision.AnnounceReplacement(ctx, api, m) })
+	return g.Node(id), g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
+		return provision.AnnounceReplacement(ctx, api, m)
+	})
 }
 
 // electionPatience is how long a replacement waits for the other replicas to be ready. They aren't during an
@@ -99,7 +103,7 @@ func (g *Grid) join(ctx context.Context, members []topology.Member) error {
 // announceGroups returns when the registry knows all groups. The gateways tell it of those that the grid
 // began with, so this matters for one whose AddGroup was interrupted.
 func (g *Grid) announceGroups(ctx context.Context) error {
-	return g.retry(ctx, func(api apiv1connect.GridClient) error {
+	return g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
 		listed, err := api.Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
 		if err != nil {
 			return err
@@ -114,11 +118,13 @@ func (g *Grid) announceGroups(ctx context.Context) error {
 }
 
 // retry tries one gateway after another until ctx ends, or until it is refused for good.
-func (g *Grid) retry(ctx context.Context, try func(apiv1connect.GridClient) error) error {
+func (g *Grid) retry(ctx context.Context, try func(context.Context, apiv1connect.GridClient) error) error {
 	final := []connect.Code{connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument}
 	for attempt := 0; ; attempt++ {
 		urls := g.Gateways()
-		err := try(apiv1connect.NewGridClient(bearer(g.Token()), urls[attempt%len(urls)]))
+		attemptCtx, cancel := context.WithTimeout(ctx, requestPatience)
+		err := try(attemptCtx, apiv1connect.NewGridClient(operator{g}, urls[attempt%len(urls)]))
+		cancel()
 		if err == nil || slices.Contains(final, connect.CodeOf(err)) {
 			return err
 		}
@@ -130,12 +136,12 @@ func (g *Grid) retry(ctx context.Context, try func(apiv1connect.GridClient) erro
 	}
 }
 
-// A bearer sends requests with a token.
-type bearer string
+// An operator sends requests with a grid's token.
+type operator struct{ grid *Grid }
 
-func (b bearer) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+string(b))
-	return adminClient.Do(request)
+func (o operator) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", "Bearer "+o.grid.Token())
+	return o.grid.client.Do(request)
 }
 
 // Roll restarts nodes with the program at binary, or with the same one if that is empty. It stops one at

@@ -1,12 +1,16 @@
 package localgrid
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,28 +23,43 @@ import (
 )
 
 const (
-	readyPoll      = 50 * time.Millisecond
-	leaderPatience = 300 * time.Millisecond // for a replica that may be paused
+	readyPoll       = 50 * time.Millisecond
+	requestPatience = 5 * time.Second
+	leaderPatience  = 300 * time.Millisecond // for a replica that may be paused
 )
 
-// Connections aren't kept: their ends are killed and paused.
-var adminClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+// newClient trusts the given authority. It keeps no connections, because their ends are killed and paused.
+func newClient(authority []byte) *http.Client {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{RootCAs: roots}}}
+}
 
-func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
+// Fetch copies a page under Admin to w, as the operator. Only ctx bounds how long that takes.
+func (n *Node) Fetch(ctx context.Context, path string, w io.Writer) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.Admin()+path, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	response, err := bearer(n.grid.Token()).Do(request)
+	response, err := operator{n.grid}.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = errors.New(strings.TrimSpace(string(body)))
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+		return errors.New(strings.TrimSpace(string(why)))
 	}
-	return body, err
+	_, err = io.Copy(w, response.Body)
+	return err
+}
+
+func (n *Node) get(ctx context.Context, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	var body bytes.Buffer
+	err := n.Fetch(ctx, path, &body)
+	return body.Bytes(), err
 }
 
 // Health asks a replica how it is. That works while it is cut off.
@@ -126,6 +145,7 @@ func waitFirst(ctx context.Context, nodes []*Node) error {
 }
 
 // Leader waits until a replica says that it leads the group, and returns the one with the highest term.
+// If that is on another host, only its ID is of use.
 func (g *Grid) Leader(ctx context.Context, group grid.GroupID) (*Node, error) {
 	for {
 		if leader := g.findLeader(ctx, group); leader != nil {
@@ -144,7 +164,8 @@ func (g *Grid) findLeader(ctx context.Context, group grid.GroupID) (leader *Node
 	defer cancel()
 	var mu sync.Mutex
 	var term uint64
-	_ = each(g.Group(group), func(n *Node) error { // one that doesn't answer doesn't lead
+	replicas := slices.DeleteFunc(slices.Concat(g.Nodes(), g.elsewhere), func(n *Node) bool { return n.ID.Group != group })
+	_ = each(replicas, func(n *Node) error { // one that doesn't answer doesn't lead
 		n.mu.Lock()
 		paused := n.paused
 		n.mu.Unlock()

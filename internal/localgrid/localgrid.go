@@ -3,12 +3,16 @@
 //
 // A grid's folder holds all there is to know, so any program can Open a grid that another started. The
 // lock on a node's folder says which process plays it, even one that was started by hand.
+//
+// With Options.Host it runs only this machine's nodes of a larger grid. It can then ask the others how
+// they are, and do nothing to them.
 package localgrid
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +33,10 @@ const DefaultDir = ".meridian"
 type Options struct {
 	Dir    string // default DefaultDir; the caller removes it
 	Binary string // the meridian program; default: this one
+	Logs   string // a folder for the nodes' output; default: each node's own
+
+	// Host, if set, is this machine's name in the grid that Provision has put in Dir.
+	Host string
 
 	Groups   int // default 3
 	Replicas int // in each group and in the registry; default 7
@@ -54,8 +62,10 @@ type Options struct {
 
 // A Grid is a set of processes. Its methods may be called from any goroutine.
 type Grid struct {
-	options Options
-	proxies *proxies // nil unless options.Proxied
+	options   Options
+	client    *http.Client // for the nodes' health and profiles
+	elsewhere []*Node      // the nodes of other hosts
+	proxies   *proxies     // nil unless options.Proxied
 
 	planning sync.Mutex // held while a group is added or a node replaced
 	plan     *provision.Plan
@@ -111,7 +121,7 @@ func newGrid(o Options) (g *Grid, err error) {
 		return nil, err
 	}
 	o.Dir, err = filepath.Abs(o.Dir)
-	return &Grid{options: o}, err
+	return &Grid{options: o, client: newClient(nil)}, err
 }
 
 // Dir returns the grid's folder.
@@ -122,6 +132,9 @@ func (g *Grid) Token() string { return g.plan.Token() }
 
 // Gateways returns the gateways' URLs.
 func (g *Grid) Gateways() []string {
+	if g.options.Host != "" {
+		return g.plan.Endpoints()
+	}
 	var urls []string
 	for _, n := range g.Group(grid.Gateways) {
 		urls = append(urls, n.Admin())
@@ -129,7 +142,10 @@ func (g *Grid) Gateways() []string {
 	return urls
 }
 
-// Nodes returns the replicas of the groups and of the registry, and then the gateways.
+// Authority returns the certificate that gateways off loopback are checked against.
+func (g *Grid) Authority() []byte { return g.plan.Authority() }
+
+// Nodes returns this machine's replicas of the groups and of the registry, and then its gateways.
 func (g *Grid) Nodes() []*Node {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -141,10 +157,11 @@ func (g *Grid) Group(id grid.GroupID) []*Node {
 	return slices.DeleteFunc(g.Nodes(), func(n *Node) bool { return n.ID.Group != id })
 }
 
-// Node returns one node, or nil if the grid has no such.
+// Node returns one node, or nil if this machine has no such.
 func (g *Grid) Node(id grid.NodeID) *Node {
-	if group := g.Group(id.Group); int(id.Index) < len(group) {
-		return group[id.Index]
+	nodes := g.Nodes()
+	if i := slices.IndexFunc(nodes, func(n *Node) bool { return n.ID == id }); i >= 0 {
+		return nodes[i]
 	}
 	return nil
 }

@@ -67,7 +67,12 @@ func (n *Node) Admin() string {
 func (n *Node) DataDir() string { return n.data }
 
 // LogPath returns the file that holds the node's output.
-func (n *Node) LogPath() string { return n.folder.Path(topology.LogFile) }
+func (n *Node) LogPath() string {
+	if logs := n.grid.options.Logs; logs != "" {
+		return filepath.Join(logs, topology.FolderName(n.ID)+".log")
+	}
+	return n.folder.Path(topology.LogFile)
+}
 
 func (n *Node) command() []string {
 	return []string{filepath.Join(n.grid.Dir(), binaryFile), "node", string(n.folder)}

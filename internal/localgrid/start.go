@@ -21,6 +21,9 @@ import (
 // binaryFile is the grid's own copy of the program, which outlasts the one that `go run` deletes.
 const binaryFile = "meridian"
 
+// The replicas' disks and the compiled modules are in the grid's folder. These paths start at a node's.
+const dataFolder, cacheFolder = "../../data", "../../cache"
+
 // start starts whichever nodes aren't running. If that fails, it stops those again.
 func (g *Grid) start(ctx context.Context) error {
 	claim, err := g.claimDir()
@@ -28,14 +31,19 @@ func (g *Grid) start(ctx context.Context) error {
 		return err
 	}
 	defer claim.Close()
-	if err := g.provision(); err != nil {
+	if g.options.Host != "" {
+		err = g.loadHost()
+	} else if err = g.provision(); err == nil {
+		err = g.load(g.plan.Grid.Members)
+	}
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(g.load(g.plan.Grid.Members), g.installBinary(g.options.Binary)); err != nil {
+	if err := g.installBinary(g.options.Binary); err != nil {
 		return err
 	}
 	idle := slices.DeleteFunc(g.Nodes(), (*Node).Running)
-	if err = g.bringUp(ctx, idle); err == nil {
+	if err = g.bringUp(ctx, idle); err == nil && g.Node(grid.NodeID{Group: grid.Gateways}) != nil {
 		err = g.announceGroups(ctx)
 	}
 	if err != nil {
@@ -77,7 +85,7 @@ func (g *Grid) provision() (err error) {
 		Hosts: []string{host}, Gateways: slices.Repeat([]string{host}, cmp.Or(o.Gateways, 1)),
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,
-			Data: "../../data", Cache: "../../cache", FaultSwitch: true, Tuning: o.Tuning,
+			Data: dataFolder, Cache: cacheFolder, FaultSwitch: true, Tuning: o.Tuning,
 		},
 	})
 	return err
@@ -108,6 +116,9 @@ func (g *Grid) load(members []topology.Member) error {
 		}
 		if n.admin = "http://" + cmp.Or(config.Admin, config.Public); config.Data != "" {
 			n.data = n.folder.Path(config.Data)
+		}
+		if g.options.Host != "" {
+			n.admin = g.plan.AdminURL(m)
 		}
 		at, found := slices.BinarySearchFunc(g.nodes, n.ID, func(n *Node, id grid.NodeID) int { return topology.Compare(n.ID, id) })
 		if found {
@@ -180,7 +191,7 @@ func (n *Node) prepare(ports *claims) error {
 		return err
 	}
 	tuning, public := cmp.Or(n.grid.options.Tuning, config.Tuning), config.Public
-	if n.ID.Group == grid.Gateways {
+	if n.ID.Group == grid.Gateways && n.grid.options.Host == "" {
 		wanted := 0
 		if n.ID.Index == 0 {
 			wanted = n.grid.options.Port

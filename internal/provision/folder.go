@@ -67,11 +67,17 @@ func (p *Plan) publicPort(m topology.Member) int { return p.PublicPort + int(m.N
 // Endpoints returns the gateways' URLs.
 func (p *Plan) Endpoints() (urls []string) {
 	for _, m := range p.Grid.Group(grid.Gateways) {
-		scheme := "https://"
-		if p.config(m).PublicKey == "" {
-			scheme = "http://"
-		}
-		urls = append(urls, scheme+address(Host(m), p.publicPort(m)))
+		urls = append(urls, p.AdminURL(m))
 	}
 	return urls
+}
+
+// AdminURL returns where a member serves its health, metrics and profiles, if it listens at its host's name.
+func (p *Plan) AdminURL(m topology.Member) string {
+	config, scheme := p.config(m), "http://"
+	if config.PublicKey != "" {
+		scheme = "https://"
+	}
+	_, port, _ := net.SplitHostPort(cmp.Or(config.Admin, config.Public))
+	return scheme + net.JoinHostPort(Host(m), port)
 }

@@ -45,6 +45,8 @@ const (
 type Settings struct {
 	// Port is the first that a host's nodes take. Each takes two: for its peers, and for its health.
 	Port int `json:"port"`
+	// DistinctPorts gives no two nodes the same ports, so that several of the hosts may be names of one machine.
+	DistinctPorts bool `json:"distinct_ports,omitempty"`
 	// PublicPort is where gateway 0 serves clients. Each of the others adds its index.
 	PublicPort int `json:"public_port"`
 	// ListenHost is where nodes listen for peers and clients; by default, at their host's name.
@@ -65,6 +67,8 @@ type Spec struct {
 	Hosts []string
 	// Gateways has the host of each gateway.
 	Gateways []string
+	// NoFolders leaves the nodes' folders out, for each host to make its own with WriteFolders.
+	NoFolders bool
 	Settings
 }
 
@@ -117,8 +121,10 @@ func Create(dir string, s Spec) (*Plan, error) {
 	if err := p.makeKeys(); err != nil {
 		return nil, err
 	}
-	if err := p.writeFolders(p.Grid.Members); err != nil {
-		return nil, err
+	if !s.NoFolders {
+		if err := p.WriteFolders(p.Grid.Members); err != nil {
+			return nil, err
+		}
 	}
 	return p, p.save()
 }
@@ -161,8 +167,11 @@ func Open(dir string) (*Plan, error) {
 	return p, errors.Join(authorityErr, keyErr, p.Grid.Check())
 }
 
-// Local reports whether the plan is that of a grid on this machine: no other has the fault switch.
-func (p *Plan) Local() bool { return p.FaultSwitch }
+// Local reports whether the plan is that of a grid on this machine: no other has the fault switch and listens on loopback.
+func (p *Plan) Local() bool { return p.FaultSwitch && p.ListenHost == "" }
+
+// Authority returns the certificate that clients check the gateways against.
+func (p *Plan) Authority() []byte { return p.authority.Certificate() }
 
 // Token returns the operator's token.
 func (p *Plan) Token() string { return p.token }
@@ -184,7 +193,7 @@ func (p *Plan) AddGroup(hosts []string) (grid.GroupID, error) {
 	if err := p.Grid.Check(); err != nil {
 		return 0, err
 	}
-	if err := p.writeFolders(p.Grid.Group(group)); err != nil {
+	if err := p.WriteFolders(p.Grid.Group(group)); err != nil {
 		return 0, err
 	}
 	return group, p.save()
@@ -229,8 +238,12 @@ func Host(m topology.Member) string {
 }
 
 func (p *Plan) place(id grid.NodeID, host string, generation uint32) topology.Member {
-	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*p.Taken[host]), Generation: generation}
-	p.Taken[host]++
+	sharers := host
+	if p.DistinctPorts {
+		sharers = "*"
+	}
+	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*p.Taken[sharers]), Generation: generation}
+	p.Taken[sharers]++
 	p.Grid.Put(m)
 	return m
 }
@@ -248,7 +261,8 @@ func (p *Plan) save() error {
 	return topology.WriteJSON(filepath.Join(p.dir, planFile), p)
 }
 
-func (p *Plan) writeFolders(members []topology.Member) error {
+// WriteFolders makes the folders of some members afresh.
+func (p *Plan) WriteFolders(members []topology.Member) error {
 	var all errgroup.Group
 	all.SetLimit(16)
 	for _, m := range members {

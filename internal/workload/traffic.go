@@ -62,14 +62,6 @@ func (s Share) Has(door int) bool { return scatter(door)%s.Of == s.Index }
 // scatter keeps shares from following groups, to which services are dealt by remainder too.
 func scatter(door int) int { return int(uint32(door) * 0x9e3779b1 >> 8) }
 
-// ParseShare is the inverse of Share.String.
-func ParseShare(text string) (s Share, err error) {
-	if _, err := fmt.Sscanf(text, "%d/%d", &s.Index, &s.Of); err != nil || s.Index < 0 || s.Index >= s.Of || s.Of > 1024 {
-		return s, fmt.Errorf("%q is not a share: with 4 generators, give 0/4 to 3/4", text)
-	}
-	return s, nil
-}
-
 // A flow is one block of traffic.
 type flow struct {
 	*Traffic
