@@ -36,3 +36,8 @@ handlers, the frames cost more than they save, so a quiet group names no scribe.
 **What is not mended.** Two replicas that go wrong alike spread their state, though they are a minority. Seed 2140568 found that, once in
 about 12,000 seeds: in a group of five the leader and the scribe were both made to diverge, and the simulation gave both the same wrong
 value in the same entry. Only running every handler on a majority would prevent it.
+
+Someone who wrote neither found the simulation wrong there. Two replicas that vouch for one wrong result are not crashing, and the fault was meant to
+store what no other replica does. Giving each replica its own wrong value would have asked less, since a minority that agrees is harder to outvote. So only the
+scribe of the entry now has its own. With that change the seed passes on its own code, and both replicas are outvoted.
+`TestAnyTwoReplicasThatDivergeInOneEntryAreOutvoted` tries each pair of five. With the old fault it fails for the leader and the scribe, and for no other pair.

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
+	"meridian/internal/machine"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
 	"meridian/internal/sim/simdisk"
@@ -52,7 +53,7 @@ type member struct {
 
 // stray follows a replica that has been made to diverge, until it agrees with its peers again.
 type stray struct {
-	armed        bool   // its next handler will write what no other replica does
+	armed        bool   // its next handler will write a wrong value
 	since        uint64 // the index by which it had; 0 if it agrees
 	index, trace uint64 // the last that it has applied
 }
@@ -292,15 +293,27 @@ func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 	}
 }
 
-// Stray implements witness.Observer.
-func (m *member) Stray() bool {
+// Stray implements witness.Observer. Replicas that diverge in the same entry do so alike, which is the hardest to outvote.
+// Only that entry's scribe goes wrong in its own way: the others take a result on which it and the leader agree, and
+// docs/guarantees.md promises nothing if both are wrong.
+func (m *member) Stray() (strays, differently bool) {
 	if !m.stray.armed {
-		return false
+		return false, false
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
 	m.s.count("replica diverged")
 	m.stray = stray{since: m.applied + 1}
-	return true
+	return true, m.mayBeScribeOf(m.applied + 1)
+}
+
+// mayBeScribeOf reports whether an entry names this replica as its scribe, or can't be read.
+func (m *member) mayBeScribeOf(index uint64) bool {
+	entries, err := m.replica.Holdings().Log.Entries(index, index+1, 0)
+	if err != nil {
+		return true
+	}
+	entry, err := machine.OpenEntry(entries[0].Data)
+	return err != nil || entry.Facts != nil && entry.Facts.Scribe != nil && entry.Facts.GetScribe() == uint32(m.id.Index)
 }
 
 func (m *member) logger() *slog.Logger {

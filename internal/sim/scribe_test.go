@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
@@ -33,4 +35,46 @@ func TestAFollowerDoesNotWaitForATranscriptThatItHadNoRoomFor(t *testing.T) {
 		s.await(2*time.Second, s.unreadyReplicas)
 		stop()
 	})
+}
+
+// Each pair of a group of five diverges in one entry, while a scribe is named. So these are the leader with the scribe,
+// either of them with another follower, and two other followers.
+func TestAnyTwoReplicasThatDivergeInOneEntryAreOutvoted(t *testing.T) {
+	shape := calm(1, 5)
+	shape.limits = func(l *limits.Set) { l.Replica.ScribeTerm.Set(2 * time.Second) }
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.ScribeAbove = 0
+		return t
+	}
+	for second := range 5 {
+		for first := range second {
+			t.Run(fmt.Sprint(first, " and ", second), func(t *testing.T) {
+				story(t, shape, func(s *simulation) {
+					keeper, g := s.deployOn(0)[0], s.groups[0]
+					stop := s.keepCalling(keeper, 5*time.Millisecond, witness.Task{Writes: 1})
+					s.expectEvent("read a transcript")
+					stop()
+					s.awaitCalls()
+					s.pass(100 * time.Millisecond) // until all have applied those calls
+
+					a, b := g.members[first], g.members[second]
+					a.stray.armed, b.stray.armed = true, true
+					if a != g.leader() && b != g.leader() && !a.mayBeScribeOf(a.applied) && !b.mayBeScribeOf(b.applied) {
+						// They run a handler only if no transcript comes.
+						s.repairAfter(200*time.Millisecond, s.sever(func(from, to grid.NodeID) bool {
+							return (to == a.id || to == b.id) && from != g.leader().id
+						}))
+					}
+					s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+					s.await(patience, func() string { return unless(!a.stray.armed && !b.stray.armed, "one has not diverged") })
+					s.expect(a.stray.since == b.stray.since, "they have diverged in different entries")
+					stop = s.keepCalling(keeper, 5*time.Millisecond, witness.Task{Writes: 1})
+					s.await(patience, s.unreadyReplicas)
+					stop()
+					s.expect(s.reached["event: diverged"] == 2, "%d replicas were outvoted", s.reached["event: diverged"])
+				})
+			})
+		}
+	}
 }
