@@ -86,3 +86,24 @@ contained all the same.
 | "ran, gave no reply"; an outcome whose handler traps | They follow from what a service does, on every replica alike, and no failure brings them about. |
 | the times for a restart, a lost leader and a cut link | They bound time only. |
 | the digest has 64 bits; a disk honours fsync | A minority of disks that ignore fsync are old disks. A damaged copy also has to pass the checksums of its files. |
+
+## A second reading
+
+Someone who wrote none of this tried the verdicts above in the simulation, at `af9ff86`. Two don't hold, and neither is mended.
+
+**A damaged copy can stop a group that has lost only a minority.** A replica that finds such damage starts again, and so stops counting, though its log and its
+own state are sound. The table above counts it as failed. But any number of copies may be damaged, so it is the repair that makes the majority fail. In each story a move
+is paused once it is verified, some replicas are killed, and the copy is damaged on others.
+
+| replicas | dead | damaged copies | the group's own services |
+|---|---|---|---|
+| 7 | 0, 1, 2 | 3, 6, 1, in that order | go on |
+| 7 | 1 | 3 | wait for `trust-disks`, or for the dead replica |
+| 7 | 2 | 2 | the same |
+| 7 | 3 | 1 or 4 | the same |
+| 3 | 1 | 1 | the same |
+
+**One diverged leader can change a moving service's state for good.** The writes that follow the copy, and the seal, are taken from the source's leader alone. In 18 stories of 18,
+with groups of seven, that leader diverged in one write after the mirror had started. The move was done, all of the destination kept the wrong value, the leader was outvoted,
+and the sound copies were freed. That is outside the promises, as all divergence is, but it is more than a wrong answer. No seed notices, because the audit doesn't look at the key that diverges.
+The seal could wait until a majority of the source has reported the leader's digest for the entry of the freeze. That would cost one round trip for each move, and none for each call.
