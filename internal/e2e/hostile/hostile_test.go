@@ -75,12 +75,17 @@ func TestRepliesThatNeverCome(t *testing.T) {
 	})
 }
 
-// Timers give replies of 32 KiB, and the client never says that it has them.
+// Timers give the replies, and the client never says that it has them. In a short attack only the larger ones
+// reach the limit on a service's saved outcomes.
 func TestRepliesThatComeLate(t *testing.T) {
-	try(t, 2, 1, func(r *trial) {
-		r.forge(400, "delay", padded(0, 32<<10), func(i int, c *pipeline.Call) { c.Number = uint64(i + 1) })
-		time.Sleep(*attack)
-	})
+	for _, size := range []int{32 << 10, grid.MaxBodyBytes} {
+		t.Run(fmt.Sprint(size>>10, " KiB"), func(t *testing.T) {
+			try(t, 2, 1, func(r *trial) {
+				r.forge(400, "delay", padded(0, size), func(i int, c *pipeline.Call) { c.Number = uint64(i + 1) })
+				time.Sleep(*attack)
+			})
+		})
+	}
 }
 
 func TestEverNewSessions(t *testing.T) {

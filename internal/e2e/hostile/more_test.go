@@ -48,9 +48,6 @@ func TestMore(t *testing.T) {
 		{"large calls from a client", 24, func(r *trial) { r.flood(2000, patience, "count", padded(large)) }},
 		{"large writes", 24, func(r *trial) { r.flood(400, patience, "store", padded(large, 16)) }},
 		{"large replies to a client", 24, func(r *trial) { r.flood(2000, patience, "fetch", padded(0, large)) }},
-		{"large replies that come late", 1, func(r *trial) {
-			r.forge(400, "delay", padded(0, large), func(i int, c *pipeline.Call) { c.Number = uint64(i + 1) })
-		}},
 		{"large replies across groups", 24, func(r *trial) {
 			r.deploy(1, "source")
 			r.flood(100, patience, "spray", padded(0, 100, "source", "fetch", large))
