@@ -40,7 +40,11 @@ reached.`,
 			if log {
 				story = cmd.ErrOrStderr()
 			}
-			return printSeed(cmd, sim.Run(seed, story))
+			result := sim.Run(cmd.Context(), seed, story)
+			if errors.Is(result.Err, sim.ErrInterrupted) {
+				return cmd.Context().Err()
+			}
+			return printSeed(cmd, result)
 		},
 	}
 	f := cmd.Flags()

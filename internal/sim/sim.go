@@ -17,6 +17,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -44,9 +45,14 @@ type Result struct {
 	Reached   map[string]int // how often each state, fault and ambush came about, and which limits were reached
 }
 
+// ErrInterrupted ends a seed that was not allowed to finish. It says nothing of the promises.
+var ErrInterrupted = errors.New("interrupted")
+
 // Run runs one seed. If log isn't nil, it gets the story of the run and the replicas' own logs.
-func Run(seed uint64, log io.Writer) Result {
+// If ctx ends first, the run stops at its next event, with ErrInterrupted.
+func Run(ctx context.Context, seed uint64, log io.Writer) Result {
 	s := newSimulation(seed, log)
+	s.interruption = ctx.Err
 	s.setup = drawSetup(s.Universe)
 	return s.play(func() {
 		s.boot()
@@ -72,6 +78,8 @@ type simulation struct {
 	log      io.Writer
 	shared   *limits.Shared // as all nodes have them
 	coverage *limits.Coverage
+	// interruption, if set, returns an error once the run is to stop.
+	interruption func() error
 	// load compiles modules other than the witness, if the run has any.
 	load func(code []byte) (sandbox.Program, error)
 
@@ -151,6 +159,9 @@ func (s *simulation) pass(d time.Duration) {
 	for deadline := s.Now() + d; s.err == nil && s.Step(deadline); {
 		if s.stopped.Load() {
 			s.reopenStopped()
+		}
+		if s.interruption != nil && s.interruption() != nil {
+			s.fail("%w", ErrInterrupted)
 		}
 	}
 	if s.err != nil {

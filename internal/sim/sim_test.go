@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"runtime"
 	"testing"
 )
@@ -15,6 +17,23 @@ func TestSeeds(t *testing.T) {
 	for _, r := range sweep.Run(t.Context()).Failures {
 		t.Errorf("meridian sim --seed %d --log\n%v", r.Seed, r.Err)
 	}
+}
+
+// The seed is interrupted by the first line of its own story.
+func TestASeedCanBeInterrupted(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if r := Run(ctx, 1, interrupter(cancel)); !errors.Is(r.Err, ErrInterrupted) {
+		t.Errorf("after %d events the seed ended with %v", r.Events, r.Err)
+	}
+}
+
+type interrupter context.CancelFunc
+
+func (cancel interrupter) Write(p []byte) (int, error) {
+	cancel()
+	return len(p), nil
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

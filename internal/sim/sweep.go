@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -44,10 +45,10 @@ type Tally struct {
 	Seeds int `json:"seeds"`
 }
 
-// Run runs the seeds in order, on several cores, until they are done or ctx is.
+// Run runs the seeds in order, on several cores, until they are done or ctx is. A seed that is interrupted isn't counted.
 func (w Sweep) Run(ctx context.Context) Summary {
 	summary := Summary{Reached: map[string]Tally{}}
-	ctx, stop := context.WithCancel(ctx)
+	more, stop := context.WithCancel(ctx) // enough failures let the seeds that have begun finish
 	defer stop()
 	var (
 		taken   atomic.Int64
@@ -56,12 +57,15 @@ func (w Sweep) Run(ctx context.Context) Summary {
 	)
 	for range max(w.Workers, 1) {
 		workers.Go(func() {
-			for ctx.Err() == nil {
+			for more.Err() == nil {
 				n := taken.Add(1)
 				if n > int64(w.Seeds) {
 					return
 				}
 				result := runLabelled(ctx, w.First+uint64(n-1))
+				if errors.Is(result.Err, ErrInterrupted) {
+					return
+				}
 				mu.Lock()
 				if summary.add(result); w.MaxFailures > 0 && len(summary.Failures) >= w.MaxFailures {
 					stop()
@@ -81,7 +85,7 @@ func (w Sweep) Run(ctx context.Context) Summary {
 // runLabelled labels the seed's goroutines, Pebble's too. A panic on one of those ends the process, and
 // with GODEBUG=tracebacklabels=1 its traceback then names the seed.
 func runLabelled(ctx context.Context, seed uint64) (result Result) {
-	pprof.Do(ctx, pprof.Labels("seed", strconv.FormatUint(seed, 10)), func(context.Context) { result = Run(seed, nil) })
+	pprof.Do(ctx, pprof.Labels("seed", strconv.FormatUint(seed, 10)), func(ctx context.Context) { result = Run(ctx, seed, nil) })
 	return result
 }
 
