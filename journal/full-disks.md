@@ -108,6 +108,33 @@ kept 120 MiB of them for good, on disks of 512 MiB. The bound now always holds. 
 six with three replicas, and 31 and 32 of the two with seven. The user's steps, with three replicas paused once, ran on seven disks of 8 GiB. The
 group had healed 1.9 s after the deletion, a restart then took 0.5 s, and three quarters of each disk were free 14 s later.
 
+## A full replica that filled its peers' disks
+
+**The problem.** With three suites at a time on machines of 8 cores, all eight tests passed 204 times of 204 on `cfe9bb2`. On `a63357f`,
+`TestAFullMinorityWaitsAndItsGroupDoesNot` failed 2 times of 210: after about 140 of 170 MiB, a write was rejected because a *healthy* replica's
+disk of 512 MiB was nearly full.
+
+**How I found the causes.** At each of its measurements, every replica printed its log's size, its tables by level, what images kept, and its
+*margin*: how much services could still grow. Two things that exist only for the sake of the full replica took the margin, and both ranked above
+growth, so they gave way only after calls had been rejected.
+
+- The log that was kept for it took up to 120 MiB.
+- When it fell behind that log, it began a catch-up that could not fit: it had 56 MiB for a state of over 120. That failed within a second, but the
+  followers had pinned an image, which stayed for 5 s more. Their compactions then freed nothing, and took up to 206 MiB. The one failure that I saw had
+  both causes.
+
+| three runs at a time on 6 cores | runs | least margin of a healthy replica, MiB | most that an image kept then |
+|---|---|---|---|
+| before | 9 | 40 to 67; in a run before those it was used up | 92 |
+| the kept log is cut one reserve before growth stops | 9 | -15 to 70 | 206 |
+| **also: pinned compactions stop there too, and a catch-up on a low disk waits for the leader's figure** | 15 | 54 to 80 | 0 |
+
+**A wrong guess.** I took the log for the only cause. A shorter log made the full replica fall behind sooner, and so made matters worse.
+
+The margin now stays near the reserve's 64 MiB because that is where a disk counts as low. Down to there, the kept log and the files that are being
+deleted slowly may take the space: about 100 to 140 MiB in these runs. Below it they are freed at once. I also thought of counting the kept log as
+available in the credit. But a log that has just been cut is for a moment neither kept nor free, and calls would be rejected in that moment.
+
 ## What is left
 
 - Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in
@@ -119,6 +146,3 @@ group had healed 1.9 s after the deletion, a restart then took 0.5 s, and three 
 - On a file system that copies on write, allocated space is no promise. Only tmpfs and ext4 were tried.
 - The simulated disks charge only what the replica writes on its own lanes, so that seeds replay. Compactions are tested in `store`, and on
   real processes.
-- **`TestAFullMinorityWaitsAndItsGroupDoesNot` fails about once in 200 runs.** With three suites at a time on machines of 8 cores, all eight tests passed 204 times of 204 on `cfe9bb2`.
-  On `a63357f` that one failed 2 times of 210: after about 140 of 170 MiB, a write was rejected because a *healthy* replica's disk of 512 MiB was nearly full, "until its compactions have
-  caught up". The cause was not found. The log that is kept for the full replica is a suspect.

@@ -17,13 +17,14 @@ type Rank int64
 
 // The ranks, from the first to be refused to the last.
 const (
+	// KeptLog is the log behind the checkpoint, which spares a lagging replica a copy of the whole state. It only saves
+	// time, so it is cut well before any call is rejected.
+	KeptLog Rank = 48
+	// PinnedCompaction is a compaction's output while an image of the store is pinned. It frees nothing until the
+	// image is let go, so it too stops well before any call is rejected.
+	PinnedCompaction Rank = 48
 	// Growth is a call or a timer that makes a service larger, and a move that would bring one in.
 	Growth Rank = 32
-	// KeptLog is the log behind the checkpoint, which spares a lagging replica a copy of the whole state.
-	KeptLog Rank = 24
-	// PinnedCompaction is a compaction's output while an image of the store is pinned. It frees nothing until the
-	// image is let go.
-	PinnedCompaction Rank = 24
 	// Write is any other change that doesn't make a service smaller, since an overwritten value stays on the disk
 	// until it is compacted; and a call to a service, whose outcome may bring such a change.
 	Write Rank = 16
@@ -72,9 +73,9 @@ func (u Usage) share(r Rank) int64 { return u.Reserve / 16 * int64(r) }
 // Allows reports whether a rank may take more.
 func (u Usage) Allows(r Rank) bool { return u.Spare(r) >= 0 }
 
-// Low reports whether the first rank is within one reserve of being refused. A disk that is low is watched
-// closely, and whatever can be freed is freed at once.
-func (u Usage) Low() bool { return u.Spare(Growth) < u.Reserve }
+// Low reports whether the first rank is refused, which is one reserve before services may no longer grow. A disk that
+// is low is watched closely, and whatever can be freed is freed at once.
+func (u Usage) Low() bool { return !u.Allows(KeptLog) }
 
 // Batch returns how much log, and how many waiting calls, may gather for one checkpoint on a full disk.
 func (u Usage) Batch() int64 { return u.Reserve / 8 }

@@ -53,6 +53,20 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	}
 }
 
+// restoreIfItFits is restore for a state that is older than the stable index. The peers pin an image for each catch-up,
+// which can cost them as much space again as their states take, so one that must fail is not begun. On a disk that
+// is low the state is only erased, and reviewErasure goes on when the leader has had time to give its figure.
+func (r *Replica) restoreIfItFits(atLeast uint64, why string) {
+	if !r.space.Usage().Low() {
+		r.restore(atLeast, why)
+		return
+	}
+	r.cfg.Log.Warn("erasing the state, because the disk is nearly full", "why", why)
+	r.lastRepair, r.disk.retryAt = why, r.world.Elapsed()+r.cfg.Limits.Transfer.SpaceInterval.Use()
+	r.erase()
+	r.stand()
+}
+
 // beginCatchUpAgain is called on the puller's lane when the group has shrunk so much that a new image is far smaller
 // than the rest of the old one.
 func (r *Replica) beginCatchUpAgain() {

@@ -296,7 +296,7 @@ func (r *Replica) feed() {
 		return
 	}
 	if base, _ := r.log.Base(); base > s.fed {
-		r.restore(base, "it was behind the leader's log")
+		r.restoreIfItFits(base, "it was behind the leader's log")
 		return
 	}
 	if r.missedCopy() {

@@ -108,6 +108,24 @@ func TestAStarvedReplicaOfAQuietGroupErasesItsState(t *testing.T) {
 	})
 }
 
+// An image would keep its peers' compactions from freeing anything.
+func TestAFullReplicaBeginsNoCatchUpThatCannotFit(t *testing.T) {
+	shape := cramped(1, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		hog, full := s.deployOn(0)[0], s.follower(s.groups[0])
+		full.fill(0, 32)
+		s.pass(2 * time.Second) // until it has measured its disk
+		mend := s.cutOff(full)
+		s.hoard(hog, 100)
+		mend()
+		s.expectEvent("state erased for lack of disk space")
+		s.pass(10 * time.Second)
+		s.expect(s.reached["event: catch-up begun"] == 0, "it has begun to fetch a state that is larger than its disk")
+		full.disk.SetFree(simdisk.Capacity)
+	})
+}
+
 func TestACatchUpDropsItsImageOnceTheGroupHasShrunk(t *testing.T) {
 	shape := cramped(1, 3)
 	shape.tuning = func() replica.Tuning {
