@@ -61,6 +61,27 @@ cursor. The client keeps a list of the calls to resend, and a cursor behind thos
 A calm call pays for its timer. In six runs of `BenchmarkCalmCall` on that machine, it took 0.33 to 0.47 µs of CPU before and 0.36 to 0.56 after
 with one service, and 0.97 to 1.7 before and 0.75 to 1.7 after with 30,000. It has not been measured on a quiet machine.
 
+## Replies that miss their gateway
+
+**The problem.** A call that a service has taken, and whose reply it has put off, is resent only every 8 s, so that waiting costs nothing. In the check
+from outside, some calls then timed out after 8 s, and their next attempt was answered at once.
+
+**How I found the cause.** I ran that check's `restart-two` and `full-minority` three times each on groups of three, with leaders printing where each
+reply went, and gateways each taken call that had lasted 6 s. The check failed in the same two ways. In all, 589 such calls ended over 1.5 s after their
+reply had been sent, and each of those replies had gone to another gateway. A reply went only to the gateway that had asked *last*. But a
+gateway goes on with a call whose client has hung up, and resends it after each change of leader, and so took the reply from the gateway at which the client
+waited. I had expected lost frames, and found none. Two stories show that those would have cost the same 8 s.
+
+| how a reply missed its gateway | now |
+|---|---|
+| It went to another gateway that had the same call | Once two gateways have asked, it goes to all. A list of them would make each ticket larger, for a rare case |
+| A full link or a cut of under a second lost its frame, with no broken connection | A replica's answer to a probe says how many frames of answers it has sent to that gateway. If the gateway has had fewer, it resends the group's taken calls |
+| The service had moved, and the reply was lost at its new owner, which the gateway wasn't watching | A service that leaves with replies put off has its new route sent to all gateways |
+
+A number in each frame would not show that the last one was lost, so the probes' answers would need the count anyway. Probes go every 100 to 500 ms while a
+group has work. The count doesn't say whose answers were lost, and a hostile service can keep a link full. So a taken call is resent no sooner than 1 s after it
+was taken, then 2 s, then 4 s, as one with no answer is. The calls are walked only when a loss is found. The resend after 8 s remains, for ways that we haven't thought of.
+
 ## Tokens
 
 Each token could take 512 MiB of a gateway's 1 GiB, so two could close it to all. They now share 1.5 GiB as an `admission.Pool`: one alone

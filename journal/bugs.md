@@ -105,4 +105,6 @@ because what a seed does changes with the code.
 | the search for attacks | Reads of absent keys grew the cache's index by hundreds of MiB, outside any budget. | It is inside the cache's, and shrinks. | `store`: `TestTheIndexOfTinyRecordsStaysWithinTheBudget` |
 | a hostile client | A leader's link to a gateway filled with large answers, and other services' answers were dropped with them and came 8 s late. | Large answers have their own frames, and small frames have more room: see [hostile-services](hostile-services.md). | `e2e/hostile`: `TestResends` prints the waits |
 | the check from outside | After a restart under load, accepted calls were shed: what other groups had held for one service exceeded its share. | Memory is lent for them while a quarter of the pool is free. | `host`: `TestWhatFiveGroupsMayHoldForOneServiceIsNotShed` |
-| seed 3302483 on `cfe9bb2` | A follower with a full log answered each append, and the leader sent a window of appends for each answer: 320 million events in 3 simulated seconds. | It answers one in each tick. | that seed then takes 275,000 events; no test |
+| seed 3302483 on `cfe9bb2` | A follower with a full log answered each append, and the leader sent a window of appends for each answer: 320 million events in 3 simulated seconds. | It answers one in each tick. | that seed then takes 275,000 events; `consensus`: `TestAFullLogAnswersOneAppendInEachTick` |
+| `e2e/fulldisk`, 2 runs of 210 | The log that was kept for a full replica, and an image for a catch-up that could not fit, filled its healthy peers' disks until writes were rejected. | Both give way before growth does, and such a catch-up is not begun: see [full-disks](full-disks.md#a-full-replica-that-filled-its-peers-disks). | `sim`: `TestAFullReplicaBeginsNoCatchUpThatCannotFit` |
+| the check from outside, seed 52734 | A reply that had been put off went only to the gateway that had last resent its call. A client at another gateway waited 8 s, as it did if the reply was lost. | It goes to all gateways once two have asked, and a gateway counts its answers: see [backlog-at-the-gateway](backlog-at-the-gateway.md#replies-that-miss-their-gateway). | `sim`: `answers_test.go` |

@@ -97,7 +97,8 @@ const Taken Status = 14
 const ReasonDeadline = "the call's deadline had passed when its turn came"
 
 // An Answer is what a group tells a gateway about a ClientCall. It may come late, or twice: a new leader
-// answers again for the entries that it has still to apply.
+// answers again for the entries that it has still to apply. One with the number 0 is about no call, and only gives a
+// service's new route.
 type Answer struct {
 	Service ServiceID
 	Session SessionID

@@ -1,6 +1,10 @@
 package grid
 
-import "meridian/internal/wire"
+import (
+	"math"
+
+	"meridian/internal/wire"
+)
 
 // A Channel is one of the connections between two nodes. Each keeps its frames in order, and may lose
 // any of them.
@@ -22,6 +26,7 @@ const (
 	FrameProbe FrameKind = iota + 1
 	// FrameLeader holds a Leadership of the sender's group. It answers a probe, or anything that was sent
 	// to a replica that doesn't lead and was therefore dropped. A new leader also announces itself so.
+	// In the answer to a gateway, a count follows: see Leadership.FrameWithCount.
 	FrameLeader
 	// FrameCalls holds ClientCalls for the leader, each behind its length.
 	FrameCalls
@@ -47,6 +52,9 @@ const (
 	FrameTranscripts                       // inside a group: what an entry's handlers did, or a digest of that
 	FrameTrace                             // inside a group: asks for a peer's trace, or gives it
 )
+
+// EveryGateway takes the place of a gateway's index, for an answer that goes to all of them.
+const EveryGateway uint16 = math.MaxUint16
 
 // AppendExchange encodes a request or its response, which the asker's id ties together.
 func AppendExchange(b []byte, kind FrameKind, id uint64, body []byte) []byte {
@@ -74,7 +82,24 @@ func (l Leadership) Frame() []byte {
 // DecodeLeadership takes a FrameLeader without its first byte.
 func DecodeLeadership(content []byte) (Leadership, error) {
 	r := wire.Read(content)
-	return Leadership{Term: r.Uint(), Index: uint16(r.Uint()), Known: r.Bool()}, r.Err()
+	return readLeadership(&r), r.Err()
+}
+
+func readLeadership(r *wire.Reader) Leadership {
+	return Leadership{Term: r.Uint(), Index: uint16(r.Uint()), Known: r.Bool()}
+}
+
+// FrameWithCount is Frame for one gateway. It adds how many FrameAnswers the sender has sent to that gateway since it
+// started. Frames keep their order, so the gateway can tell whether any of those has been lost.
+func (l Leadership) FrameWithCount(answerFrames uint64) []byte {
+	return wire.Uint(l.Frame(), answerFrames)
+}
+
+// DecodeAnswerCount takes a FrameLeader without its first byte, and returns its count if it has one.
+func DecodeAnswerCount(content []byte) (answerFrames uint64, ok bool) {
+	r := wire.Read(content)
+	readLeadership(&r)
+	return r.Uint(), r.Err() == nil
 }
 
 // Learn takes a hint, and reports whether it is news. If so, all that was sent to the group and has not

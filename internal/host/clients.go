@@ -148,6 +148,14 @@ func (w *crew) taken(s *service, c *grid.ClientCall) {
 	})
 }
 
+// announceDeparture tells the gateways where a service has gone, if it has put off replies. A gateway that only waits
+// for one of those sends nothing that could be turned away, and so would not notice trouble at the new owner.
+func (h *Host) announceDeparture(s *service) {
+	if s.tickets.len() > 0 {
+		h.desk().tell(grid.EveryGateway, &grid.Answer{Service: s.id, Status: grid.Moved, Route: h.rows[s.id].Route})
+	}
+}
+
 // clientsWait returns how long a further client's call would wait. A freeze is no reason to send fewer.
 func (s *service) clientsWait() time.Duration {
 	if s.frozen() {
@@ -186,7 +194,8 @@ func (w *crew) holdEarly(s *service, id clientCallID, message []byte, until grid
 	s.countMail(message, +1)
 }
 
-// answerAgain answers a resend. If the reply is still to come, it will go to the resend's gateway.
+// answerAgain answers a resend. If the reply is still to come and a second gateway has asked for it, it will go to every
+// gateway: the one that asked last need not be the one at which the client waits.
 func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, message []byte) {
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
@@ -202,8 +211,8 @@ func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, mess
 	w.taken(s, c)
 	r := wire.Read(o.body)
 	key := ticketID(r.Uint())
-	if t, ok := s.tickets.get(key); ok && t.gateway != c.Gateway {
-		t.gateway = c.Gateway
+	if t, ok := s.tickets.get(key); ok && t.gateway != c.Gateway && t.gateway != grid.EveryGateway {
+		t.gateway = grid.EveryGateway
 		s.tickets.put(s, key, t)
 	}
 }

@@ -366,6 +366,7 @@ func (h *Host) depart(s *service) {
 	for message := range s.mail.all {
 		forward(message)
 	}
+	h.announceDeparture(s)
 	d.stopMirror()
 	delete(h.departures, d.move)
 	h.oldCopies[d.move] = &oldCopy{space: s.space, offer: d.offer, freeAt: grid.Never}

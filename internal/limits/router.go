@@ -25,7 +25,8 @@ type Router struct {
 	FirstResend Duration `default:"1s" draw:"20ms.."`
 	// LastResend is what that wait doubles to.
 	LastResend Duration `default:"4s" draw:"100ms.."`
-	// TakenResend is the wait before a call is sent again that the service has taken, and whose outcome has not come.
+	// TakenResend is the wait before a call is sent again that the service has taken, and whose outcome has not come,
+	// if there is no sign that any answer was lost.
 	TakenResend Duration `default:"8s" draw:"100ms.."`
 	// FrameBytes is the size at which a frame of calls is closed.
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`

@@ -18,6 +18,8 @@ type gateway struct {
 	// path is the one by which its last calls or command came, and so the one for outcomes. Only the gateway
 	// chooses paths: see router/path.go.
 	path grid.Path
+	// answerFrames counts those that it has been sent, in all terms.
+	answerFrames uint64
 
 	clock   *control.Clock // its wall clock, as it last told of it
 	clockAt time.Duration
@@ -34,8 +36,29 @@ func (r *Replica) reply(to sender, frame []byte) {
 	r.world.Send(to.path.Next(to.NodeID), grid.Urgent, to.path.Wrap(r.cfg.Self, to.NodeID, frame))
 }
 
+// sendToGateway also takes grid.EveryGateway, which means all that this replica has heard from.
 func (r *Replica) sendToGateway(index uint16, frame []byte) {
-	r.reply(sender{grid.NodeID{Group: grid.Gateways, Index: index}, r.gateways[index].path}, frame)
+	if index == grid.EveryGateway {
+		for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
+			r.sendToGateway(index, frame)
+		}
+		return
+	}
+	g := r.gateways[index]
+	if grid.FrameKind(frame[0]) == grid.FrameAnswers {
+		g.answerFrames++
+		r.gateways[index] = g
+	}
+	r.reply(sender{grid.NodeID{Group: grid.Gateways, Index: index}, g.path}, frame)
+}
+
+// tellLeadership answers a probe, or a frame that was meant for the leader.
+func (r *Replica) tellLeadership(to sender) {
+	if leadership := r.node.Leadership(); to.Group == grid.Gateways {
+		r.reply(to, leadership.FrameWithCount(r.gateways[to.Index].answerFrames))
+	} else {
+		r.reply(to, leadership.Frame())
+	}
 }
 
 // noteGateway records that a frame has come from a gateway.

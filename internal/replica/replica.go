@@ -211,7 +211,7 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		}
 		r.heardAsFollower(from.Group, true)
 	case kind == grid.FrameProbe || l == nil:
-		r.reply(from, r.node.Leadership().Frame())
+		r.tellLeadership(from)
 		r.heardAsFollower(from.Group, false)
 	case kind == grid.FrameSlices && !fromPeer:
 		l.courier.onSlices(from.NodeID, content)

@@ -89,6 +89,8 @@ type call struct {
 	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when
 	backoff  time.Duration
 
+	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
+
 	place uint64 // in its service's queue
 	due   time.Duration
 	timer *list
@@ -207,7 +209,7 @@ func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 		return
 	}
 	c := r.flows[flowID{s, a.Session}].call(a.Number)
-	if a.Status >= grid.Expired && (c == nil || !slices.Contains(c.open, a.Attempt)) {
+	if a.Status >= grid.Expired && a.Number != 0 && (c == nil || !slices.Contains(c.open, a.Attempt)) {
 		from.lateAttempt, from.lateAt = a.Attempt, r.now
 	}
 	backlog := s.backlog()
@@ -234,8 +236,8 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 		if c.state == flying && slices.Contains(c.open, a.Attempt) {
 			r.acknowledged(c)
 			c.service.setState(c, taken)
-			c.sentAt = r.now
-			r.reviewBy(c, r.now+r.limits.TakenResend.Get())
+			c.sentAt, c.outcomeMayBeLost = r.now, false
+			r.reviewBy(c, r.now+r.takenWait(c))
 		}
 	default:
 		if c.closeAttempt(a.Attempt) {
@@ -360,10 +362,21 @@ func (r *Router) review(c *call) {
 	case c.state != taken || !s.reachable(): // it is resent when the group has a leader again
 	case r.limits.TakenResend.Reached(r.now - c.sentAt):
 		r.send(c)
+	case r.now-c.sentAt >= r.takenWait(c):
+		c.backoff = r.backOff(c.backoff)
+		r.send(c)
 	default:
-		due = min(due, c.sentAt+r.limits.TakenResend.Get())
+		due = min(due, c.sentAt+r.takenWait(c))
 	}
 	r.timers.set(c, due)
+}
+
+// takenWait returns how long after it was taken a call is sent again.
+func (r *Router) takenWait(c *call) time.Duration {
+	if c.outcomeMayBeLost {
+		return min(c.backoff, r.limits.TakenResend.Get())
+	}
+	return r.limits.TakenResend.Get()
 }
 
 func (r *Router) finish(c *call, o Outcome) {

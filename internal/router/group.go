@@ -29,6 +29,8 @@ type group struct {
 	lateAttempt grid.AttemptID // the last that it turned away after the router had given that attempt up
 	lateAt      time.Duration
 
+	answerFrames map[uint16]uint64 // by replica: how many it has sent us, if none has been lost since it last said
+
 	frame  []byte // the FrameCalls being filled
 	filled bool   // listed in Router.filled
 }
@@ -47,7 +49,7 @@ func (g *group) leaderNode() grid.NodeID { return grid.NodeID{Group: g.id, Index
 func (r *Router) group(id grid.GroupID) *group {
 	g := r.groups[id]
 	if g == nil {
-		g = &group{id: id, heard: r.now}
+		g = &group{id: id, heard: r.now, answerFrames: map[uint16]uint64{}}
 		r.groups[id] = g
 		r.ordered = append(r.ordered, g)
 		r.probe(g)
@@ -107,6 +109,31 @@ func (r *Router) takeHint(g *group, from uint16, by grid.Path, hint grid.Leaders
 		r.resendGroup(g)
 	case g.leads(from) && !claims:
 		r.suspect(g)
+	}
+}
+
+// takeAnswerCount finds out whether a leader's answers have been lost, by a full link or a brief cut. A call that has
+// had no answer at all is resent anyway: see seemsLost. But one that has been taken is only waited for, and which of
+// those had their outcomes in the lost frames isn't known. So each is resent, unless it ends within its backoff.
+// That doubles, so a link that keeps losing frames doesn't multiply a backlog.
+func (r *Router) takeAnswerCount(g *group, from uint16, count uint64) {
+	lost := g.answerFrames[from] != count
+	if g.answerFrames[from] = count; !lost || !g.leads(from) {
+		return
+	}
+	for _, s := range r.active {
+		if s.group != g {
+			continue
+		}
+		for c, left := s.calls.first, s.sent; left > 0; c = c.links[byArrival].next {
+			if c.state == taken {
+				c.outcomeMayBeLost = true
+				r.reviewBy(c, c.sentAt+r.takenWait(c))
+			}
+			if c.state == taken || c.state == flying {
+				left--
+			}
+		}
 	}
 }
 

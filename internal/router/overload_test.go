@@ -97,6 +97,34 @@ func TestATakenCallIsSeldomResent(t *testing.T) {
 	s.wantAttempts("")
 }
 
+func TestTakenCallsAreResentWhenAnswersAreLostButEverMoreSeldom(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.acknowledge(0, grid.Taken, short, 2)
+	s.wantAttempts("0/0@1[2]")
+	sent := uint64(2) // frames of answers, with the one that newScript has had
+	resendsAfter := func(d time.Duration, losing bool) (times []time.Duration) {
+		for began := s.now; s.now < began+d; s.pass(100 * time.Millisecond) {
+			if losing {
+				sent++
+			}
+			s.receive(node(0, 0), grid.Leadership{Term: 1, Known: true}.FrameWithCount(sent))
+			if s.attempts() != "" {
+				times = append(times, (s.now - began).Round(time.Second))
+				s.acknowledge(0, grid.Taken, short, 2)
+				sent++
+			}
+		}
+		return times
+	}
+	if times := resendsAfter(2*time.Second, false); len(times) > 0 {
+		t.Fatalf("with no loss the call was resent after %v", times)
+	}
+	if times := fmt.Sprint(resendsAfter(12*time.Second, true)); times != "[0s 2s 6s 10s]" {
+		t.Fatalf("with steady loss the call was resent after %v", times)
+	}
+}
+
 func TestNothingIsResentToAPausedLeader(t *testing.T) {
 	s := newScript(t)
 	s.call("a", 2)

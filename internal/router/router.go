@@ -138,7 +138,12 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			if hint, err := grid.DecodeLeadership(content); err == nil {
 				r.takeHint(g, from.Index, by, hint)
 			}
+			// A count that has come by another path than the answers may have overtaken some.
+			if count, ok := grid.DecodeAnswerCount(content); ok && by == g.path.Path {
+				r.takeAnswerCount(g, from.Index, count)
+			}
 		case grid.FrameAnswers:
+			g.answerFrames[from.Index]++
 			r.takeAnswers(g, content)
 		case grid.FrameResponse:
 			r.takeResponse(from.Group, content)
