@@ -2,25 +2,17 @@ package bench
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
-
-	apiv1 "meridian/api/v1"
 	"meridian/internal/stall"
 	"meridian/internal/workload"
 )
 
 const (
 	worstWaits = 3 // that a report explains, beside the stalls
-	// explainTime bounds the asking about all calls together. The longest waits are asked about first.
-	explainTime = 20 * time.Second
 	// inGenerator is the stage of a call that is due, and has not been sent.
 	inGenerator = "generator"
 )
@@ -91,11 +83,12 @@ func (c *SlowCall) stages() (stages []Share) {
 	return stages
 }
 
-// findSlowCalls picks from the trace the call that set each move's stall, and the worst waits of the run.
+// findSlowCalls finds each move's stall, and picks from the trace the call that set it, and the worst waits of the run.
 func (p *Part) findSlowCalls(plan *workload.Plan, r *recorder) {
-	p.StallCalls = map[uint64]*SlowCall{}
+	p.Stalls, p.StallCalls = map[uint64]time.Duration{}, map[uint64]*SlowCall{}
 	for _, m := range p.Moves {
 		service, _ := plan.Find(m.Address)
+		p.Stalls[m.ID] = r.longest(service, m.Ordered.D(), m.Ended.D()+afterMove)
 		if b, ok := r.find(service, m.Ordered.D(), m.Ended.D()+afterMove, p.Stalls[m.ID]); ok {
 			p.StallCalls[m.ID] = slowCallOf(plan, b)
 		}
@@ -122,40 +115,6 @@ func worstApart(calls []*SlowCall) []*SlowCall {
 
 func longestFirst(calls []*SlowCall) []*SlowCall {
 	return slices.SortedStableFunc(slices.Values(calls), func(a, b *SlowCall) int { return cmp.Compare(b.Wait, a.Wait) })
-}
-
-// explain asks the grid about the part's slow calls. One that it says nothing about stays unexplained.
-func (g *Generator) explain(ctx context.Context, p *Part) {
-	ctx, cancel := context.WithTimeout(ctx, explainTime)
-	defer cancel()
-	calls := slices.Clone(p.Worst)
-	for _, c := range p.StallCalls {
-		calls = append(calls, c)
-	}
-	var asking errgroup.Group
-	asking.SetLimit(8)
-	for _, c := range longestFirst(calls) {
-		request := &apiv1.ExplainRequest{
-			Address: c.Address, Start: timestamppb.New(p.Start.Add(c.Due.D() + c.late)), Wait: durationpb.New(c.Wait.D() - c.late),
-		}
-		for _, chain := range c.Onward {
-			request.Onward = append(request.Onward, &apiv1.CallChain{Addresses: chain})
-		}
-		asking.Go(func() error {
-			explanation, err := insist(ctx, explainTime, g.admin.Grid().Explain, request)
-			if err == nil {
-				var shares []Share
-				for _, s := range explanation.Shares {
-					shares = append(shares, Share{s.Stage, s.Node, s.Detail, Millis(s.Time.AsDuration())})
-				}
-				c.setShares(shares...)
-			}
-			return err
-		})
-	}
-	if err := asking.Wait(); err != nil {
-		g.Say("some slow calls stay unexplained: %v", err)
-	}
 }
 
 // summarise gives a line with the stages, and one for each of the largest shares.

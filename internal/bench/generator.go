@@ -123,10 +123,17 @@ func (g *Generator) Run(ctx context.Context, start time.Time, drained func() err
 	stopTicks := every(ctx, time.Second, g.tick)
 	defer stopTicks()
 
+	explainer := &explainer{g: g, known: map[callKey][]Share{}}
+	stopExplaining := every(background, explainEvery, func() { explainer.keepUp(background) })
+	defer stopExplaining()
+
 	parts, partsCtx := errgroup.WithContext(background)
 	parts.Go(func() error { t.run(partsCtx); return nil })
 	switch {
 	case !g.leads():
+		if g.ControlOf == nil {
+			following.Go(func() { g.follower.follow(background, explainEvery) })
+		}
 	case g.ControlOf != nil:
 		prober.replay(g.ControlOf.Probes)
 		parts.Go(func() error { prober.run(partsCtx); return nil })
@@ -148,10 +155,11 @@ func (g *Generator) Run(ctx context.Context, start time.Time, drained func() err
 	used := ownUsage().since(before)
 	g.follower.finish(ctx)
 	stopTicks()
+	stopExplaining()
 
 	part := g.part(orderer, used)
 	part.Probes = prober.list()
-	g.explain(ctx, part)
+	explainer.finish(ctx, part)
 	return part, ctx.Err()
 }
 

@@ -72,16 +72,7 @@ func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 		Control: g.ControlOf != nil, Autopilot: g.Autopilot, History: t.checker.Digest(),
 		Offered: t.offered.Load(), Probed: t.probed.Load(), Blocks: t.recorder.blocks, Last: t.recorder.last,
 		Ends: t.recorder.ends, Lateness: t.lateness, Used: used, Rounds: g.RoundsPerSecond, Sample: t.recorder.sample,
-		Stalls: map[uint64]time.Duration{}, Refused: o.refused, NotOrdered: o.notOrdered,
-	}
-	if p.Control {
-		p.Moves = g.ControlOf.Moves.Each
-	} else {
-		p.Moves = g.moves(o.due)
-	}
-	for _, m := range p.Moves {
-		service, _ := g.Plan.Find(m.Address)
-		p.Stalls[m.ID] = t.recorder.longest(service, m.Ordered.D(), m.Ended.D()+afterMove)
+		Moves: g.reportedMoves(o.due), Refused: o.refused, NotOrdered: o.notOrdered,
 	}
 	p.findSlowCalls(g.Plan, t.recorder)
 	orders := ordersOf(p.Moves)
@@ -90,6 +81,14 @@ func (g *Generator) part(o *orderer, used GeneratorUsage) *Part {
 		p.Stayers = t.recorder.stayers(g.Plan, orders, g.Autopilot)
 	}
 	return p
+}
+
+// reportedMoves returns the moves whose stalls are measured. A control has those of its run.
+func (g *Generator) reportedMoves(due map[uint64]time.Duration) []Move {
+	if g.ControlOf != nil {
+		return g.ControlOf.Moves.Each
+	}
+	return g.moves(due)
 }
 
 // moves describes the moves of the plan's services. Due says when each order that this generator gave fell due.

@@ -187,11 +187,11 @@ func (r *recorder) takeLately() (s Second) {
 	return s
 }
 
-// The methods below are for when all calls have their outcomes.
-
 // longest returns the longest wait of any call to or from a service that fell due between two times,
 // which are rounded outward to whole slots. It is 0 if there was no such call.
 func (r *recorder) longest(service int, from, to time.Duration) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	var micros uint32
 	if column := int(r.column[service]); column >= 0 {
 		for slot := int(max(from, 0) / r.slot); slot <= int(to/r.slot) && slot*r.columns < len(r.peaks); slot++ {
@@ -225,6 +225,8 @@ func (b traced) touching(set []bool) (calls int) {
 
 // find returns the burst whose wait longest has returned, unless the trace has left it out.
 func (r *recorder) find(service int, from, to, wait time.Duration) (traced, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	column := int(r.column[service])
 	for slot := int(max(from, 0) / r.slot); wait > 0 && slot <= int(to/r.slot) && slot*r.columns < len(r.peaks); slot++ {
 		if time.Duration(r.peaks[slot*r.columns+column])*time.Microsecond != wait {
@@ -242,6 +244,7 @@ func (r *recorder) find(service int, from, to, wait time.Duration) (traced, bool
 // worstOfEachSecond leaves probes out, as the figures of all calls do.
 func (r *recorder) worstOfEachSecond() (worst []traced) {
 	for second := range r.trace {
+		r.mu.Lock()
 		wait := time.Duration(r.tops[second*(r.columns+1)+r.columns]) * time.Microsecond
 		for b := range r.traced(time.Duration(second)*time.Second, time.Duration(second+1)*time.Second) {
 			if b.wait == wait {
@@ -249,11 +252,12 @@ func (r *recorder) worstOfEachSecond() (worst []traced) {
 				break
 			}
 		}
+		r.mu.Unlock()
 	}
 	return worst
 }
 
-// between yields the sampled bursts that fell due from one time until another.
+// between yields the sampled bursts that fell due from one time until another. It is for when all calls have their outcomes.
 func (r *recorder) between(from, to time.Duration) iter.Seq[traced] {
 	return func(yield func(traced) bool) {
 		for b := range r.traced(from, to) {
