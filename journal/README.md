@@ -22,6 +22,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [who-holds-the-copy](who-holds-the-copy.md): how a move could leave a group with no state, and the one index that prevents it.
 - [damaged-copies](damaged-copies.md): erasing one damaged copy, and not the whole state.
 - [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
+- [pages-in-flight](pages-in-flight.md): filling a long link, though only the sender knows where each page starts.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
 - [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.

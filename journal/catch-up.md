@@ -76,6 +76,6 @@ and 19 of them a catch-up changed its sender, in 10 and 4 it was rewound, and in
 ## What is left
 
 - A group of three has one follower to read from, so it gains nothing.
-- It fetched 95 and 150 MiB/s, far below its allowance, with one page in flight. What bounds it was not looked into.
+- It fetched 95 and 150 MiB/s, far below its allowance, with one page in flight. What bounds it was not looked into. It now has [several](pages-in-flight.md).
 - A sender that restarts has lost its image, though its last checkpoint may be that very one.
 - The followers' images stay pinned for the 40 s of their lease after the catch-up has ended.

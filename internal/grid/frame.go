@@ -47,7 +47,7 @@ const (
 	FrameSlices      FrameKind = iota + 16 // leader to leader: part of a stream
 	FrameConsensus                         // inside a group
 	FrameStanding                          // inside a group: what a replica has done
-	FrameFetch                             // asks for a page of a copy
+	FrameFetch                             // asks for pages of a copy
 	FramePage                              // answers a FrameFetch
 	FrameTranscripts                       // inside a group: what an entry's handlers did, or a digest of that
 	FrameTrace                             // inside a group: asks for a peer's trace, or gives it

@@ -45,9 +45,13 @@ type Move struct {
 type Transfer struct {
 	// MaxPulls is how many copies a replica fetches at a time.
 	MaxPulls Count `default:"4" draw:"1.."`
+	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
+	// trip of 80 ms, it allows about 150 MiB a second.
+	PagesAhead Count `default:"12" draw:"1.."`
 	// GiveWayTime is the pause between the pages of a copy whose source is also serving one that brings more relief.
 	GiveWayTime Duration `default:"200ms" draw:"1ms.."`
-	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail.
+	// FetchTimeout is the silence after which another replica is asked for a page. It doubles as they all fail,
+	// or as pages are seen to take longer.
 	FetchTimeout Duration `default:"500ms" draw:"100ms.."`
 	// RetryInterval is the time before a fetch that was refused is tried again.
 	RetryInterval Duration `default:"10ms" draw:"1ms.."`

@@ -65,7 +65,7 @@ type Tuning struct {
 	// SpreadAbove is the work of a round that is worth waking other cores for. Zero means that none is.
 	SpreadAbove time.Duration
 
-	PageBytes          int   // of one page of a copy
+	PageBytes          int   // of a copy's first page; the others are up to 16 times as large
 	CopyBytesPerSecond int64 // that a replica takes in, for moves that name no rate
 }
 
@@ -81,7 +81,7 @@ func DefaultTuning() Tuning {
 		KeepLogBytes:       256 << 20,
 		ScribeAbove:        0.01,
 		SpreadAbove:        400 * time.Microsecond,
-		PageBytes:          1 << 20,
+		PageBytes:          256 << 10,
 		CopyBytesPerSecond: 160 << 20,
 	}
 }

@@ -174,3 +174,18 @@ func TestAFollowerThatIsBehindIsNotSentItsEntriesInBatches(t *testing.T) {
 		stop()
 	})
 }
+
+// A catch-up doesn't know its size, and once took that for a reason to charge nothing for the pages that it asked for.
+func TestACatchUpKeepsToItsRateThoughManyPagesMayBeInFlight(t *testing.T) {
+	const bytesPerSecond = 6 * 48 << 10
+	story(t, catchUpShape(1, 3, bytesPerSecond/6), func(s *simulation) {
+		s.fill(s.deployOn(0)[0], 2<<20)
+		s.awaitCalls()
+		newcomer, began := s.wipeFollower(s.groups[0]), s.Now()
+		s.await(patience, func() string {
+			h := newcomer.replica.Health()
+			s.expect(float64(h.CatchUpBytes) < bytesPerSecond*((s.Now()-began).Seconds()+0.5), "it has fetched %d bytes", h.CatchUpBytes)
+			return unless(h.Ready, "the catch-up has stopped")
+		})
+	})
+}

@@ -34,12 +34,23 @@ var holds = map[string]func(s *simulation, mover *service) (id uint64, release f
 		s.expect(!slices.Contains(s.watch.moves[id].phases, phaseCopied), "the copy is complete")
 		return id, func() { s.setPaused(id, false) }
 	},
-	"following": func(s *simulation, mover *service) (id uint64, release func()) {
-		s.watch.promptly = phaseCopied
-		s.when(phaseCopied, func(*sighting) { release = s.cutLinks(0, 1) })
-		id = s.startMove(mover, 1)
-		s.await(patience, func() string { return unless(release != nil, "the link is not cut") })
-		return id, release
+	// A copy can't be verified without the source's writes if it has a page from after the mirror's start. So the last
+	// pages are held back until the source has made another checkpoint.
+	"following": func(s *simulation, mover *service) (uint64, func()) {
+		var mend func()
+		s.watch.promptly = phaseMirroring
+		s.when(phaseMirroring, func(*sighting) { mend = s.cutLinks(0, 1) })
+		id := s.startMove(mover, 1)
+		s.await(patience, func() string { return unless(mend != nil, "the link is not cut") })
+		s.pass(1200 * time.Millisecond)
+		mend()
+		mend, s.watch.promptly = nil, phaseCopied
+		s.when(phaseCopied, func(*sighting) { mend = s.cutLinks(0, 1) })
+		s.await(patience, func() string { return unless(mend != nil, "the link is not cut again") })
+		return id, func() {
+			s.expect(!slices.Contains(s.watch.moves[id].phases, phaseChecked), "the copy was verified without the source's writes")
+			mend()
+		}
 	},
 	// The move is resumed while the replicas are starting again, so the seal races with the news that they lack the copy.
 	"checked and paused": func(s *simulation, mover *service) (uint64, func()) {

@@ -9,6 +9,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
+	"meridian/internal/sim/simworld"
 	"meridian/internal/sim/witness"
 )
 
@@ -354,4 +355,39 @@ func TestAMoveDoesNotWaitForADeafReplica(t *testing.T) {
 		s.move(mover, 1)
 		s.expect(s.Now()-began < 500*time.Millisecond, "the move took %v", s.Now()-began)
 	})
+}
+
+// With one page in flight, a copy would go at a page for each round trip.
+func TestCopiesFillALongLink(t *testing.T) {
+	const stateBytes, pageBytes, roundTrip = 16 << 20, 16 << 10, 80 * time.Millisecond
+	for name, loss := range map[string]float64{"clear": 0, "lossy": 0.01} {
+		t.Run(name, func(t *testing.T) {
+			shape := calm(2, 3)
+			shape.tuning = func() replica.Tuning {
+				t := catchUpShape(2, 3, 160<<20).tuning()
+				t.PageBytes = pageBytes / 16
+				return t
+			}
+			story(t, shape, func(s *simulation) {
+				mover := s.deployOn(0)[0]
+				s.fill(mover, stateBytes)
+				s.awaitCalls()
+				s.Weather = simworld.Weather{Delay: roundTrip * 4 / 5, Loss: loss} // the mean is 5/8 of it, each way
+				expectPagesInFlight := func(what string, since time.Duration) {
+					pages := float64(stateBytes/pageBytes) / (float64(s.Now()-since) / float64(roundTrip))
+					s.expect(pages > 4, "%s took %.1f pages in each round trip", what, pages)
+					t.Logf("%s took %.1f pages in each round trip", what, pages)
+				}
+				began, id := s.Now(), s.startMove(mover, 1)
+				s.awaitPhase(id, phaseCopied)
+				expectPagesInFlight("the move", began)
+				s.expectDone(id)
+				newcomer := s.wipeFollower(s.groups[1])
+				began = s.Now()
+				fetched := s.fetchedInAll(newcomer)
+				expectPagesInFlight("the catch-up", began)
+				s.expect(fetched >= stateBytes*9/10, "only %d bytes were fetched", fetched)
+			})
+		})
+	}
 }

@@ -182,5 +182,6 @@ func (p *Puller) changeSender(l *pull, offer page) {
 		p.Event("catch-up rewound")
 	}
 	l.image, l.at = offer.image, l.intake.Progress()
-	l.nonce, l.dueAt, l.heardAt, l.unknownTo, l.refusals = 0, now, now, 0, 0
+	p.closeWindow(l)
+	l.dueAt, l.heardAt, l.unknownTo, l.refusals = now, now, 0, 0
 }

@@ -8,30 +8,44 @@ import "time"
 // catchUpSpeed is how many times as fast a whole store may be fetched, since its group is short of a replica.
 const catchUpSpeed = 6
 
-// charge puts off the next fetch of those copies by the time that these bytes take.
-func (p *Puller) charge(bytes int64) {
-	p.sharedPace = max(p.sharedPace, p.World.Elapsed()-p.Limits.RetryInterval.Get()) + timeFor(bytes, p.BytesPerSecond)
+// paceOf returns where the time is kept before which a copy asks for no more, and its rate.
+func (p *Puller) paceOf(l *pull) (pace *time.Duration, bytesPerSecond int64) {
+	if l.BytesPerSecond != 0 {
+		return &l.pace, l.BytesPerSecond
+	}
+	return &p.sharedPace, p.BytesPerSecond
 }
 
-// refund takes back the charge for bytes that didn't come.
-func (p *Puller) refund(bytes int64) { p.sharedPace -= timeFor(bytes, p.BytesPerSecond) }
+// charge puts off the next fetch by the time that some bytes take. A negative number takes back a charge.
+func (p *Puller) charge(l *pull, bytes int64) {
+	pace, rate := p.paceOf(l)
+	if bytes > 0 {
+		*pace = max(*pace, p.World.Elapsed()-p.Limits.RetryInterval.Get())
+	}
+	*pace += timeFor(bytes, rate)
+}
+
+// nextFetchAt returns when a copy may ask for another page.
+func (p *Puller) nextFetchAt(l *pull) time.Duration {
+	if pace, _ := p.paceOf(l); !l.needed {
+		return max(l.dueAt, *pace)
+	}
+	return l.dueAt
+}
 
 func timeFor(bytes, bytesPerSecond int64) time.Duration {
 	return time.Duration(bytes * int64(time.Second) / bytesPerSecond)
 }
 
-// pageSize is how much to ask for. With one page in flight, only larger pages fill a long link.
-//
-// Under the shared ceiling it goes by the shortest round trip, so that a copy which is being slowed doesn't make up for
-// that with larger pages. A rate that a move names is meant to be reached, so there it goes by the last round trip.
+// pageSize is how much to ask for. A window's first page is small, so that it comes in time on a new connection. The others
+// are larger, since each has a fixed cost at both ends. A slow copy takes four pages a second, so that it is seen to get on.
 func (p *Puller) pageSize(l *pull) int {
-	usual, rate, roundTrip := int64(p.PageBytes), p.BytesPerSecond, p.roundTrips[l.Source]
-	if l.BytesPerSecond != 0 {
-		rate, roundTrip = l.BytesPerSecond, l.roundTrip
+	size := p.PageBytes
+	if l.taken > 0 {
+		size *= 16
 	}
-	twoRoundTrips := rate * roundTrip.Microseconds() / 5e5
-	quarterSecond := rate/4 + 1
-	return int(min(max(twoRoundTrips, usual), 16*usual, quarterSecond))
+	_, rate := p.paceOf(l)
+	return int(min(int64(size), maxPageBytes, rate/4+1))
 }
 
 // A bestCopy is the copy with the most relief for each byte that a sender has lately served. A source may be copied

@@ -15,7 +15,7 @@ type pull struct {
 	host.Copy
 	Status
 	intake    *store.Intake
-	at        store.Progress // with the page that is being written
+	at        store.Progress // the intake's, also while that is closed
 	needed    bool           // the state machine is waiting for it
 	abandoned bool           // its space has been dropped, or the store has failed
 
@@ -26,17 +26,15 @@ type pull struct {
 	lost       bool  // no replica has the changes since at.Since any more
 
 	catchUp // of the whole store
+	window
 
 	replica     int // of the source
 	turns       int // to another replica, since the last page
 	refusals    int // the same, but a page takes it back only to where the leader is still asked
 	unknownTo   uint
 	forgottenBy uint
-	nonce       uint64 // of the fetch in flight, or 0
-	charged     int64  // bytes, for that fetch
-	askedAt     time.Duration
-	roundTrip   time.Duration // of the last fetch that was answered
-	dueAt       time.Duration // of the next fetch, or of the timeout
+	pace        time.Duration // when a copy that names a rate may fetch again
+	dueAt       time.Duration // of the next fetch, after a refusal or when it gives way
 	heardAt     time.Duration // of the last page
 	turnedAt    time.Duration // to this replica
 }
@@ -77,7 +75,7 @@ func (l *pull) oldestUseful() uint64 {
 	return 0
 }
 
-// advance moves past a page. Rounds go on until little is left, or until they stop halving: a service that
+// advance moves past a page that the intake has taken. Rounds go on until little is left, or until they stop halving: a service that
 // writes half as fast as it is copied is left to its mirror, which can slow it.
 func (l *pull) advance(got page, nearBytes *limits.DiskBytes) {
 	expected := got.changedBytes
@@ -88,7 +86,7 @@ func (l *pull) advance(got page, nearBytes *limits.DiskBytes) {
 		l.Near = l.Near || l.roundBytes != 0 && expected > l.roundBytes/2
 		l.roundBegan, l.roundBytes = l.at.Bytes, expected
 	}
-	l.at = l.at.After(got.Page, l.until())
+	l.at = l.intake.Progress()
 	l.Near = l.Near || l.at.Done || !nearBytes.Exceeded(expected-(l.at.Bytes-l.roundBegan))
 }
 

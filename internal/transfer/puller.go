@@ -51,15 +51,15 @@ type Puller struct {
 	pulls      []*pull
 	caughtUp   catchUpMeter
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
-	roundTrips map[grid.GroupID]time.Duration // the shortest seen
+	latencies  map[grid.GroupID]time.Duration // from a fetch to a page, of the last page from each group
 	reportedAt time.Duration
 	timerAt    time.Duration
 }
 
 func (p *Puller) newPull(c host.Copy) *pull {
 	now := p.World.Elapsed()
-	if p.roundTrips == nil {
-		p.roundTrips = map[grid.GroupID]time.Duration{}
+	if p.latencies == nil {
+		p.latencies = map[grid.GroupID]time.Duration{}
 	}
 	// Each replica starts with its own counterpart, so the load is spread over the source.
 	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), heardAt: now, turnedAt: now}
@@ -71,8 +71,8 @@ func (p *Puller) Want(copies []host.Copy) {
 	p.pulls = nil
 	for _, c := range copies {
 		if i := slices.IndexFunc(old, func(l *pull) bool { return l.Copy.Move == c.Move }); i >= 0 {
-			if old[i].Copy != c && old[i].nonce == 0 {
-				old[i].dueAt = 0
+			if old[i].Copy != c {
+				old[i].dueAt, old[i].pace = 0, 0
 			}
 			old[i].Copy, old[i].Done = c, old[i].at.Covers(c.Until)
 			p.pulls, old = append(p.pulls, old[i]), slices.Delete(old, i, i+1)
@@ -124,26 +124,29 @@ func (p *Puller) run() {
 	active := slices.DeleteFunc(slices.Clone(p.pulls), func(l *pull) bool { return !l.active() })
 	slices.SortStableFunc(active, func(a, b *pull) int { return cmp.Compare(b.priority(), a.priority()) })
 	var next time.Duration
+	wakeAt := func(at time.Duration) {
+		if next == 0 || at < next {
+			next = max(at, now+1)
+		}
+	}
 	running := 0
 	for _, l := range active {
+		if l.inFlight > 0 && now >= p.timeoutAt(l) {
+			p.Limits.FetchTimeout.Use()
+			p.refused(l, busy)
+		}
 		if p.Limits.MaxPulls.Reached(running) {
 			l.heardAt = now // its silence is our doing
 			continue
 		}
-		if l.nonce != 0 && now >= l.dueAt {
-			p.Limits.FetchTimeout.Use()
-			p.refused(l, busy)
-		}
-		due := l.dueAt
-		if l.nonce == 0 && l.BytesPerSecond == 0 && !l.needed {
-			due = max(due, p.sharedPace)
-		}
-		if l.nonce == 0 && now >= due && l.active() {
+		if l.active() {
 			p.fetch(l)
-			due = l.dueAt
 		}
-		if next == 0 || due < next {
-			next = max(due, now+1)
+		if l.inFlight > 0 {
+			wakeAt(p.timeoutAt(l))
+		}
+		if l.active() && p.hasRoom(l) {
+			wakeAt(p.nextFetchAt(l))
 		}
 		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.outranked { // one that is stuck or held back keeps no other waiting
 			running++
@@ -160,25 +163,36 @@ func (p *Puller) run() {
 	}
 }
 
+// fetch asks for as many more pages as a copy may have now, if any.
 func (p *Puller) fetch(l *pull) {
-	if l.lost && !p.startOver(l) {
+	now, size, before := p.World.Elapsed(), p.pageSize(l), l.inFlight
+	for now >= p.nextFetchAt(l) && p.hasRoom(l) {
+		if l.lost && !p.startOver(l) {
+			return
+		}
+		// A page is charged when it is asked for, so that copies side by side can't overshoot together.
+		expected := int64(size)
+		if l.at.Since == 0 && l.taken == 0 {
+			expected = min(expected, l.left()+1)
+		}
+		p.charge(l, expected)
+		l.inFlight, l.charged = l.inFlight+1, l.charged+expected
+	}
+	if l.inFlight == before {
 		return
 	}
-	now := p.World.Elapsed()
-	// A page is charged when it is asked for, so that copies side by side can't overshoot together.
-	size := p.pageSize(l)
-	if l.charged = int64(size); l.at.Since == 0 {
-		l.charged = min(l.charged, l.left()+1)
+	if before == 0 {
+		l.silentSince = now
 	}
-	if l.BytesPerSecond == 0 {
-		p.charge(l.charged)
+	if l.nonce == 0 {
+		l.nonce = p.World.Random() | 1
 	}
-	l.nonce, l.askedAt, l.dueAt = p.World.Random()|1, now, now+p.Limits.FetchTimeout.Get()<<min(3, l.refusals/p.Replicas)
 	if l.Copy.Move == 0 && l.image.Pin == 0 {
 		p.requestImage(l)
 	}
 	f := fetch{
-		nonce: l.nonce, move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
+		nonce: l.nonce, first: l.taken, pages: uint64(l.inFlight), askedAt: now,
+		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
 		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: l.at.Next,
 	}
 	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
@@ -212,10 +226,8 @@ func (p *Puller) turn(l *pull) {
 
 func (p *Puller) refused(l *pull, v verdict) {
 	now := p.World.Elapsed()
-	l.nonce, l.dueAt = 0, now+p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.Replicas)
-	if l.BytesPerSecond == 0 {
-		p.refund(l.charged)
-	}
+	p.closeWindow(l)
+	l.dueAt = now + p.Limits.RetryInterval.Use()<<min(5, l.refusals/p.Replicas)
 	switch v {
 	case unknown:
 		l.unknownTo |= 1 << l.replica
@@ -246,7 +258,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 // Lost says that the connection to a peer has ended, so that no fetch waits for its answer.
 func (p *Puller) Lost(peer grid.NodeID) {
 	for _, l := range p.pulls {
-		if l.nonce != 0 && l.Source == peer.Group && l.replica == int(peer.Index) {
+		if l.inFlight > 0 && l.Source == peer.Group && l.replica == int(peer.Index) {
 			p.refused(l, busy)
 		}
 	}
@@ -256,16 +268,21 @@ func (p *Puller) Lost(peer grid.NodeID) {
 // Receive takes a grid.FramePage without its first byte.
 func (p *Puller) Receive(from grid.NodeID, content []byte) {
 	got, err := decodePage(content)
-	i := slices.IndexFunc(p.pulls, func(l *pull) bool { return l.nonce == got.nonce && l.Source == from.Group })
-	if err != nil || i < 0 || got.nonce == 0 {
+	if err != nil {
 		return
 	}
-	l, now := p.pulls[i], p.World.Elapsed()
-	l.roundTrip = now - l.askedAt
-	if shortest, ok := p.roundTrips[l.Source]; !ok || l.roundTrip < shortest {
-		p.roundTrips[l.Source] = l.roundTrip
+	if got.verdict == served && p.latencies != nil { // a page that is too late to be taken shows best what the link is like
+		p.latencies[from.Group] = p.World.Elapsed() - got.askedAt
 	}
-	switch {
+	i := slices.IndexFunc(p.pulls, func(l *pull) bool { return l.inFlight > 0 && l.nonce == got.nonce && l.Source == from.Group })
+	if i < 0 {
+		return
+	}
+	switch l := p.pulls[i]; {
+	case got.number < l.taken: // a repeat
+	case !l.isNext(got):
+		p.Event("page missing")
+		p.closeWindow(l)
 	case got.verdict == served:
 		p.take(l, got)
 	case got.verdict == equivalent && l.image.Pin != 0:
@@ -277,40 +294,34 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 }
 
 func (p *Puller) take(l *pull, got page) {
-	now := p.World.Elapsed()
-	l.nonce, l.dueAt, l.heardAt, l.unknownTo, l.forgottenBy, l.turns = 0, now, now, 0, 0, 0
+	now, expected := p.World.Elapsed(), l.charged/int64(l.inFlight)
+	p.charge(l, int64(len(got.Pairs))-expected)
+	l.taken, l.inFlight, l.charged, l.silentSince = l.taken+1, l.inFlight-1, l.charged-expected, now
+	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
 	if l.refusals >= p.Replicas {
 		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
 	}
-	if l.BytesPerSecond == 0 {
-		p.refund(l.charged - int64(len(got.Pairs)))
-	} else if !l.needed {
-		l.dueAt = l.askedAt + timeFor(int64(len(got.Pairs)), l.BytesPerSecond)
-	}
 	if l.outranked = got.outranked; l.outranked {
-		l.dueAt += p.Limits.GiveWayTime.Use()
+		l.dueAt = now + p.Limits.GiveWayTime.Use()
 	}
-	if !p.open(l, got) {
+	opened := p.open(l, got)
+	if !opened || got.Next == nil {
+		p.closeWindow(l)
+	}
+	if !opened {
 		return
-	}
-	before := l.Status
-	l.Unavailable = false
-	// The next page travels while this one is written.
-	if l.advance(got, p.NearBytes); !l.at.Done {
-		p.run()
-	}
-	if l.intake == nil {
-		return // the copy was given up just now
 	}
 	if err := l.intake.Add(got.Page, l.until()); err != nil {
 		p.abandon(l, err)
 		return
 	}
-	l.Status.Bytes += int64(len(got.Pairs))
+	before := l.Status
+	l.advance(got, p.NearBytes)
+	l.Status.Bytes, l.Unavailable = l.Status.Bytes+int64(len(got.Pairs)), false
 	p.Cached()
 	if l.Done = l.at.Done; l.Done {
 		l.close()
-		p.charge(int64(p.PageBytes) / 2) // ending a copy takes several syncs, whatever its size
+		p.charge(l, int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
 	}
 	switch {
 	case l.Done && l.Copy.Move == 0:
@@ -343,7 +354,8 @@ func (p *Puller) openIntake(l *pull) bool {
 }
 
 func (p *Puller) abandon(l *pull, err error) {
-	l.Done, l.abandoned, l.nonce = false, true, 0
+	l.Done, l.abandoned = false, true
+	p.closeWindow(l)
 	l.close()
 	if errors.Is(err, store.ErrNoSpace) {
 		p.awaitSpace(l)

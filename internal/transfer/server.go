@@ -40,6 +40,7 @@ type Server struct {
 
 	// On Lane:
 	best    bestCopy
+	cursors map[reader]cursor
 	images  []*image // oldest first
 	waiting uint64   // the pin of the unshared image that is to be served once it is confirmed
 }
@@ -68,21 +69,15 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	if err != nil {
 		return
 	}
-	shelf := s.stocked()
-	answer := func(p page) {
-		p.nonce = f.nonce
-		s.World.Send(from, grid.Bulk, p.frame())
-		p.Release()
-	}
 	switch {
 	case f.move != 0:
-		answer(s.serveMove(&f, shelf))
+		s.sendPages(from, f, s.serveMove)
 	case from.Group != s.Self.Group:
-		answer(page{verdict: unknown})
-	case f.maxBytes == 0:
+		s.sendPages(from, f, func(*fetch, Shelf) page { return page{verdict: unknown} })
+	case f.pages == 0:
 		s.renew(s.equivalentTo(f.image))
 	default:
-		answer(s.serveStore(&f, shelf))
+		s.sendPages(from, f, s.serveStore)
 	}
 }
 

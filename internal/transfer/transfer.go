@@ -1,9 +1,9 @@
 // Package transfer copies state from replica to replica, outside every log: one service's space for a
 // move, or a whole store for a replica that has to catch up.
 //
-// The receiver pulls, one page at a time, and keeps its place on its own disk. A move's space comes in rounds:
-// first all of it, and then what the source's checkpoints have changed since (store.Progress). The sender keeps
-// nothing for any one receiver, so either end may crash, and any other replica of the source can go on. A whole
+// The receiver pulls, several pages at a time (window.go), and keeps its place on its own disk. A move's space comes in
+// rounds: first all of it, and then what the source's checkpoints have changed since (store.Progress). The sender keeps
+// nothing that a receiver needs, so either end may crash, and any other replica of the source can go on. A whole
 // store has to come from one moment, so for that the followers all pin an image of one index (images.go), and any
 // of them can go on from where another has stopped (catchup.go).
 package transfer
@@ -11,6 +11,7 @@ package transfer
 import (
 	"bytes"
 	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,9 +20,12 @@ import (
 	"meridian/internal/wire"
 )
 
-// A fetch asks for the page that starts at a key.
+// A fetch asks for consecutive pages of one round, from a key on. It may repeat some that an earlier fetch has asked for.
 type fetch struct {
-	nonce    uint64
+	nonce    uint64        // of the window
+	first    uint64        // the number, in that window, of the page that starts at from
+	pages    uint64        // how many, or 0 only to renew the image's lease
+	askedAt  time.Duration // by the receiver's clock
 	move     grid.MoveID   // or 0 for the whole store
 	image    store.ImageID // of the whole store; zero for a new one
 	since    uint64        // for a move, the index after which it wants the changes, or 0 for all pairs
@@ -29,14 +33,18 @@ type fetch struct {
 	insist   bool          // even if the sender leads, and has better things to do
 	unshared bool          // a new image need not be one that other replicas have pinned too
 	relief   float64       // that the copy brings for each byte, or 0 if it neither gives way nor is given way to
-	maxBytes int           // or 0 only to renew the image's lease
+	maxBytes int           // of each page
 	from     []byte
 }
 
-const maxPageBytes = 4 << 20
+const (
+	maxPageBytes = 1 << 20
+	maxPages     = 64
+)
 
 func (f *fetch) frame() []byte {
-	b := wire.Uint(wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce), f.move)
+	b := wire.Fixed([]byte{byte(grid.FrameFetch)}, f.nonce)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, f.first), f.pages), f.askedAt), f.move)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
 	return wire.Bytes(wire.Uint(wire.Fixed(b, math.Float64bits(f.relief)), f.maxBytes), f.from)
 }
@@ -44,7 +52,8 @@ func (f *fetch) frame() []byte {
 func decodeFetch(content []byte) (fetch, error) {
 	r := wire.Read(content)
 	return fetch{
-		nonce: r.Fixed(), move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
+		nonce: r.Fixed(), first: r.Uint(), pages: min(r.Uint(), maxPages), askedAt: time.Duration(r.Uint()),
+		move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
 		unshared: r.Bool(), relief: math.Float64frombits(r.Fixed()), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
 	}, r.Err()
 }
@@ -68,9 +77,12 @@ const (
 	equivalent         // this replica has an image of the same state, and can go on with it from the key Next
 )
 
-// A page answers a fetch.
+// A page is one of the answers to a fetch. Any verdict but served is the last answer.
 type page struct {
 	nonce        uint64
+	number       uint64
+	askedAt      time.Duration // of the fetch
+	from         []byte        // the key at which it starts
 	verdict      verdict
 	image        store.ImageID
 	changedBytes int64 // of the changes that are kept since the index that was asked for
@@ -80,7 +92,8 @@ type page struct {
 
 // frame puts the pairs last, so that they are copied once, into memory that need not be cleared first.
 func (p *page) frame() []byte {
-	head := appendImageID(wire.Uint(wire.Fixed(nil, p.nonce), p.verdict), p.image)
+	head := wire.Bytes(wire.Uint(wire.Uint(wire.Fixed(nil, p.nonce), p.number), p.askedAt), p.from)
+	head = appendImageID(wire.Uint(head, p.verdict), p.image)
 	head = wire.Uint(wire.Bytes(wire.Bool(wire.Uint(head, p.changedBytes), p.outranked), p.Next), p.Index)
 	sum := wire.Fixed([]byte{byte(grid.FramePage)}, xxh3.HashSeed(p.Pairs, xxh3.Hash(head)))
 	return bytes.Join([][]byte{sum, head, p.Pairs}, nil)
@@ -90,7 +103,8 @@ func decodePage(content []byte) (page, error) {
 	r := wire.Read(content)
 	sum := r.Fixed()
 	p := page{
-		nonce: r.Fixed(), verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), outranked: r.Bool(),
+		nonce: r.Fixed(), number: r.Uint(), askedAt: time.Duration(r.Uint()), from: r.Bytes(),
+		verdict: verdict(r.Uint()), image: readImageID(&r), changedBytes: int64(r.Uint()), outranked: r.Bool(),
 		Page: store.Page{Next: r.Bytes(), Index: r.Uint(), Pairs: r.Rest()},
 	}
 	if r.Err() != nil || sum != xxh3.HashSeed(p.Pairs, xxh3.Hash(content[8:len(content)-len(p.Pairs)])) {

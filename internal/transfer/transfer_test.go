@@ -2,10 +2,14 @@ package transfer
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/store"
+	"meridian/internal/world"
 )
 
 func TestAPageWithAnyBitFlippedIsRefused(t *testing.T) {
@@ -56,6 +60,52 @@ func TestACopyGivesWayOnlyWhileABetterOneIsBeingServed(t *testing.T) {
 	}{{0, idle, false}, {1, hot, false}, {2, idle, true}, {3, exempt, false}, {4, hot, false}, {13, idle, true}, {14, idle, false}} {
 		if got := best.outranks(fetch.relief, fetch.at, 10); got != fetch.outranked {
 			t.Errorf("%+v: got %v", fetch, got)
+		}
+	}
+}
+
+// A recordingWorld keeps the pages that a server sends.
+type recordingWorld struct {
+	world.World
+	pages []page
+}
+
+func (w *recordingWorld) Send(_ grid.NodeID, _ grid.Channel, frame []byte) {
+	p, _ := decodePage(frame[1:])
+	w.pages = append(w.pages, p)
+}
+
+func TestASenderSendsEachPageOfAWindowOnce(t *testing.T) {
+	const keys = "abcdef" // one in each page
+	serve := func(f *fetch, _ Shelf) (p page) {
+		if i := strings.Index(keys, string(f.from)) + 1; i < len(keys) {
+			p.Next = []byte(keys[i : i+1])
+		}
+		return p
+	}
+	w := new(recordingWorld)
+	s := &Server{World: w}
+	for _, step := range []struct {
+		what  string
+		fetch fetch
+		want  string // each page's number and first key
+	}{
+		{"the first fetch", fetch{nonce: 1, pages: 1}, "0"},
+		{"the same again", fetch{nonce: 1, pages: 1}, ""},
+		{"room for two", fetch{nonce: 1, first: 1, pages: 2, from: []byte("b")}, "1b2c"},
+		{"room for one more", fetch{nonce: 1, first: 2, pages: 2, from: []byte("c")}, "3d"},
+		{"an old fetch", fetch{nonce: 1, first: 1, pages: 2, from: []byte("b")}, ""},
+		{"a window that the sender doesn't know", fetch{nonce: 3, first: 7, pages: 9, from: []byte("e")}, "7e8f"},
+		{"more after the end", fetch{nonce: 3, first: 8, pages: 9, from: []byte("f")}, ""},
+	} {
+		w.pages = nil
+		s.sendPages(grid.NodeID{}, step.fetch, serve)
+		got := ""
+		for _, p := range w.pages {
+			got += fmt.Sprint(p.number, string(p.from))
+		}
+		if got != step.want {
+			t.Errorf("%s: it sent %q, want %q", step.what, got, step.want)
 		}
 	}
 }
