@@ -86,3 +86,4 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [measuring-waits](measuring-waits.md): measuring waits without adding to them.
 - [peer](peer.md): giving Restate a fair run.
 - [separate-machines](separate-machines.md): climbing from 3 groups to 48, and the wrong guesses on the way.
+- [playing-on-many-hosts](playing-on-many-hosts.md): one command on every host, none of which takes commands from another.

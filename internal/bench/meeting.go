@@ -69,6 +69,14 @@ func (m meeting) join(ctx context.Context) (attendance, error) {
 	return m.dial(ctx)
 }
 
+// whyEnded returns nil until ctx ends, and then a reason that makes sense on other hosts too.
+func whyEnded(ctx context.Context) error {
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return errors.New("interrupted")
+}
+
 // A boardServer is the first host's attendance.
 type boardServer struct {
 	meeting
@@ -102,7 +110,7 @@ func (m meeting) serve(ctx context.Context) (attendance, error) {
 	go s.server.Serve(listener) // until leave closes it
 	s.stop = every(ctx, heartbeatGap, s.findSilent)
 	if missing := s.await(ctx, m.wait, func(p *presence) bool { return p != nil }); len(missing) > 0 {
-		err := context.Cause(ctx)
+		err := whyEnded(ctx)
 		if err == nil {
 			err = fmt.Errorf("these hosts did not come within %v: %s. Start the same command on every host, or give a longer --wait", m.wait, strings.Join(missing, ", "))
 		}

@@ -72,7 +72,7 @@ func (p *Player) Play(ctx context.Context) (err error) {
 		}
 	}
 	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
+		err = whyEnded(ctx)
 	}
 	place.leave(err)
 	return err

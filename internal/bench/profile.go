@@ -120,7 +120,9 @@ func (t *trial) profileNode(ctx context.Context, c clock, n *localgrid.Node) {
 		t.eachWindow(ctx, c, t.cpuWindows(), name, "cpu.pprof", func(ctx context.Context, seconds int, w io.Writer) error {
 			return n.Fetch(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", seconds), w)
 		})
-		t.saveProfile(name+".heap.pprof", func(w io.Writer) error { return n.Fetch(ctx, "/debug/pprof/heap", w) })
+		if c.sleep(ctx, t.plan.Duration.D()) { // so that writing it holds up no call
+			t.saveProfile(name+".heap.pprof", func(w io.Writer) error { return n.Fetch(ctx, "/debug/pprof/heap", w) })
+		}
 	}
 }
 
