@@ -8,11 +8,14 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	apiv1 "meridian/api/v1"
 	"meridian/client"
@@ -33,6 +36,7 @@ const (
 	// patience only keeps a broken test from hanging. Nothing that passes comes near it.
 	patience     = 2 * time.Minute
 	mostResident = 1536 << 20
+	aimedWait    = 100 * time.Millisecond
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
@@ -54,7 +58,14 @@ type trial struct {
 
 	mu    sync.Mutex
 	waits [stages][]time.Duration // of the neighbours' calls, by the stage in which they were made
+	worst [stages]slowCall
 	stage stage
+}
+
+// A slowCall is the neighbours' longest wait in one stage.
+type slowCall struct {
+	*apiv1.ExplainRequest
+	explanation string
 }
 
 type stage int
@@ -80,6 +91,8 @@ func try(t *testing.T, groups, offenders int, run func(*trial)) {
 	defer func() {
 		stop()
 		r.loads.Wait()
+		r.explain(attacking)
+		r.explain(removing)
 		r.report()
 	}()
 	r.atRate(10, func(int) { r.spareTheMachine() })
@@ -91,6 +104,7 @@ func try(t *testing.T, groups, offenders int, run func(*trial)) {
 	r.mu.Lock()
 	r.stage = removing
 	r.mu.Unlock()
+	r.loads.Go(func() { r.explain(attacking) }) // before the nodes forget
 	r.moved = timed(func() { r.awaitMoves(r.order(1, r.offenders...), apiv1.Phase_PHASE_DONE) })
 	r.deleted = timed(r.deleteOffenders)
 }
@@ -108,8 +122,34 @@ func (r *trial) report() {
 	resident, gateway := r.grid.Usage().PeakRSS, r.grid.Group(grid.Gateways)[0].Usage().PeakRSS
 	fmt.Printf("%-44s neighbours' p99/longest %s, in the move and deletion %s; peak RSS %d MiB (gateway %d); moved in %s, deleted in %s\n",
 		r.Name(), summary(r.waits[attacking]), summary(r.waits[removing]), resident>>20, gateway>>20, cmp.Or(r.moved, "NEVER"), cmp.Or(r.deleted, "NEVER"))
+	for _, c := range r.worst {
+		fmt.Print(c.explanation)
+	}
 	if resident > mostResident {
 		r.Errorf("a replica took %d MiB of memory", resident>>20)
+	}
+}
+
+// explain asks where the time of a stage's longest wait went, if that is over the aim and hasn't been explained yet.
+func (r *trial) explain(stage stage) {
+	r.mu.Lock()
+	c := r.worst[stage]
+	r.mu.Unlock()
+	if c.GetWait().AsDuration() <= aimedWait || c.explanation != "" {
+		return
+	}
+	e, err := r.operator.Grid().Explain(r.Context(), connect.NewRequest(c.ExplainRequest))
+	if err != nil {
+		return
+	}
+	text := fmt.Sprintf("    %d ms to %s:", c.Wait.AsDuration().Milliseconds(), c.Address)
+	for _, share := range e.Msg.Shares[:min(4, len(e.Msg.Shares))] {
+		text += fmt.Sprintf(" %d %s;", share.Time.AsDuration().Milliseconds(), strings.TrimSpace(share.Stage+" "+share.Node+" "+share.Detail))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.worst[stage].ExplainRequest == c.ExplainRequest {
+		r.worst[stage].explanation = text + "\n"
 	}
 }
 
@@ -177,6 +217,10 @@ func (r *trial) watch(c *client.Client, address, method, body string) {
 	session := c.NewSession()
 	_, err := session.Call(r.Context(), address, method, []byte(body))
 	r.must(err)
+	var onward []*apiv1.CallChain
+	if callee, _, _ := strings.Cut(body, " "); callee != "" {
+		onward = []*apiv1.CallChain{{Addresses: []string{callee}}}
+	}
 	var complaint sync.Once
 	r.atRate(100, func(i int) {
 		r.mu.Lock()
@@ -190,7 +234,10 @@ func (r *trial) watch(c *client.Client, address, method, body string) {
 			}
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.waits[stage] = append(r.waits[stage], time.Since(began))
+			wait := time.Since(began)
+			if r.waits[stage] = append(r.waits[stage], wait); wait > r.worst[stage].GetWait().AsDuration() {
+				r.worst[stage] = slowCall{ExplainRequest: &apiv1.ExplainRequest{Address: address, Start: timestamppb.New(began), Wait: durationpb.New(wait), Onward: onward}}
+			}
 		})
 	})
 }
