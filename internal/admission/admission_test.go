@@ -29,6 +29,34 @@ func TestGreedyHoldersShareAPoolAndLeaveRoomForAModestOne(t *testing.T) {
 	}
 }
 
+func TestHoldersThatComeInTurnLeaveTheLastItsEqualPart(t *testing.T) {
+	const size, piece = 1 << 24, 100
+	for _, holders := range []int{100, 2000} {
+		p, held := Pool{Size: size, Holders: holders}, 0
+		for range holders {
+			for held = 0; p.Admits(held, piece); held += piece {
+				p.Used += piece
+			}
+		}
+		if held < size/holders-piece || p.Used > 2*size {
+			t.Errorf("the last of %d holders has %d, and all have %d of %d", holders, held, p.Used, size)
+		}
+	}
+}
+
+func TestHoldersThatAreAddedOneByOneCannotOverdrawAPoolWithoutEnd(t *testing.T) {
+	const size, piece = 1 << 24, 100
+	p := Pool{Size: size}
+	for p.Holders = 1; p.Holders < 30_000; p.Holders++ {
+		for held := 0; p.Admits(held, piece); held += piece {
+			p.Used += piece
+		}
+	}
+	if p.Used > 2*size+piece {
+		t.Errorf("they have %d of %d", p.Used, size)
+	}
+}
+
 func TestAReserveOutlastsThePool(t *testing.T) {
 	p := Pool{Size: 100, Reserve: 10, Used: 200}
 	if !p.Admits(4, 6) || p.Admits(4, 7) {

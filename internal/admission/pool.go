@@ -10,26 +10,43 @@ package admission
 
 // A Pool is an amount, such as bytes of memory, that many holders share.
 //
-// Each holder has a small reserve, whatever the others do. Beyond that it may grow while it holds less than a quarter
-// of what is free. One holder alone thus stops at a fifth of the pool, and n greedy ones that keep giving back and taking
-// at 1/(n+4) each. Holders that come in turn and keep what they take can leave the others only their reserves. Ethernet
-// switches share their buffers by this rule (Choudhury and Hahne, "Dynamic queue length thresholds", 1998). It needs no
-// list of the holders.
+// A holder may grow while it holds less than a quarter of what is free. One holder alone thus stops at a fifth of the
+// pool, and n greedy ones that keep giving back and taking at 1/(n+4) each. Ethernet switches share their buffers by this
+// rule (Choudhury and Hahne, "Dynamic queue length thresholds", 1998). It needs no list of the holders.
+//
+// But holders that come in turn and keep what they take can use all of it up. So each may also have an equal part of
+// Size, whatever the others hold. The total is therefore bounded by twice Size, and the small reserves.
 type Pool struct {
 	Size    int
-	Reserve int // of each holder
+	Reserve int // that each holder may always have, however many there are
+	Holders int // those that hold nothing included; 0 if they have no equal parts
 	Used    int // by all of them
 }
 
-// freeShare is the part of the free amount that one holder may have: one in this many.
-const freeShare = 4
+const (
+	// freeShare is the part of the free amount that one holder may have: one in this many.
+	freeShare = 4
+	// leastParts is how many equal parts there are if the holders are fewer.
+	leastParts = 64
+)
 
-// Share returns how much a holder may have before it is refused.
+// Share returns how much a holder may have before it is refused, apart from its equal part and its reserve.
 func (p Pool) Share() int { return max(0, p.Size-p.Used+freeShare-1) / freeShare }
 
-// Admits reports whether a holder may take some more. The amount counts only against the reserve, so that one piece
-// which is larger than a share is not refused for ever.
-func (p Pool) Admits(held, more int) bool { return held+more <= p.Reserve || held < p.Share() }
+// EqualPart returns how much a holder may have whatever the others hold. A fixed set of holders can't overdraw the pool
+// twice over. That takes new ones, which are added after the others have taken their larger parts.
+func (p Pool) EqualPart() int {
+	if p.Holders == 0 || p.Used >= 2*p.Size {
+		return 0
+	}
+	return p.Size / max(p.Holders, leastParts)
+}
+
+// Admits reports whether a holder may take some more. The amount doesn't count against the share, so that one piece
+// which is larger than that is not refused for ever.
+func (p Pool) Admits(held, more int) bool {
+	return held+more <= p.Reserve || held < p.Share() || held+more <= p.EqualPart()
+}
 
 // Lends reports whether a holder may go beyond its share, for something that it is too late to refuse without loss. That
 // ends while enough is still free for the others to have a useful share.

@@ -58,6 +58,7 @@ type Host struct {
 	version uint64
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
+	living  int                       // services that run here and have not been deleted
 	parked  map[grid.ServiceID]parked // by the row that they wait for; or outcomes that wait for disk space
 
 	crews        [store.Parts]*crew

@@ -147,7 +147,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 }
 
 func describePool(p admission.Pool) *control.Pool {
-	return &control.Pool{Used: int64(p.Used), Size: int64(p.Size), Share: int64(max(p.Share(), p.Reserve))}
+	return &control.Pool{Used: int64(p.Used), Size: int64(p.Size), Share: int64(max(p.Share(), p.EqualPart(), p.Reserve))}
 }
 
 // expectedWait is that in the slower of the service's two mailboxes.

@@ -38,7 +38,7 @@ const (
 )
 
 func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
-	return admission.Pool{Size: size.Get(), Reserve: h.limits.ReserveBytes.Get(), Used: used}
+	return admission.Pool{Size: size.Get(), Reserve: h.limits.ReserveBytes.Get(), Holders: h.living, Used: used}
 }
 
 // waitingPool must not be used during a round, in which the crews change their counts.
@@ -165,7 +165,11 @@ func (s *service) chargeRecords(bytes int) {
 // that its sessions, or its calls to one callee that is stuck, leave room for all else that it does.
 func (s *service) mayRecord(kind, part, more int) bool {
 	h := s.crew.host
-	if pool := h.round.records; kind+more <= pool.Reserve || s.recordBytes()+part < pool.Share() {
+	pool := &h.round.records
+	if kind+more <= pool.Reserve {
+		return true
+	}
+	if held := s.recordBytes() + part; held < pool.Share() || held+more <= pool.EqualPart() {
 		return true
 	}
 	h.limits.RecordBytes.Use()

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/wire"
@@ -194,10 +196,45 @@ func TestTheTimersOfOneHandlerCountAgainstTheShare(t *testing.T) {
 		}
 		const left = 1 << 20
 		g.host.desk().recordBytes += defaults.Host.RecordBytes.Get() - left // as if other services held that
+		g.addServices(1000)
 		g.clientOf(a, 2, 1, make([]byte, 3000))
 		if held := g.host.rows[a].service.timerBytes; held < left/16 || held > left/4 {
 			t.Errorf("its timers have %d KiB of the last %d", held>>10, left>>10)
 		}
+	}
+}
+
+// addServices gives the group more services, and returns the id of the first.
+func (g *bench) addServices(n int) grid.ServiceID {
+	first, hash := len(g.host.rows), sha256.Sum256([]byte("code"))
+	var rows []*control.Row
+	for id := first; id < first+n; id++ {
+		rows = append(rows, &control.Row{Service: uint32(id), Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+	}
+	g.rows(rows...)
+	return grid.ServiceID(first)
+}
+
+func TestServicesThatFillTheRecordsInTurnLeaveANeighbourItsPart(t *testing.T) {
+	const others = 100
+	g := newBench(t)
+	first, made := g.addServices(others), 0
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		for i := 0; m.Self != "a" && h.SetTimer(fmt.Append(nil, i), m.Now+int64(time.Hour), nil, m.Body) == nil; i++ {
+		}
+		for m.Self == "a" && h.Call([]byte("far"), []byte("x"), m.Body, nil, nil, 0) == nil {
+			made++
+		}
+		return nil
+	}
+	for id := range grid.ServiceID(others) {
+		g.clientOf(first+id, 1, 1, make([]byte, 4000))
+	}
+	g.restart()
+	g.expect(g.host.recordPool().Share(), "0")
+	g.clientOf(a, 1, 1, make([]byte, 32<<10))
+	if part := defaults.Host.RecordBytes.Get() / (others + 2); made<<15 < part*2/5 {
+		t.Errorf("the neighbour could make %d calls of 32 KiB, with a part of %d KiB", made, part>>10)
 	}
 }
 

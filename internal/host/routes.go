@@ -122,6 +122,7 @@ func (h *Host) onRow(change *control.Row) {
 		return
 	}
 	h.observeRow(id, route)
+	h.countLiving(id, -1)
 	r := h.setRow(id, route, change.Address, change.Deleted)
 	h.saveRow(id, r)
 	switch mine := r.Owner == h.env.Group; {
@@ -142,7 +143,15 @@ func (h *Host) onRow(change *control.Row) {
 			h.bury(s)
 		}
 	}
+	h.countLiving(id, +1)
 	h.unpark(id)
+}
+
+// countLiving counts a service in or out of those that divide the group's memory, if it is one of them.
+func (h *Host) countLiving(id grid.ServiceID, sign int) {
+	if h.knows(id) && h.rows[id].service != nil && !h.rows[id].deleted {
+		h.living += sign
+	}
 }
 
 func (h *Host) unpark(id grid.ServiceID) {

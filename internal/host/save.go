@@ -126,6 +126,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		s.readState(&r)
 		s.loadRecords()
 		h.adopt(s)
+		h.countLiving(id, +1)
 	}
 	for i := range len(h.desk().turns.queues()) {
 		for s := h.readService(&r); s != nil; s = h.readService(&r) {
