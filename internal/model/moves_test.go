@@ -14,7 +14,8 @@ import (
 // caller and one callee. If those messages change, change the model first.
 //
 // A group takes one atomic step for each log entry, and a stream loses and reorders nothing: that is what
-// consensus and sequence numbers provide. The copy is reduced to "the destination becomes ready".
+// consensus and sequence numbers provide. But a message between services may wait for its place on the stream, and is
+// then passed by control messages and by those of other senders (stream/fair.go). The copy is reduced to "the destination becomes ready".
 
 var large = flag.Bool("large", false, "also search the models within bounds that take minutes and gigabytes")
 
@@ -97,6 +98,8 @@ type message struct {
 	kind                               kind
 	svc, epoch, n, after, move, toward int8
 	state                              service
+	// sender is one more than the service that sent the message, or for which it is forwarded; 0 for a control message.
+	sender int8
 }
 
 type queue struct {
@@ -105,9 +108,16 @@ type queue struct {
 }
 
 func (q *queue) push(m message) { q.at[q.len] = m; q.len++ }
-func (q *queue) pop() message {
-	m := q.at[0]
-	copy(q.at[:], q.at[1:])
+func (q *queue) pop() message   { return q.take(0) }
+
+// mayComeNext reports whether a message can pass all that were sent before it.
+func (q *queue) mayComeNext(i int8) bool {
+	return !slices.ContainsFunc(q.at[:i], func(m message) bool { return m.sender == 0 || m.sender == q.at[i].sender })
+}
+
+func (q *queue) take(i int8) message {
+	m := q.at[i]
+	copy(q.at[i:], q.at[i+1:])
 	q.len--
 	q.at[q.len] = message{}
 	return m
@@ -120,6 +130,12 @@ type slot struct {
 	leaving, arriving, peer    int8
 	state, staged              service
 	held                       queue
+}
+
+// hold keeps a message. Who sent it on its last stream no longer matters, and would only make states differ.
+func (s *slot) hold(m message) {
+	m.sender = 1 + m.svc
+	s.held.push(m)
 }
 
 type record struct{ owner, epoch, move, to int8 }
@@ -159,7 +175,11 @@ func (w *state) must(ok bool, promise string) {
 // route sends m toward the owner that g knows of, stamped with that epoch.
 func (w *state) route(g int8, m message) {
 	s := &w.slots[g][m.svc]
-	m.epoch = s.epoch
+	if m.epoch = s.epoch; m.sender == 0 {
+		m.sender = 1 + (caller + callee - m.svc)
+	} else {
+		m.sender = 1 + m.svc
+	}
 	w.streams[g][s.owner].push(m)
 }
 
@@ -167,9 +187,9 @@ func (w *state) deliver(g int8, m message) {
 	s := &w.slots[g][m.svc]
 	switch {
 	case m.epoch > s.epoch && w.without != parking:
-		s.held.push(m)
+		s.hold(m)
 	case s.frozen && w.without != holding:
-		s.held.push(m)
+		s.hold(m)
 	case s.running || s.frozen:
 		w.execute(g, &s.state, m)
 	default:
@@ -273,16 +293,18 @@ func (s step) String() string { return fmt.Sprintf(s.format, s.at, s.peer, s.mes
 func (b moves) steps(w *state, offer func(s step, take func(*state))) {
 	for from := range w.streams {
 		for to := range w.streams {
-			if w.streams[from][to].len == 0 {
-				continue
-			}
-			offer(step{"%[1]v takes %[3]v from %[2]v", end(to), end(from), w.streams[from][to].at[0].kind, false}, func(w *state) {
-				if m := w.streams[from][to].pop(); to == registry {
-					w.applyAtRegistry(m)
-				} else {
-					w.applyAtGroup(int8(to), m)
+			for i := range w.streams[from][to].len {
+				if !w.streams[from][to].mayComeNext(i) {
+					continue
 				}
-			})
+				offer(step{"%[1]v takes %[3]v from %[2]v", end(to), end(from), w.streams[from][to].at[i].kind, false}, func(w *state) {
+					if m := w.streams[from][to].take(i); to == registry {
+						w.applyAtRegistry(m)
+					} else {
+						w.applyAtGroup(int8(to), m)
+					}
+				})
+			}
 		}
 	}
 	for svc := range int8(2) {
