@@ -174,31 +174,16 @@ func (h *Host) recheckHeld() {
 	}
 }
 
-// A stream is shared by all of a group's services, and is in order. So one that writes to it faster than it drains
-// would delay the others. While a stream is long, each service may add only so much to it, and then sits out its turns
-// until what was ahead of that has been acknowledged. This can't deadlock: no acknowledgement waits for a handler.
-type streamUse struct {
-	bytes int
-	to    grid.GroupID
-	mark  uint64 // see stream.Set.Mark
-}
-
-func (w *crew) chargeStream(from grid.ServiceID, to grid.GroupID, bytes int) {
-	if w.limits.LongStreamBytes.Reached(w.env.Streams.Backlog(to)) && !w.stalled(to) {
-		s := w.host.rows[from].service
-		if s.streamDrained() {
-			s.sending.bytes = 0
-		}
-		s.sending = streamUse{s.sending.bytes + bytes, to, w.env.Streams.Mark(to)}
-	}
-}
-
-func (s *service) streamDrained() bool {
-	return s.crew.env.Streams.Acked(s.sending.to) >= s.sending.mark || s.crew.stalled(s.sending.to)
-}
-
+// waitsForStream reports whether a service has so much waiting for a stream that it must sit out its turns. This can't
+// deadlock: no acknowledgement waits for a handler. A group that is down holds up nobody.
 func (s *service) waitsForStream() bool {
-	return s.crew.limits.StreamShareBytes.Reached(s.sending.bytes) && !s.streamDrained()
+	w := s.crew
+	for to := range w.env.Streams.Long {
+		if !w.stalled(to) && w.limits.StreamShareBytes.Reached(w.env.Streams.Waiting(s.id, to)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *service) appendBacklog(b []byte) []byte {
@@ -208,7 +193,7 @@ func (s *service) appendBacklog(b []byte) []byte {
 			b = s.crew.host.appendMessage(b, message)
 		}
 	}
-	return wire.Uint(wire.Uint(wire.Uint(b, s.sending.bytes), s.sending.to), s.sending.mark)
+	return b
 }
 
 func (s *service) readBacklog(r *wire.Reader) {
@@ -220,7 +205,6 @@ func (s *service) readBacklog(r *wire.Reader) {
 			s.countMail(message, +1)
 		}
 	}
-	s.sending = streamUse{int(r.Uint()), grid.GroupID(r.Uint()), r.Uint()}
 }
 
 func (h *Host) appendNotices(b []byte) []byte {

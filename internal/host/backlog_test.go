@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -142,12 +143,39 @@ func TestBacklogsDrainTogether(t *testing.T) {
 
 func TestAServiceThatFillsAStreamWaitsForIt(t *testing.T) {
 	g := newBench(t)
-	g.stream(1, call(a, 1, 0, "large"), call(a, 2, 1, "large"), call(a, 3, 2, "large"), call(a, 4, 3, "large"))
+	var calls [][]byte
+	for n := range uint64(6) {
+		calls = append(calls, call(a, n+1, n, "large"))
+	}
+	g.stream(1, calls...)
 	g.restart()
-	g.stream(1, call(b, 5, 0, "set"))
-	g.expect(len(g.sent), "3")
+	g.stream(1, call(b, 7, 0, "set"))
+	waiting := g.host.rows[a].service.mail.len
+	g.expect(fmt.Sprint(len(g.sent), waiting(), g.sent[2].From), fmt.Sprint(3, 3, b))
 	g.apply(machine.Inputs{}.Ack(1, 1))
-	g.expect(len(g.sent), "4")
+	g.expect(fmt.Sprint(len(g.sent), waiting()), "4 2")
 	g.wait(defaults.Host.Stalled.Get()) // a group that is down holds up nobody
-	g.expect(len(g.sent), "5")
+	g.expect(waiting(), "0")
+	g.acknowledgeAll(1)
+	g.expect(len(g.sent), "7")
+}
+
+// These messages are forwarded like the mailbox of a service that has just left.
+func TestForwardedMessagesDoNotDelayANeighboursCalls(t *testing.T) {
+	g := newBench(t)
+	for n := range uint64(100) {
+		m := grid.Message{Kind: grid.KindCall, To: far, Epoch: 1, From: b, Number: n + 1, Body: make([]byte, grid.MaxBodyBytes)}
+		g.stream(2, m.Append(nil))
+	}
+	g.stream(1, call(b, 1, 0, "set"))
+	g.expect(fmt.Sprint(len(g.sent), g.sent[len(g.sent)-1].Kind), fmt.Sprint(3, grid.KindOutcome))
+
+	// Nor is the neighbour refused a large reply, though the backlog is beyond the limit for those.
+	g.stream(1, call(b, 2, 1, "large"))
+	g.restart()
+	g.acknowledgeAll(1)
+	g.expect(len(g.sent), "102")
+	if i := slices.IndexFunc(g.sent, func(m grid.Message) bool { return m.From == b && m.Number == 2 && m.To == far && m.Kind == grid.KindOutcome }); i > 4 || g.sent[i].Status != grid.Replied {
+		t.Errorf("its reply came after %d messages, as %v", i, g.sent[i].Status)
+	}
 }

@@ -73,20 +73,21 @@ type outbox struct {
 }
 
 type outboxItem struct {
-	to  uint16
-	end int
+	to   uint16
+	from grid.ServiceID
+	end  int
 }
 
 // add takes o.data with one more message appended.
-func (o *outbox) add(to uint16, data []byte) {
-	o.data, o.items = data, append(o.items, outboxItem{to, len(data)})
+func (o *outbox) add(to uint16, from grid.ServiceID, data []byte) {
+	o.data, o.items = data, append(o.items, outboxItem{to, from, len(data)})
 }
 
 // drain yields the messages, and empties the outbox.
-func (o *outbox) drain(yield func(to uint16, message []byte) bool) {
+func (o *outbox) drain(yield func(item outboxItem, message []byte) bool) {
 	start := 0
 	for _, item := range o.items {
-		if !yield(item.to, o.data[start:item.end]) {
+		if !yield(item, o.data[start:item.end]) {
 			break
 		}
 		start = item.end
@@ -107,7 +108,7 @@ func (h *Host) desk() *crew { return h.crews[0] }
 
 func (w *crew) tell(gateway uint16, a *grid.Answer) {
 	if w.env.Leading() {
-		w.answers.add(gateway, a.Append(w.answers.data))
+		w.answers.add(gateway, a.Service, a.Append(w.answers.data))
 	}
 }
 
@@ -128,15 +129,15 @@ func (h *Host) merge(w *crew) {
 	}
 	h.disk.written += w.written
 	w.putOff, w.freed, w.written, w.holding = nil, nil, 0, false
-	for to, message := range w.sent.drain {
-		if group := grid.GroupID(to); group == h.env.Group {
+	for item, message := range w.sent.drain {
+		if group := grid.GroupID(item.to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))
 		} else {
-			h.env.Streams.Send(group, message)
+			h.env.Streams.SendFor(item.from, group, message)
 		}
 	}
-	for gateway, answer := range w.answers.drain {
-		h.env.Answer(gateway, answer)
+	for item, answer := range w.answers.drain {
+		h.env.Answer(item.to, answer)
 	}
 	if w.trace != 0 {
 		h.env.Trace(w.trace)

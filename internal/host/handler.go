@@ -319,7 +319,8 @@ func (t *handler) full(made int, body []byte) bool {
 }
 
 // roomForReply keeps large replies from piling up toward a group that is down, in a mailbox here, or on a full disk.
-// A reply that is refused now has had no effect, but one that is dropped from a mailbox is lost.
+// A reply that is refused now has had no effect, but one that is dropped from a mailbox is lost. Toward a group that
+// answers, a service that has little waiting is not refused for what others have sent.
 func (t *handler) roomForReply(to *asker, body []byte) bool {
 	w := t.service.crew
 	if !w.limits.SmallReplyBytes.Exceeded(len(body)) {
@@ -329,7 +330,9 @@ func (t *handler) roomForReply(to *asker, body []byte) bool {
 		return w.diskAllows(diskspace.LargeReply)
 	}
 	caller := &w.host.rows[to.service]
-	return !slices.Contains(w.host.round.full, caller.service) && w.env.Streams.Backlog(caller.Owner) < 2*w.limits.BacklogBytes.Get()
+	streams := &w.env.Streams
+	return !slices.Contains(w.host.round.full, caller.service) && (streams.Backlog(caller.Owner) < 2*w.limits.BacklogBytes.Get() ||
+		!w.stalled(caller.Owner) && streams.Waiting(t.service.id, caller.Owner)+t.spent+len(body) <= w.host.round.waiting.EqualPart())
 }
 
 // roomToSave reports whether a reply that was put off can be saved for its client. Its call was let in when little was

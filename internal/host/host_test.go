@@ -165,6 +165,13 @@ func (g *bench) stream(from grid.GroupID, messages ...[]byte) {
 	g.apply(machine.Inputs{}.Slice(from, g.numbers[from], slice))
 }
 
+// acknowledgeAll has a group take all that there is for it.
+func (g *bench) acknowledgeAll(by grid.GroupID) {
+	for streams := &g.host.env.Streams; streams.Backlog(by) > 0; {
+		g.apply(machine.Inputs{}.Ack(by, streams.Mark(by)))
+	}
+}
+
 func (g *bench) rows(rows ...*control.Row) {
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Rows{Rows: &control.Rows{Rows: rows}}}).Encode())
 }

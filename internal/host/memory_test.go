@@ -133,6 +133,7 @@ func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
 	for g.host.rows[a].service.mail.len() > 0 {
 		g.wait(time.Millisecond)
 	}
+	g.acknowledgeAll(1)
 	g.sent = slices.DeleteFunc(g.sent, isWarning)
 	g.expect(len(g.sent), fmt.Sprint(calls))
 	for i, m := range g.sent {

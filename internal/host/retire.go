@@ -20,7 +20,7 @@ import (
 //	it has run, and was deferred    nothing: the reply is still to come
 //	it has run, and was answered    Lost, which the caller ignores if the real outcome has reached it
 //
-// An inquiry follows the calls that it names on the same stream, and its answers follow their outcomes. So a call
+// An inquiry follows the calls that it names, as a message of the same sender on the same stream, and its answers follow their outcomes. So a call
 // that the dead group never touched ends as it would have, unless one of its ends is moving just then.
 
 const (

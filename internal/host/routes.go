@@ -86,7 +86,8 @@ func (h *Host) keepParked(awaited grid.ServiceID, message []byte) {
 }
 
 // forward sends a message on with our higher epoch. Epochs only rise, so nothing loops. A client's call
-// is in nobody's custody, so it is simply turned back with the new route.
+// is in nobody's custody, so it is simply turned back with the new route. On the stream, the message counts as sent by
+// the service that it is for, so that a whole mailbox takes no more turns than one sender.
 func (h *Host) forward(r *row, message []byte) {
 	if grid.Kind(message[0]) == grid.KindClientCall {
 		h.desk().refuse(message, grid.Moved)
@@ -95,7 +96,8 @@ func (h *Host) forward(r *row, message []byte) {
 	h.env.Note("forwarded")
 	h.meters.forwarded++
 	h.message = grid.Restamp(h.message[:0], message, r.Epoch)
-	h.env.Streams.Send(r.Owner, h.message)
+	_, to, _, _ := grid.Header(message)
+	h.env.Streams.SendFor(to, r.Owner, h.message)
 	h.env.Streams.Hurry(r.Owner)
 }
 
@@ -103,9 +105,7 @@ func (h *Host) forward(r *row, message []byte) {
 func (w *crew) send(m *grid.Message) {
 	r := &w.host.rows[m.To]
 	m.Epoch = r.Epoch
-	before := len(w.sent.data)
-	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))
-	w.chargeStream(m.From, r.Owner, len(w.sent.data)-before)
+	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))
 }
 
 func (h *Host) onRows(m *control.Rows) {

@@ -34,7 +34,6 @@ type service struct {
 	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
 	debt         int64                  // fuel used beyond its turns; negative during a turn
-	sending      streamUse
 	inTurns      bool
 	leaving      *departure
 	burial       *burial

@@ -65,9 +65,7 @@ type Host struct {
 
 	// Streams.
 
-	// LongStreamBytes is the backlog toward a group from which what each service adds to it is counted.
-	LongStreamBytes Bytes `default:"1MiB" draw:"1B.."`
-	// StreamShareBytes is how much a service may then add before it waits for the stream.
+	// StreamShareBytes is how much of a service's messages may wait for a long stream before it sits out its turns.
 	StreamShareBytes Bytes `default:"256KiB" draw:"1B.."`
 	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering.
 	Stalled Duration `default:"1s" draw:"1ms.."`

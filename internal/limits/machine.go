@@ -7,6 +7,8 @@ type Machine struct {
 	SettlingTime Duration `default:"12h" draw:"1s.."`
 	// SliceBytes is the size at which a stream's slice is closed early, so that it fits a frame and an entry.
 	SliceBytes Bytes `default:"256KiB" draw:"1B.."`
+	// LongStreamBytes is the length of a stream from which its senders take turns.
+	LongStreamBytes Bytes `default:"2MiB" draw:"1B.."`
 	// AnswerFrameBytes is the size at which a frame of answers for a gateway is closed.
 	AnswerFrameBytes Bytes `default:"1MiB" draw:"1B.."`
 	// AuditEntries is the distance between the indices at which replicas compare their traces.

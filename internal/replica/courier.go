@@ -45,6 +45,7 @@ type link struct {
 	doubt    doubt
 
 	slices   []stream.Slice // numbered from acked+1
+	waiting  int            // bytes that the machine holds back behind those
 	acked    uint64
 	ackedAt  time.Duration // when that last rose, or 0
 	sent     uint64
@@ -80,6 +81,7 @@ func (c *courier) begin(streams []stream.Update) {
 		}
 		k := c.link(u.Peer)
 		k.slices, k.acked, k.sent, k.queued, k.received = u.Slices, u.Acked, u.Acked, u.Received, u.Received
+		k.waiting = u.Waiting
 	}
 }
 
@@ -91,7 +93,7 @@ func (c *courier) update(updates []stream.Update) {
 			continue
 		}
 		k := c.link(u.Peer)
-		k.slices = append(k.slices, u.Slices...)
+		k.slices, k.waiting = append(k.slices, u.Slices...), u.Waiting
 		c.recordProduced(k, len(u.Slices))
 		c.drop(k, u.Acked)
 		k.received, k.queued = u.Received, max(k.queued, u.Received)

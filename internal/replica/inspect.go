@@ -121,10 +121,13 @@ func catchingUp() *control.Report { return &control.Report{Error: "this replica 
 
 func (c *courier) backlogs() (backlogs []*control.Backlog) {
 	for _, k := range c.all {
-		if len(k.slices) == 0 {
+		if len(k.slices) == 0 && k.waiting == 0 {
 			continue
 		}
-		b := &control.Backlog{Group: uint32(k.group), AgeNanos: int64(max(0, c.l.facts.steady.now().Sub(k.slices[0].At)))}
+		b := &control.Backlog{Group: uint32(k.group), Bytes: int64(k.waiting)}
+		if len(k.slices) > 0 {
+			b.AgeNanos = int64(max(0, c.l.facts.steady.now().Sub(k.slices[0].At)))
+		}
 		// The age alone would call a stream stalled that is only far behind. A new leader that has seen no
 		// acknowledgement yet has nothing but the age.
 		if b.StalledNanos = b.AgeNanos; k.ackedAt != 0 {

@@ -23,6 +23,7 @@ type draw struct {
 var oftenDrawn = []string{
 	"Host.BacklogBytes", "Host.ForgetAfter", "Host.LongWait", "Host.UnansweredCalls", "Clock.StepDelay", "Replica.ReserveBytes",
 	"Move.SmallBytes", "Move.WindowBytes", "Move.RoundsAboveBytes", "Move.BatchBytes", "Move.KeptChangesBytes", "Move.LingerTime",
+	"Machine.LongStreamBytes",
 }
 
 // drawLimits changes a few limits in some seeds and many in others. Small limits hide each other: a queue

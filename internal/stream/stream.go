@@ -5,6 +5,8 @@
 // them. The receiver takes only the next number, inside its log, and the sender drops a slice only when
 // that has been acknowledged, inside its own. So a message is in the custody of exactly one group at a
 // time, however often frames are lost or repeated.
+//
+// Services share a stream fairly, so that one which sends much doesn't delay the others (fair.go).
 package stream
 
 import (
@@ -27,6 +29,7 @@ type Slice struct {
 type Update struct {
 	Peer     grid.GroupID
 	Slices   []Slice // new ones
+	Waiting  int     // bytes that have yet to get their place in a slice
 	Acked    uint64  // the peer has taken this many of ours
 	Received uint64  // we have taken this many of the peer's
 	Urgent   bool    // the slices should not wait for more to share their frame
@@ -39,6 +42,7 @@ type ends struct {
 	unacked  []Slice // numbered from acked+1
 	fresh    int     // how many of those this entry made
 	bytes    int     // in open and unacked
+	senders  senders
 	acked    uint64
 	ackedAt  grid.Time // when that last rose
 	received uint64
@@ -52,6 +56,7 @@ type Set struct {
 	limits  *limits.Machine
 	peers   [grid.Registry + 1]*ends
 	touched []*ends
+	long    []*ends // those for which messages wait
 	now     grid.Time
 	alone   []byte // this entry's last large message, as a slice
 }
@@ -98,9 +103,13 @@ func (s *Set) sendAlone(e *ends, message []byte) {
 	if last := wire.Read(s.alone); !bytes.Equal(last.Bytes(), message) {
 		s.alone = wire.Bytes(make([]byte, 0, 8+len(message)), message)
 	}
-	e.unacked = append(e.unacked, Slice{Data: s.alone, At: s.now})
-	e.fresh++
+	s.addSlice(e, s.alone)
 	e.bytes += len(s.alone)
+}
+
+func (s *Set) addSlice(e *ends, data []byte) {
+	e.unacked = append(e.unacked, Slice{Data: data, At: s.now})
+	e.fresh++
 }
 
 // Hurry marks what this entry sends to a group as urgent.
@@ -110,8 +119,7 @@ func (s *Set) closeSlice(e *ends) {
 	if len(e.open) == 0 {
 		return
 	}
-	e.unacked = append(e.unacked, Slice{Data: slices.Clone(e.open), At: s.now})
-	e.fresh++
+	s.addSlice(e, slices.Clone(e.open))
 	if e.open = e.open[:0]; cap(e.open) > 2*s.limits.SliceBytes.Get() {
 		e.open = nil
 	}
@@ -136,12 +144,16 @@ func (s *Set) Ack(from grid.GroupID, number uint64) {
 		e.unacked = e.unacked[1:]
 		e.acked, e.ackedAt = e.acked+1, s.now
 	}
+	s.refill(e)
 }
 
 // Close ends both streams shared with a group, for good, and returns the slices that it has not acknowledged.
 // They then count as acknowledged, so that nobody waits for them. Nothing more is sent to the group, or taken.
 func (s *Set) Close(peer grid.GroupID) []Slice {
 	e := s.touch(peer)
+	for e.senders.bytes > 0 {
+		s.serveNext(e)
+	}
 	s.closeSlice(e)
 	unacked := e.unacked
 	*e = ends{peer: peer, acked: e.acked + uint64(len(unacked)), received: e.received, closed: true, touched: true}
@@ -161,7 +173,10 @@ func (s *Set) End() []Update {
 }
 
 func (e *ends) update(newest int) Update {
-	return Update{Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Acked: e.acked, Received: e.received, Urgent: e.urgent, Closed: e.closed}
+	return Update{
+		Peer: e.peer, Slices: slices.Clone(e.unacked[len(e.unacked)-newest:]), Waiting: e.senders.bytes,
+		Acked: e.acked, Received: e.received, Urgent: e.urgent, Closed: e.closed,
+	}
 }
 
 // All describes every stream, between entries, with every slice that has not been acknowledged.
@@ -175,10 +190,10 @@ func (s *Set) All() []Update {
 	return all
 }
 
-// Backlog returns the bytes that a group has yet to acknowledge.
+// Backlog returns the bytes that a group has yet to acknowledge, with those that wait for their place.
 func (s *Set) Backlog(to grid.GroupID) int {
 	if e := s.peers[to]; e != nil {
-		return e.bytes
+		return e.bytes + e.senders.bytes
 	}
 	return 0
 }
@@ -191,7 +206,7 @@ func (s *Set) Waited(to grid.GroupID) time.Duration {
 	return 0
 }
 
-// Mark returns a number that Acked reaches once the group has applied all that was sent to it so far.
+// Mark returns a number that Acked reaches once the group has applied all that has a place on its stream so far.
 func (s *Set) Mark(to grid.GroupID) uint64 {
 	e := s.peers[to]
 	if e == nil {
@@ -219,6 +234,7 @@ func (s *Set) Save() (parts [][]byte) {
 		for _, slice := range u.Slices {
 			parts = append(parts, wire.Uint(wire.Uint(nil, slice.At), len(slice.Data)), slice.Data)
 		}
+		parts = s.peers[u.Peer].senders.save(parts)
 	}
 	return parts
 }
@@ -237,6 +253,7 @@ func (s *Set) Load(r *wire.Reader) {
 			e.unacked = append(e.unacked, slice)
 			e.bytes += len(slice.Data)
 		}
+		s.loadSenders(e, r)
 		s.peers[peer] = e
 	}
 }

@@ -3,11 +3,13 @@ package stream
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/wire"
 )
@@ -60,8 +62,96 @@ func TestEveryMessageArrivesOnceAndInOrder(t *testing.T) {
 	})
 }
 
+// Three senders and the control messages share a stream that is nearly always long.
+func TestEachSendersMessagesArriveOnceAndInOrder(t *testing.T) {
+	small := limits.Default()
+	small.Machine.LongStreamBytes.Set(200)
+	small.Machine.SliceBytes.Set(50)
+	rapid.Check(t, func(t *rapid.T) {
+		s, twin := new(NewSet(&small.Machine)), new(NewSet(&small.Machine)) // only the twin restarts
+		var sent, got [4][]string
+		made := uint64(0)
+		entry := func(do func(*Set)) {
+			do(s)
+			do(twin)
+			updates := s.End()
+			if other := twin.End(); fmt.Sprint(updates) != fmt.Sprint(other) {
+				t.Fatalf("a restart has changed %v to %v", updates, other)
+			}
+			for _, slice := range updates[0].Slices {
+				made++
+				for r := wire.Read(slice.Data); r.More(); {
+					m := r.Bytes()
+					got[m[0]] = append(got[m[0]], string(m))
+				}
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"send": func(t *rapid.T) {
+				from := rapid.IntRange(0, 3).Draw(t, "sender")
+				m := fmt.Appendf([]byte{byte(from)}, "%*d", rapid.IntRange(1, 120).Draw(t, "size"), len(sent[from]))
+				sent[from] = append(sent[from], string(m))
+				entry(func(s *Set) {
+					if from == 0 {
+						s.Send(1, m)
+					} else {
+						s.SendFor(grid.ServiceID(from), 1, m)
+					}
+				})
+			},
+			"ack": func(t *rapid.T) {
+				number := rapid.Uint64Range(0, made).Draw(t, "ack")
+				entry(func(s *Set) { s.Ack(1, number) })
+			},
+			"restart": func(*rapid.T) { twin = reload(twin) },
+		})
+		for s.Backlog(1) > 0 {
+			entry(func(s *Set) { s.Ack(1, made) })
+		}
+		if !reflect.DeepEqual(sent, got) {
+			t.Fatalf("sent %v, got %v", sent, got)
+		}
+	})
+}
+
+func TestHeavySendersKeepAStreamShortAndTakeTurns(t *testing.T) {
+	const heavy, light = 50, 99
+	s, large := new(NewSet(&defaults.Machine)), make([]byte, 64<<10)
+	for sender := range grid.ServiceID(heavy) {
+		for range 32 {
+			s.SendFor(sender, 1, large)
+		}
+	}
+	for s.End(); s.Backlog(1) > 0; s.End() {
+		if s.SendFor(light, 1, large[:1000]); s.Waiting(light, 1) > 0 {
+			t.Fatal("a light sender has to wait")
+		}
+		if ahead := s.peers[1].bytes; ahead > 3*defaults.Machine.LongStreamBytes.Get() {
+			t.Fatalf("%d KiB are ahead of it", ahead>>10)
+		}
+		if early, late := s.Waiting(heavy/2, 1), s.Waiting(heavy-1, 1); late-early > 2*defaults.Machine.SliceBytes.Get() {
+			t.Fatalf("one sender has %d KiB left, and another %d", early>>10, late>>10)
+		}
+		s.End()
+		s.Ack(1, s.Mark(1))
+	}
+}
+
+func TestClosingAStreamReturnsWhatWaitedForIt(t *testing.T) {
+	s, returned := new(NewSet(&defaults.Machine)), 0
+	for range 10 {
+		s.SendFor(7, 1, make([]byte, 1<<20))
+	}
+	for _, slice := range s.Close(1) {
+		returned += len(slice.Data)
+	}
+	if returned>>20 != 10 || s.Backlog(1) > 0 || len(s.long) > 0 {
+		t.Fatalf("it returned %d bytes, and %d are left", returned, s.Backlog(1))
+	}
+}
+
 func reload(s *Set) *Set {
-	loaded, r := new(NewSet(&defaults.Machine)), wire.Read(bytes.Join(s.Save(), nil))
+	loaded, r := new(NewSet(s.limits)), wire.Read(bytes.Join(s.Save(), nil))
 	loaded.Load(&r)
 	return loaded
 }

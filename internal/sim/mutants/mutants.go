@@ -99,8 +99,8 @@ var mutants = []mutant{
 	}}},
 	{"crews-share-an-outbox", []edit{{
 		"internal/host/routes.go",
-		"	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
-		"	if r.service == nil {\n		w.env.Streams.Send(r.Owner, m.Append(nil))\n		return\n	}\n	w.sent.add(uint16(r.Owner), m.Append(w.sent.data))",
+		"	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))",
+		"	if r.service == nil {\n		w.env.Streams.Send(r.Owner, m.Append(nil))\n		return\n	}\n	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))",
 	}}},
 	{"begin-a-call-after-its-deadline", []edit{{
 		"internal/host/handler.go",
