@@ -91,6 +91,8 @@ type call struct {
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
+	countedIn *int // see largeCalls
+
 	place uint64 // in its service's queue
 	due   time.Duration
 	timer *list
@@ -157,6 +159,9 @@ func (r *Router) send(c *call) {
 	}
 	s.setState(c, flying)
 	c.sent, c.sentAt = true, r.now
+	if method != nil && r.isLarge(c) {
+		g.large.count(c)
+	}
 
 	if len(g.frame) == 0 {
 		g.frame = append(g.frame, byte(grid.FrameCalls))

@@ -31,6 +31,8 @@ type group struct {
 
 	answerFrames map[uint16]uint64 // by replica: how many it has sent us, if none has been lost since it last said
 
+	large largeCalls
+
 	frame  []byte // the FrameCalls being filled
 	filled bool   // listed in Router.filled
 }
@@ -71,6 +73,7 @@ func (r *Router) Retire(id grid.GroupID) {
 }
 
 func (r *Router) tendGroup(g *group) {
+	r.takeTurns(g)
 	if !g.wanted {
 		g.heard = r.now
 	} else if g.usable() && r.limits.LongSilence.Reached(r.now-g.heard) {

@@ -74,20 +74,27 @@ func (r *Router) resumeGently(s *service) {
 
 // release sends the held calls that the service's route, leader and window allow.
 func (r *Router) release(s *service) {
-	for s.held > 0 && s.window.Open() && !s.paused && s.reachable() {
-		switch c := s.firstHeld(); {
-		case !s.window.Limited() || c.mayRun():
-			r.send(c)
-		case r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].patience - r.now):
-			// An attempt just before the timeout would only turn a clean refusal into a doubt.
-			r.giveUp(c)
-		case r.pastDeadline(c) && c == c.flow.calls[len(c.flow.calls)-1]:
-			// No later number waits for this one, so the group needn't hear of it.
-			r.leaveHole(c.flowID, c.number)
-			r.finish(c, r.refusal(s, outcome.Overloaded, 0))
-		default:
-			r.send(c)
-		}
+	for s.maySend() && !r.awaitsTurn(s, s.firstHeld()) {
+		r.dispatch(s, s.firstHeld())
+	}
+}
+
+func (s *service) maySend() bool { return s.held > 0 && s.window.Open() && !s.paused && s.reachable() }
+
+// dispatch sends a held call, or ends it if it is too late for that.
+func (r *Router) dispatch(s *service, c *call) {
+	switch {
+	case !s.window.Limited() || c.mayRun():
+		r.send(c)
+	case r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].patience - r.now):
+		// An attempt just before the timeout would only turn a clean refusal into a doubt.
+		r.giveUp(c)
+	case r.pastDeadline(c) && c == c.flow.calls[len(c.flow.calls)-1]:
+		// No later number waits for this one, so the group needn't hear of it.
+		r.leaveHole(c.flowID, c.number)
+		r.finish(c, r.refusal(s, outcome.Overloaded, 0))
+	default:
+		r.send(c)
 	}
 }
 

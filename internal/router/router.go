@@ -161,6 +161,7 @@ func (r *Router) takeAnswers(from *group, content []byte) {
 			r.takeAnswer(from, &answer)
 		}
 	}
+	r.takeTurns(from)
 }
 
 // Lost implements world.Node.

@@ -26,6 +26,7 @@ type service struct {
 	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
 
 	load
+	awaits      *largeCalls // the window for which it has a place in the queue, or nil
 	refused     secondCount
 	lastRefusal Outcome
 
@@ -82,6 +83,7 @@ func (s *service) setState(c *call, state callState) {
 		}
 	case flying:
 		s.flying.remove(bySending, c)
+		c.uncount()
 		if s.sent--; c.inWindow() {
 			s.window.Out--
 		}

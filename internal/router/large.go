@@ -1,0 +1,79 @@
+package router
+
+import "time"
+
+// All calls to a group share one connection and the leader's queue, and both are in order. So a gateway has only about
+// LargeCallsBytes of large calls on their way to a group, and services that have more take turns. Small calls don't count.
+//
+// Nothing says when a call has reached the log, and its answer may be long in coming, if its service is slow or frozen.
+// So a call stops counting when it is answered, or after one to two QueueTargets.
+
+// largeCalls is the window for the large calls to one group.
+type largeCalls struct {
+	recent, older *int          // bytes, of the calls that were sent in this period and in the last; nil for none
+	since         time.Duration // the start of this period
+	waiting       []*service    // in the order of their turns; some may have left the group since
+}
+
+func (r *Router) isLarge(c *call) bool {
+	return r.cfg.Limits.Replica.SmallCallBytes.Exceeded(len(c.payload))
+}
+
+// hasRoom also ends the period, if that is due.
+func (r *Router) hasRoom(w *largeCalls) bool {
+	if age := r.now - w.since; r.limits.QueueTarget.Reached(age) {
+		if w.recent, w.older, w.since = nil, w.recent, r.now; r.limits.QueueTarget.Reached(age / 2) {
+			w.older = nil
+		}
+	}
+	out := 0
+	for _, bytes := range [...]*int{w.recent, w.older} {
+		if bytes != nil {
+			out += *bytes
+		}
+	}
+	return !r.limits.LargeCallsBytes.Reached(out)
+}
+
+// count counts a call that is being sent, until uncount.
+func (w *largeCalls) count(c *call) {
+	if w.recent == nil {
+		w.recent = new(int)
+	}
+	c.countedIn = w.recent
+	*c.countedIn += len(c.payload)
+}
+
+func (c *call) uncount() {
+	if c.countedIn != nil {
+		*c.countedIn -= len(c.payload)
+		c.countedIn = nil
+	}
+}
+
+// awaitsTurn reports whether a service's next call has to wait for the window, and if so gives the service a place.
+func (r *Router) awaitsTurn(s *service, c *call) bool {
+	w := &s.group.large
+	if !r.isLarge(c) || len(w.waiting) == 0 && r.hasRoom(w) {
+		return false
+	}
+	if s.awaits != w {
+		s.awaits, w.waiting = w, append(w.waiting, s)
+		r.shrink(s, r.limits.FirstWindow.Use()) // so that its backlog is measured, and refused if it grows too long
+	}
+	return true
+}
+
+// takeTurns lets each of a group's waiting services send one call, for as long as there is room.
+func (r *Router) takeTurns(g *group) {
+	for w := &g.large; len(w.waiting) > 0 && r.hasRoom(w); {
+		s := w.waiting[0]
+		if w.waiting[0], w.waiting = nil, w.waiting[1:]; s.awaits != w {
+			continue
+		}
+		if s.awaits = nil; s.group == g && s.maySend() {
+			r.dispatch(s, s.firstHeld())
+			r.release(s)
+		}
+	}
+}
