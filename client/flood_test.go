@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -120,8 +121,8 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 	must(t, err)
 	defer response.Body.Close()
 	metrics, _ := io.ReadAll(response.Body)
-	for _, line := range []string{"meridian_gateway_calls_held 0\n", `meridian_gateway_service_calls_refused_total{service="slow"} `} {
-		if !strings.Contains(string(metrics), line) {
+	for _, line := range []string{"meridian_gateway_calls_held 0\n", `meridian_gateway_calls_total{code="overloaded",kind="refusal"} [1-9]`} {
+		if !regexp.MustCompile(line).Match(metrics) {
 			t.Errorf("the metrics lack %q", line)
 		}
 	}

@@ -122,6 +122,23 @@ groups:
           summary: "More than 1% of calls end with no known outcome"
           description: "Some group is down or overloaded. See `meridian status`."
 
+      # A refused call has not run, and its caller has been told so. But refusals that last mean that something is too small.
+      - alert: MeridianCallsRefused
+        expr: sum(rate(meridian_gateway_calls_total{code=~"overloaded|busy"}[5m])) / sum(rate(meridian_gateway_calls_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than 1% of clients' calls are refused for want of capacity"
+          description: "`meridian top` names the services."
+
+      - alert: MeridianGroupRefusing
+        expr: max by (group, cause) (avg_over_time(meridian_grid_group_refused_per_second[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Group {{ $labels.group }} keeps turning calls away ({{ $labels.cause }})"
+          description: "`meridian status {{ $labels.group }}` says on whose account, and how full the group's pools are."
+
       - alert: MeridianGatewayCutOff
         expr: >-
           count by (instance) (

@@ -9,3 +9,6 @@ func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_A
 
 // Word returns the phase as operators say it: "copying", for example.
 func (p Phase) Word() string { return strings.ToLower(strings.TrimPrefix(p.String(), "PHASE_")) }
+
+// Fullness returns the part of the limit that is held. It can be above 1.
+func (u *Usage) Fullness() float64 { return float64(u.GetHeld()) / float64(max(1, u.GetLimit())) }

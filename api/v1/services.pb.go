@@ -181,9 +181,12 @@ type CallRequest struct {
 	Method  string                 `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
 	Body    []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// Makes the call safe to resend. Without it the gateway gives the call an identity of its own.
-	Identity      *CallIdentity `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identity *CallIdentity `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
+	// If the call has not begun by this time on the grid's clock, it gets a reject. One that has begun is not cut short.
+	// 0 is no deadline. The request's own timeout only says how long the gateway waits for the outcome.
+	DeadlineUnixMs uint64 `protobuf:"varint,5,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallRequest) Reset() {
@@ -242,6 +245,13 @@ func (x *CallRequest) GetIdentity() *CallIdentity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *CallRequest) GetDeadlineUnixMs() uint64 {
+	if x != nil {
+		return x.DeadlineUnixMs
+	}
+	return 0
 }
 
 type CallIdentity struct {
@@ -1379,12 +1389,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04move\x18\b \x01(\x04R\x04move\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8a\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb4\x01\n" +
 	"\vCallRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x125\n" +
-	"\bidentity\x18\x04 \x01(\v2\x19.meridian.v1.CallIdentityR\bidentity\"m\n" +
+	"\bidentity\x18\x04 \x01(\v2\x19.meridian.v1.CallIdentityR\bidentity\x12(\n" +
+	"\x10deadline_unix_ms\x18\x05 \x01(\x04R\x0edeadlineUnixMs\"m\n" +
 	"\fCallIdentity\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +

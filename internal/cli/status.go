@@ -206,15 +206,13 @@ func writeGroup(w io.Writer, g *apiv1.GroupStatus) {
 func writePools(w io.Writer, l *apiv1.GroupLoad) {
 	t := newTable(w, "POOL", "FULL", "HELD", "SIZE")
 	row := func(name string, u *apiv1.Usage, text func(int64) string) {
-		t.row(name, barText(fullness(u), 10)+" "+percentText(fullness(u)), text(u.GetHeld()), text(u.GetLimit()))
+		t.row(name, barText(u.Fullness(), 10)+" "+percentText(u.Fullness()), text(u.GetHeld()), text(u.GetLimit()))
 	}
 	row("waiting messages", l.WaitingMemory, sizeText)
 	row("records", l.RecordMemory, sizeText)
 	row("unanswered calls", l.UnansweredCalls, func(n int64) string { return countText(float64(n)) })
 	t.flush()
 }
-
-func fullness(u *apiv1.Usage) float64 { return float64(u.GetHeld()) / float64(max(1, u.GetLimit())) }
 
 func writeLines(w io.Writer, heading string, lines []string) {
 	if len(lines) > 0 {

@@ -94,7 +94,7 @@ func usageText(u *apiv1.Usage) string {
 	if u.GetHeld() == 0 {
 		return "-"
 	}
-	return sizeText(u.Held) + " (" + percentText(fullness(u)) + ")"
+	return sizeText(u.Held) + " (" + percentText(u.Fullness()) + ")"
 }
 
 func refusedText(r *apiv1.Refusals) string {

@@ -37,6 +37,10 @@ func TestACallPastItsDeadlineIsRejected(t *testing.T) {
 		add(1, -time.Minute, http.StatusOK, "1")
 		add(2, time.Hour, http.StatusUnprocessableEntity, grid.ReasonDeadline)
 	})
+	u.step("through the API", func(u user) {
+		_, body := u.post("/meridian.v1.Grid/Call", `{"address": "visits", "method": "add", "deadlineUnixMs": 1}`, "Content-Type", "application/json")
+		u.contains(body, grid.ReasonDeadline)
+	})
 	u.step("from a service", func(u user) {
 		u.prints("call asker ask 1ns", "too late")
 		u.prints("call asker ask 1h", "102")

@@ -80,7 +80,7 @@ func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*
 func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
 	b, id := ctx.Value(bearerKey{}).(*bearer), r.Identity
 	c := pipeline.Call{
-		Address: []byte(r.Address), Method: []byte(r.Method), Body: r.Body,
+		Address: []byte(r.Address), Method: []byte(r.Method), Body: r.Body, Deadline: r.DeadlineUnixMs,
 		Session: []byte(id.GetSession()), Number: id.GetNumber(), FirstSent: uint64(id.GetFirstSentUnixMs()),
 	}
 	if deadline, ok := ctx.Deadline(); ok {

@@ -110,7 +110,7 @@ func (s sample) group(g *apiv1.GroupStatus) {
 		s.gauge("group_old_copies", "Copies left by moves, and not yet freed.", float64(l.OldCopies))
 		s.gauge("group_longest_wait_seconds", "The longest wait that a further call to one of its services may expect in the group.", l.LongestWait.AsDuration().Seconds())
 		for pool, u := range map[string]*apiv1.Usage{"waiting_memory": l.WaitingMemory, "record_memory": l.RecordMemory, "unanswered_calls": l.UnansweredCalls} {
-			s.with("pool", pool).gauge("group_pool_used_ratio", "How full a pool is that the group's services share.", float64(u.GetHeld())/float64(max(1, u.GetLimit())))
+			s.with("pool", pool).gauge("group_pool_used_ratio", "How full a pool is that the group's services share.", u.Fullness())
 		}
 		for _, cause := range health.Causes() {
 			s.with("cause", cause).gauge("group_refused_per_second", "Calls turned away in the last second on account of the group's services.", l.Refused.GetByCause()[cause])

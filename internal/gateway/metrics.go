@@ -9,10 +9,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"meridian/internal/outcome"
+	"meridian/internal/router"
 )
 
-// metrics describes one gateway. No label takes its value from a client: there is none for a method or a
-// subject, and an address is that of a service which exists.
+// metrics describes one gateway. No label takes its value from a client: there is none for an address, a method
+// or a subject. `meridian top` names the services whose calls are held or refused.
 type metrics struct {
 	registry      *prometheus.Registry
 	calls         [outcome.Codes]prometheus.Counter
@@ -53,6 +54,7 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	m.revocationsAt = add.NewGauge(gauge("revocations_timestamp_seconds", "When the registry last gave its list of revoked tokens."))
 	add.NewGaugeFunc(gauge("in_flight_bytes", "Room taken by calls that have no outcome yet."),
 		func() float64 { return float64(g.room.Load() * roomUnit) })
+	add.NewGaugeFunc(gauge("calls_held", "Calls that wait at this gateway."), g.heldCalls)
 
 	stats := g.cfg.Router.Stats
 	add.NewCounterFunc(counter("attempts_total", "Calls sent to groups, resends included."), func() float64 { return float64(stats().Attempts) })
@@ -60,13 +62,26 @@ func newMetrics(g *Gateway) (*metrics, error) {
 	add.NewCounterFunc(counter("reroutes_total", "Times that a service turned out to have moved."), func() float64 { return float64(stats().Reroutes) })
 	add.NewGaugeFunc(gauge("leaders", "Groups, the registry among them, whose leader is known."), func() float64 { return float64(stats().Leaders) })
 
-	m.registry.MustRegister(&gridMetrics{gateway: g}, backlogMetrics{g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(&gridMetrics{gateway: g}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, collector := range g.cfg.Metrics {
 		if err := m.registry.Register(collector); err != nil {
 			return nil, err
 		}
 	}
 	return m, nil
+}
+
+func (g *Gateway) heldCalls() (held float64) {
+	found := make(chan []router.Backlog, 1)
+	g.cfg.Router.Backlogs(func(backlogs []router.Backlog) { found <- backlogs })
+	select {
+	case <-g.ctx.Done():
+	case backlogs := <-found:
+		for _, b := range backlogs {
+			held += float64(b.Held)
+		}
+	}
+	return held
 }
 
 func (m *metrics) count(code outcome.Code) { m.calls[code].Inc() }
