@@ -175,7 +175,9 @@ func TestForwardedMessagesDoNotDelayANeighboursCalls(t *testing.T) {
 	g.restart()
 	g.acknowledgeAll(1)
 	g.expect(len(g.sent), "102")
-	if i := slices.IndexFunc(g.sent, func(m grid.Message) bool { return m.From == b && m.Number == 2 && m.To == far && m.Kind == grid.KindOutcome }); i > 4 || g.sent[i].Status != grid.Replied {
+	if i := slices.IndexFunc(g.sent, func(m grid.Message) bool {
+		return m.From == b && m.Number == 2 && m.To == far && m.Kind == grid.KindOutcome
+	}); i > 4 || g.sent[i].Status != grid.Replied {
 		t.Errorf("its reply came after %d messages, as %v", i, g.sent[i].Status)
 	}
 }
