@@ -64,6 +64,7 @@ const (
 type Ticket uint64
 
 // Refusals. A call or reply that is refused was not sent, and has no outcome.
+// Full disks are not among them: those stop the handler, as they do at a write.
 var (
 	ErrUnknownAddress = errors.New("unknown address")
 	ErrNoRoom         = errors.New("no room for another unanswered call")

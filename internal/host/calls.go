@@ -29,7 +29,7 @@ func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally
 	c, _ := s.callees.get(calleeID(p.callee))
 	r := &w.host.rows[p.callee]
 	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
-		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes)) && w.diskAllows(diskspace.Write)
+		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes))
 }
 
 // streamFull reports whether the stream to a group is too long for a caller with so many bytes of unanswered calls.

@@ -295,6 +295,9 @@ func (t *handler) Call(address, method, body, onOutcome, context []byte, by int6
 		return sandbox.ErrUnknownAddress
 	case len(method) > grid.MaxMethodBytes || len(body) > grid.MaxBodyBytes || w.limits.MaxNoteBytes.Exceeded(len(onOutcome)+len(context)):
 		return sandbox.ErrTooLarge
+	case !w.diskAllows(diskspace.Write):
+		w.env.Note("disk too full to call")
+		return errReadOnly
 	case t.full(len(t.calls), body) || !w.hasRoom(t.service, p, deadline, t.sent):
 		w.env.Note("no room for a call")
 		if w.tooBusy(&w.host.rows[to], deadline) {
@@ -371,6 +374,8 @@ func (t *handler) ReplyTo(number uint64, body []byte) error {
 	switch {
 	case !ok || slices.ContainsFunc(t.replies, func(r stagedReply) bool { return r.ticket == id }):
 		return sandbox.ErrNoTicket
+	case waiting.service == 0 && !t.roomForReply(&waiting.asker, body):
+		return errLargeReply
 	case t.full(len(t.replies), body) || !t.roomForReply(&waiting.asker, body) || waiting.service == 0 && !t.roomToSave(body):
 		return sandbox.ErrNoRoom
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -59,6 +60,42 @@ func TestOutcomesWaitForDiskSpaceAndAreNotLost(t *testing.T) {
 	g.settle()
 	s := g.host.rows[a].service
 	g.expect(fmt.Sprint(s.data.Keys, s.pending.len(), s.callees.len(), s.unanswered, g.host.unansweredPool().Used, g.host.parkedBytes), "100 0 0 {0 0} 0 0")
+}
+
+// The handlers ignore ErrNoRoom, so each would lose its call or its reply if a full disk were given that name.
+func TestAFullDiskStopsAHandlerThatCallsOrRepliesAndSaysWhy(t *testing.T) {
+	g := newBench(t)
+	var ran []string
+	tolerate := func(err error) error {
+		if errors.Is(err, sandbox.ErrNoRoom) {
+			return nil
+		}
+		return err
+	}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		switch string(m.Method) {
+		case "ask":
+			return tolerate(h.Call([]byte(m.Self), []byte("fill"), nil, []byte("heard"), nil, 0))
+		case "fill":
+			g.grant(diskspace.LargeReply, -1)
+		case "heard":
+			return tolerate(h.Call([]byte(m.Self), []byte("last"), nil, nil, nil, 0))
+		case "last":
+			ran = append(ran, "last")
+		case "large":
+			ticket, _ := h.Defer()
+			return tolerate(h.ReplyTo(ticket, make([]byte, grid.MaxBodyBytes)))
+		}
+		return nil
+	}
+	g.expect(g.client(1, g.now, "ask"), "1 replied")
+	g.settle()
+	g.expect(g.client(2, g.now, "ask"), "2 rejected "+errReadOnly.Error())
+	g.expect(g.client(3, g.now, "large"), "3 rejected "+errLargeReply.Error())
+	g.expect(ran, "[]")
+	g.grant(diskspace.Write, 1<<20)
+	g.settle()
+	g.expect(ran, "[last]")
 }
 
 func TestDeferredRepliesDoNotFillADisk(t *testing.T) {
