@@ -108,3 +108,5 @@ because what a seed does changes with the code.
 | seed 3302483 on `cfe9bb2` | A follower with a full log answered each append, and the leader sent a window of appends for each answer: 320 million events in 3 simulated seconds. | It answers one in each tick. | that seed then takes 275,000 events; `consensus`: `TestAFullLogAnswersOneAppendInEachTick` |
 | `e2e/fulldisk`, 2 runs of 210 | The log that was kept for a full replica, and an image for a catch-up that could not fit, filled its healthy peers' disks until writes were rejected. | Both give way before growth does, and such a catch-up is not begun: see [full-disks](full-disks.md#a-full-replica-that-filled-its-peers-disks). | `sim`: `TestAFullReplicaBeginsNoCatchUpThatCannotFit` |
 | the check from outside, seed 52734 | A reply that had been put off went only to the gateway that had last resent its call. A client at another gateway waited 8 s, as it did if the reply was lost. | It goes to all gateways once two have asked, and a gateway counts its answers: see [backlog-at-the-gateway](backlog-at-the-gateway.md#replies-that-miss-their-gateway). | `sim`: `answers_test.go` |
+| a second reading of the guarantees | Erasing a damaged copy counted as a restart. With one replica of seven dead and three damaged copies, the group waited for an operator. | A process remembers where its log ended: see [damaged-copies](damaged-copies.md#a-repair-is-no-restart). | `TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy` |
+| the check from outside | On full disks a handler's call, or a large reply that it had put off, was refused with "no room for another unanswered call". An outcome's handler that went on after that lost its call. | Both stop the handler and name the disks, as a write does. An outcome or a timer then waits for space. | `e2e/fulldisk`: `TestACallThatFullDisksRefuseSaysSo`; `host`: `TestAFullDiskStopsAHandlerThatCallsOrRepliesAndSaysWhy` |

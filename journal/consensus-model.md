@@ -11,7 +11,8 @@ They had lost committed entries twice ([bugs](bugs.md)), and random seeds found 
 3. *A model in Go that calls the real rules.* `quorum.add`, `quorum.enough`, `standing.accepts`, `standing.precedes`, `standing.onceAdmitted`, `peer.holds`,
    `peer.admissible` and `trust.commitsWith` are pure functions, and the model decides by them. It restates Raft's own part,
    and four rules that the code has only in the order of its statements: no vote is repeated, a vote goes to the life that asked,
-   a fence is newer than its life, and a disk that was empty is marked so.
+   a fence is newer than its life, and a disk that was empty is marked so. Two more are about a process that opens its replica again:
+   it remembers only a steady life, and only the same log.
 
 It checks that **no term has two leaders**, and that **the leader of each later term has every committed entry**.
 `commit.go` rests on the second of these as well. Faults are those that [the guarantees](../docs/guarantees.md) tolerate at each moment.
@@ -65,7 +66,7 @@ group of 7 they take 10 and 12 steps, and are found after about 21,000 and 1,250
 
 ## Which clauses are needed
 
-`TestEachClauseIsNeeded` weakens the rules in 16 more ways, and the model finds harm in each; `-v` prints the traces. These are
+`TestEachClauseIsNeeded` weakens the rules in 18 more ways, and the model finds harm in each; `-v` prints the traces. These are
 not shown to be needed for the two invariants:
 
 - *A life must hold its fence before it is admitted.* Without that there is no finding in 439,480 states of a group of 3, nor
@@ -103,6 +104,9 @@ All were run again then, with no finding.
 Since a life [is steady before it counts in full](recovery.md#counting-in-elections-before-the-state-has-caught-up), the small searches have 2,547,741 states, and
 the table's have 56.2, 98.3, 11.5, 12.0, 90.6, 12.6, 2.7, 11.8, 18.0, 6.4 and 2.3 million, with no finding. The fifth and the eighth leave that stage out: with it, the eighth
 had taken 13 GB when it was stopped, and the fifth was not tried. They have each life count in full at once, which lets it give every answer that a steady one could.
+
+A replica that is [opened again by its own process](damaged-copies.md#a-repair-is-no-restart) has a budget of its own, so the searches above are unchanged. Five more have no finding: for groups of 3 with
+one and three such steps, of 5 with one and two, and of 7 with two. They have 0.6, 4.9, 2.4, 16.0 and 3.7 million states, and the first is among the small ones.
 
 **What keeps it small.** There is no queue of messages: a request stays in flight for ever, and an answer is recorded where it was
 given. Replicas have no names. An old disk goes back to the base, since old appends can bring it to any log that it ever had.

@@ -49,6 +49,32 @@ If the only damaged file is one that a compaction has just replaced, and that a 
 
 A copy whose move is aborted is now cut out at once, whatever its size. Left for a compaction, its damage would have been found when it was no longer a copy.
 
+## A repair is no restart
+
+The repair closes the whole replica and opens it again, and every start was distrusted. So [a second reading](limits-of-the-guarantees.md#a-second-reading) found that
+one dead replica of seven and three damaged copies left a group waiting for `trust-disks`, although every log was sound. The options were compared by argument.
+
+| | why not |
+|---|---|
+| Open only the store again, under a running log | That is how a copy with a wrong digest is discarded, but there the store stays open. Here it has failed, and is replaced while many lanes hold it and its snapshots. Each would need a second way to stop. |
+| Hand the open log to the next replica | A batch may be lost between two lanes when the world stops, and a start replays while it reads the log. Both would need a second path. |
+| Write "closed cleanly" to the disk | That rolls back with the disk. |
+| **The process remembers where its log ended** | Chosen. Closing and opening stay as they were. |
+
+The memory is the header of the last durable frame, with the term and the vote ([`wal/mark.go`](../internal/wal/mark.go)). It is kept only if the replica was steady, and no flush of its log had
+failed. If the log then opens whole and ends with that frame, the new life is steady at once, like one that has only lost its state. It still has to be admitted, and to catch up, before it counts
+toward commits or answers. [`consensus/trust.go`](../internal/consensus/trust.go) has the argument. Nothing in it is about copies, so a replica whose whole store is damaged goes on counting too.
+
+My first guess was to leave the term and the vote to the disk, as after a crash. But a candidate counts its own vote before that is flushed, so it could have won a term, and then
+voted in the same term as a steady replica. That was found by argument: the model leaves out writes that aren't flushed.
+
+- Five of the eight stories in `TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy` failed before, and none does now.
+- The model has a step for it. It finds a lost entry if a life that wasn't steady is remembered, or if the log isn't compared. [The figures](consensus-model.md#bounds) are with the others.
+- Seeds have a new fault, which closes any number of a group's replicas whatever else has failed. 600 seeds from 7,710,000 and 2,000 from 7,720,000 passed,
+  in which a log was remembered 3,737 times.
+- On real processes, in a group of three under load, one was killed and a bit was flipped in the verified copies of the other two. Both erased them, and the group
+  answered while the third was still dead. That is one run, of a variant of `flip-verified` that is not kept.
+
 ## The state that is set aside
 
 `state.damaged` is kept in case it is the last copy of something, for a person to salvage. It was deleted in two cases where it might have been: when a peer served

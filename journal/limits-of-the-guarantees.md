@@ -42,7 +42,7 @@ row needs a majority to have failed at once, though some of those may be running
 | a group waits for `trust-disks` | 4 or more of 7 | It can't be avoided: see below. |
 | in a group of 3, one dead replica and one restart | 2 of 3 | The same. |
 | a second replica is lost before a restarted one has been admitted | 2 of 3, or 4 of 7 | The same. It [no longer lasts](recovery.md#counting-in-elections-before-the-state-has-caught-up) until that one's state has caught up. |
-| a replica opens its disk again after finding damage, with a minority down | 4 of 7 | It stays. It could be avoided in part, since the process has not stopped and could check that its log is as it left it. That would be a second way to come to count, for a disk that has just returned wrong bytes. Once all replicas are in touch the group goes on by itself. |
+| a replica opens its disk again after finding damage, with a minority down | 4 of 7 | It was first left as it was, [wrongly](#a-second-reading). It now takes a log that is damaged, or whose flush has failed. |
 | after a power cut, two old disks and two late replicas lose calls | all | It is a choice, which `--old-disks 3` reverses. The same messages arrive when two machines are dead and no disk is old, so a group can serve in both cases or in neither. |
 | fewer than 4 have their data | 4 or more | A call that was on exactly those disks is gone. |
 | a catch-up begins again from nothing | 2 or more | It costs time. Each new start needs a new failure, and the group serves meanwhile. |
@@ -89,7 +89,7 @@ contained all the same.
 
 ## A second reading
 
-Someone who wrote none of this tried the verdicts above in the simulation, at `af9ff86`. Two don't hold, and neither is mended.
+Someone who wrote none of this tried the verdicts above in the simulation, at `af9ff86`. Two didn't hold. The first has [since been mended](damaged-copies.md#a-repair-is-no-restart), and the second has not.
 
 **A damaged copy can stop a group that has lost only a minority.** A replica that finds such damage starts again, and so stops counting, though its log and its
 own state are sound. The table above counts it as failed. But any number of copies may be damaged, so it is the repair that makes the majority fail. In each story a move

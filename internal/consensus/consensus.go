@@ -30,10 +30,11 @@ type Config struct {
 	OldDisks int // tolerated when no majority of the replicas has stayed up
 	Limits   *limits.Consensus
 
-	Log   *wal.Log
-	World world.World
-	Lane  world.Lane // on which all methods of the Node are called
-	Disk  world.Lane // for flushes
+	Log    *wal.Log
+	Memory Memory // of the node that last had this log in this process, if any
+	World  world.World
+	Lane   world.Lane // on which all methods of the Node are called
+	Disk   world.Lane // for flushes
 
 	// Changed is called on Lane when the node has got on by itself. The owner then calls Drive.
 	Changed func()
@@ -107,9 +108,12 @@ func Found(log *wal.Log, base uint64) error {
 	return log.Pending().Flush()
 }
 
-// New starts a node, which trusts nothing that it finds in the log until its peers have vouched for it.
+// New starts a node, which trusts nothing that it finds in the log until its Memory or its peers have vouched for it.
 func New(c Config) (*Node, error) {
 	n := &Node{Config: c, peers: make([]peer, c.Replicas)}
+	if n.trust.steady = c.Log.Resume(c.Memory.log); n.trust.steady {
+		n.Event("log remembered")
+	}
 	state, _, _ := storage{n}.InitialState()
 	n.term, n.commit = state.GetTerm(), state.GetCommit()
 	messageBytes := c.Limits.MaxMessageBytes.Get()

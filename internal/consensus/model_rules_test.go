@@ -18,12 +18,14 @@ type rules struct {
 	admissible                 func(p *peer, proven, match uint64) bool
 	commitsWith                func(*trust, standing) bool
 
-	// The real code has these four rules in the order of its statements, so the model restates them.
+	// The real code has these six rules in the order of its statements, so the model restates them.
 	// election_test.go holds a real node to the first two.
 	repeatsVotes      bool // a voter grants its vote again to the replica that already has it
 	misaddressesVotes bool // a vote goes to the candidate's newest life, and not to the one that asked
 	anyFence          bool // a fence may be older than the life that it admits
 	forgetsEmptyDisk  bool // a disk that was empty looks like any other, after one more restart
+	remembersAnyLife  bool // a replica that is opened again is steady, though its last life was not
+	resumesAnyLog     bool // the same, though its log has been rolled back meanwhile
 }
 
 func realRules() rules {
@@ -136,5 +138,7 @@ var missingClauses = []mutant{
 	{"what a life said before it was steady counts once it is", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) {
 		r.precedes = func(s, known standing) bool { return s.precedes(known) && !known.recovering }
 	}},
+	{"a life that wasn't steady is remembered", of(3, budget{campaigns: 1, badDisks: 1, reopens: 1}), func(r *rules) { r.remembersAnyLife = true }},
+	{"a log is remembered though it is old", of(3, budget{campaigns: 1, reopens: 1}), func(r *rules) { r.resumesAnyLog = true }},
 	{"a life is admitted by a fence that is older than it", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), func(r *rules) { r.anyFence = true }},
 }

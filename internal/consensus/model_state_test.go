@@ -75,6 +75,7 @@ type fault uint8
 const (
 	noFault fault = iota
 	lostState
+	reopened
 	currentDisk
 	oldDisk
 	emptyDisk
@@ -139,6 +140,7 @@ type budget struct {
 	badDisks  uint8 // restarts with an old, empty or damaged disk
 	powerCuts uint8 // restarts of every replica
 	rebuilds  uint8 // losses of a state, by a replica that stays up
+	reopens   uint8 // of one replica, by a process that remembers its log
 }
 
 type finding uint8
@@ -223,7 +225,7 @@ func (s step) String() string {
 		text += "is admitted"
 	case fails:
 		text += [...]string{
-			lostState: "loses its state", currentDisk: "restarts",
+			lostState: "loses its state", reopened: "is opened again", currentDisk: "restarts",
 			oldDisk: "restarts with an old disk", emptyDisk: "restarts with an empty or damaged disk",
 		}[s.fault]
 	case losesPower:

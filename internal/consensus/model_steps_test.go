@@ -293,11 +293,13 @@ func (t *turn) rise(to class, a action) {
 // to the base and forgets its vote: by taking old appends it can reach any log and term that it ever had.
 func (t *turn) fail() {
 	left, class := t.from.left, t.from.replicas[t.index].class
-	for _, f := range [...]fault{lostState, currentDisk, oldDisk, emptyDisk} {
+	for _, f := range [...]fault{lostState, reopened, currentDisk, oldDisk, emptyDisk} {
 		var spent *uint8
 		switch {
 		case f == lostState && left.rebuilds > 0 && class == counted:
 			spent = &t.to.left.rebuilds
+		case f == reopened && left.reopens > 0 && (standings[class].counts() || t.rules.remembersAnyLife):
+			spent = &t.to.left.reopens // otherwise it is a restart
 		case f == currentDisk && left.restarts > 0:
 			spent = &t.to.left.restarts
 		case f >= oldDisk && left.badDisks > 0:
@@ -330,13 +332,15 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 	stillBad := f == currentDisk && r.bad()
 	if stillBad {
 		f = r.fault // the disk is as bad as it was, though it may have begun to fill
-	} else if f >= oldDisk {
+	} else if f >= oldDisk || f == reopened && m.rules.resumesAnyLog {
 		r.term, r.vote, r.log = 1, 0, 0
 	}
 	r.admissible, r.early, r.newer, r.fault = false, 0, 0, f
 	switch {
 	case f == lostState:
 		r.class = rebuilding
+	case f == reopened:
+		r.class, r.runs = rebuilding, 0
 	case f == emptyDisk && !(stillBad && m.rules.forgetsEmptyDisk):
 		r.class, r.runs = blank, 0
 	default:

@@ -22,8 +22,8 @@ func (b bounds) tolerating(disks int) bounds { b.oldDisks = disks; return b }
 
 func (b bounds) String() string {
 	s := fmt.Sprintf("replicas=%d,oldDisks=%d", b.replicas, b.oldDisks)
-	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds"}
-	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds} {
+	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens"}
+	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens} {
 		if n > 0 {
 			s += fmt.Sprintf(",%s=%d", names[i], n)
 		}
@@ -41,6 +41,7 @@ var smallBounds = []bounds{
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 2, powerCuts: 1}),
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, rebuilds: 1}),
 	of(3, budget{campaigns: 2, badDisks: 1, restarts: 2}).tolerating(0),
+	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, reopens: 1}),
 	of(5, budget{campaigns: 2, badDisks: 1}),
 	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}),
 	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}).whenAllReturn(),
@@ -55,7 +56,10 @@ var largeBounds = []bounds{
 	of(3, budget{campaigns: 3, appends: 1, badDisks: 2, powerCuts: 1}),
 	of(3, budget{campaigns: 2, appends: 2, restarts: 1, badDisks: 2, rebuilds: 1}),
 	of(5, budget{campaigns: 2, restarts: 1, badDisks: 2}),
+	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, reopens: 3}),
 	of(5, budget{campaigns: 3, badDisks: 1}),
+	of(5, budget{campaigns: 2, badDisks: 1, reopens: 1}),
+	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, reopens: 2}),
 	of(5, budget{campaigns: 2, appends: 1, badDisks: 2, powerCuts: 1}).countingAtOnce(),
 	of(5, budget{campaigns: 2, badDisks: 2, powerCuts: 1}).whenAllReturn(),
 	of(5, budget{campaigns: 1, appends: 1, restarts: 1, badDisks: 3}),
@@ -63,6 +67,7 @@ var largeBounds = []bounds{
 	of(7, budget{campaigns: 2, badDisks: 2}),
 	of(7, budget{campaigns: 1, appends: 1, badDisks: 3, powerCuts: 1}),
 	of(7, budget{campaigns: 1, badDisks: 3, rebuilds: 1}),
+	of(7, budget{campaigns: 1, badDisks: 2, reopens: 2}),
 }
 
 func search(t *testing.T, m *groupModel) finding {
@@ -120,6 +125,7 @@ func (b bounds) within(wider bounds) bool {
 	b.budget = budget{
 		max(b.budget.campaigns, w.campaigns), max(b.budget.appends, w.appends), max(b.budget.restarts, w.restarts),
 		max(b.budget.badDisks, w.badDisks), max(b.budget.powerCuts, w.powerCuts), max(b.budget.rebuilds, w.rebuilds),
+		max(b.budget.reopens, w.reopens),
 	}
 	return b == wider
 }
@@ -132,6 +138,7 @@ func TestTheModelCommitsAfterEachKindOfRecovery(t *testing.T) {
 		goal   goal
 	}{
 		{"a lost state", of(3, budget{campaigns: 1, rebuilds: 1}), goal{lostState, byMajority}},
+		{"opening again", of(3, budget{campaigns: 1, reopens: 1}), goal{reopened, byMajority}},
 		{"a restart", of(3, budget{campaigns: 1, appends: 1, restarts: 1}), goal{currentDisk, byMajority}},
 		{"an old disk", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), goal{oldDisk, byMajority}},
 		{"an empty disk", of(3, budget{campaigns: 1, appends: 1, badDisks: 1}), goal{emptyDisk, byMajority}},

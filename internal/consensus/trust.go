@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"meridian/internal/grid"
+	"meridian/internal/wal"
 )
 
 // A replica can't tell that its disk is old: checksums and marks roll back with it. So every start is a
@@ -27,6 +28,12 @@ import (
 // commits once its state has caught up too. That may take long, and meanwhile the group must be able to elect: after a
 // power cut, the first replicas to count leave too few restarted ones for the third rule below. A disk that is known
 // to be bad counts for nothing until its state has caught up.
+//
+// A process that closes its replica and opens it again, as it does to repair a damaged store, has a memory that doesn't
+// roll back with the disk. If the last life was steady, and the log is whole and ends with the frame that this life last
+// flushed, the new life is steady from its start. It has forgotten only entries that were not flushed, which it had neither
+// acknowledged nor counted. Its term and vote are carried over even if they were not flushed, since a candidate counts
+// its own vote at once. So it is like a replica that has lost its state and stayed up.
 //
 // Enough, for a fence and for an election alike, is one of these:
 //
@@ -111,6 +118,18 @@ func (n *Node) enough(q quorum, waited bool) bool {
 		return q.counted+q.restarted >= grid.Majority(n.Replicas)
 	}
 	return q.enough(n.Replicas, n.OldDisks, waited)
+}
+
+// A Memory is what a node leaves to the next one that its process opens. It must never be written to a disk.
+// It is zero unless the node was steady.
+type Memory struct{ log wal.Mark }
+
+// Memory must be called once the node's lanes have stopped, and before its log is closed.
+func (n *Node) Memory() Memory {
+	if !n.trust.counts() {
+		return Memory{}
+	}
+	return Memory{n.Log.Mark()}
 }
 
 // Trusted reports whether this replica has caught up, and counts.

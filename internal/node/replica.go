@@ -33,6 +33,7 @@ type keeper struct {
 	open    atomic.Pointer[replica.Replica] // nil between lives
 	waiting atomic.Pointer[string]          // for what, between lives
 	reopens atomic.Uint64
+	memory  replica.Memory
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
@@ -126,7 +127,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		default:
 		}
 	}
-	config.Timeline = k.timeline
+	config.Timeline, config.Memory = k.timeline, &k.memory
 	var w *process.World
 	var r *replica.Replica
 	err = k.whenSpace(ctx, func() (err error) {

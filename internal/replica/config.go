@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"meridian/internal/consensus"
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/host"
@@ -36,6 +37,9 @@ type Config struct {
 	// checksum is wrong, or its state has to be rebuilt. The owner then ends its world, calls Close, and
 	// unless errors.Is(err, ErrFormat) opens it again, which heals it from its peers.
 	Stopped func(err error)
+	// Memory, if set, is written by Close and read by the next Open, so that a replica whose log is sound goes on counting.
+	// The owner keeps one for as long as its process runs.
+	Memory *Memory
 
 	Limits *limits.Set // nil for the defaults
 	Tuning
@@ -48,6 +52,9 @@ type Config struct {
 	// Event, if set, is told the name of each rare thing that happens, from any lane.
 	Event func(name string)
 }
+
+// Memory is what a process remembers of its replica while that is closed.
+type Memory = consensus.Memory
 
 // Tuning holds the sizes that change a replica's speed and footprint, and never its answers.
 type Tuning struct {

@@ -106,6 +106,9 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if cfg.Event == nil {
 		cfg.Event = func(string) {}
 	}
+	if cfg.Memory == nil {
+		cfg.Memory = new(Memory)
+	}
 	cfg.Limits = cfg.Limits.OrDefault()
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
 	r.chore = w.NewLane("chore", world.Background)
@@ -149,6 +152,9 @@ func (r *Replica) Close() error {
 	r.server.Close()
 	if r.log == nil { // it could not be opened
 		return r.store.Close()
+	}
+	if r.node != nil {
+		*r.cfg.Memory = r.node.Memory()
 	}
 	return errors.Join(r.store.Close(), r.log.Close())
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -157,6 +158,80 @@ func (s *simulation) outliveDamagedCopies(bytes int, hold func(*simulation, *ser
 	for _, c := range services[1:] {
 		s.expect(s.longestWait(c, 0) < 5*time.Second, "a call to a neighbour waited %v", s.longestWait(c, 0))
 	}
+}
+
+// A minority is dead, and the others find damage only in an arriving copy.
+func TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy(t *testing.T) {
+	for _, c := range []struct{ replicas, dead, damaged int }{{7, 0, 3}, {7, 2, 1}, {7, 1, 6}, {3, 1, 1}, {7, 3, 1}, {7, 3, 4}, {7, 2, 2}, {7, 1, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			story(t, calm(2, c.replicas), func(s *simulation) {
+				services, g := s.deployOn(0, 1), s.groups[1]
+				s.fill(services[0], 300<<10)
+				s.awaitCalls()
+				id := s.pauseOnceChecked(services[0])
+				s.pass(time.Second)
+				for _, m := range g.members[:c.dead] {
+					m.kill()
+				}
+				s.expectServed(services[1], witness.Task{}, 5*time.Second)
+				for _, m := range g.members[c.dead : c.dead+c.damaged] {
+					m.excused = true
+					m.disk.DamageCopy(id, simdisk.Middle)
+				}
+				s.pass(time.Minute)
+				call := s.ask(services[1], witness.Task{})
+				s.pass(2 * time.Minute)
+				s.expect(call.outcome != nil, "%d erased; the group's own service is down: %s", s.reached["event: damaged copy erased"], g.members[c.replicas-1].replica.Health().WaitingFor)
+				s.setPaused(id, false)
+			})
+		})
+	}
+}
+
+// findDamage has a replica stop for damage to its store that no copy explains, while its process goes on.
+func (s *simulation) findDamage(m *member) {
+	mark, err := m.disk.Mount().Create(simdisk.Dir+"/damage-found", "")
+	s.expect(err == nil && mark.Close() == nil, "marking the damage: %v", err)
+	m.endLife()
+	m.spoiled = true
+}
+
+// The other two are a majority only if the one whose state is gone still counts.
+func TestAReplicaWithADamagedStateAndASoundLogHealsBesideADeadOne(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		s.fill(keeper, 1<<20)
+		s.pass(30 * time.Second) // until the logs are cut
+		others := except(g.members, g.leader())
+		others[0].kill()
+		s.findDamage(others[1])
+		others[1].start()
+		s.expectEvent("damaged state set aside")
+		s.expectServed(keeper, witness.Task{Writes: 1}, 10*time.Second)
+		others[0].start()
+	})
+}
+
+// Only the holder and one other have the last call, and that one's disk is rolled back while its process has it closed.
+func TestAProcessDoesNotTrustADiskThatWasRolledBackWhileItWasClosed(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		keeper, g := s.deployOn(0)[0], s.groups[0]
+		holder := g.leader()
+		laggard, rewound := except(g.members, holder)[0], except(g.members, holder)[1]
+		rejoin := s.cutOff(laggard)
+		old := rewound.disk.Image()
+		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		resume := s.pause(holder)
+		rewound.endLife()
+		rewound.disk.Rewind(old)
+		rewound.spoiled = true
+		rewound.start()
+		rejoin()
+		elections := s.reached["event: elected"]
+		s.pass(10 * time.Second)
+		s.expect(s.reached["event: elected"] == elections, "a leader was elected without the last call")
+		resume()
+	})
 }
 
 // The peer that has served the first page may be the only one with a state, and may not live to serve the last.

@@ -35,6 +35,7 @@ func replicaFaults() []fault {
 		{"rewound disk", (*simulation).rewind},
 		{"damaged disk", (*simulation).damage},
 		{"failed fsync", (*simulation).failSync},
+		{"opened again", (*simulation).closeSome},
 		{"last holder out of touch", (*simulation).strandLastHolder},
 		{"majority killed", (*simulation).killMajority},
 		{"group power cut", (*simulation).cutPowerOfGroup},
@@ -198,6 +199,22 @@ func (s *simulation) atNextSync(m *member, undo func(), do func() error) func() 
 		undo()
 		m.start()
 	}
+}
+
+// closeSome has any number of a group's processes close their replicas, as they do on finding a damaged copy.
+// That is no restart, so the group must tolerate it whatever else has failed.
+func (s *simulation) closeSome(m *member) func() {
+	share := pick(s.Rand, 0, 0.5, 1)
+	victims := slices.DeleteFunc(slices.Clone(m.group.members), func(v *member) bool {
+		return v != m && !s.Chance(share) || !v.running() || !v.wasReady || v.doomed || v.lost()
+	})
+	if len(victims) == 0 {
+		return nil
+	}
+	for _, v := range victims {
+		v.endLife()
+	}
+	return func() { s.restart(victims) }
 }
 
 func (s *simulation) stopGently(m *member) func() {

@@ -20,6 +20,7 @@ type group struct {
 	members   []*member
 	traces    map[uint64]uint64 // by index
 	committed committed
+	diverged  bool // one of its replicas has, at any time
 }
 
 // tolerates reports whether the promises still bind if these members go down and, if spoil, come back with

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
 )
 
@@ -85,8 +86,10 @@ func (g *group) servesWithout(another *member) bool {
 			continue
 		case m.running() && (m.admitted || m.steady && !m.spoiled) && !m.doomed:
 			steady++
-		case !m.running():
+		case !m.running() && m.memory == replica.Memory{}:
 			restarted++
+		case !m.running() && !m.spoiled: // its process is about to open it again
+			steady++
 		}
 		if !m.spoiled {
 			good++

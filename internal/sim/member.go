@@ -29,6 +29,7 @@ type member struct {
 	tuning   replica.Tuning
 	backup   *simdisk.Image // an old copy of the disk
 
+	memory  replica.Memory // of its process
 	life    *simworld.Life // nil while it is down
 	replica *replica.Replica
 	stop    atomic.Pointer[error] // what this life has passed to Stopped
@@ -62,7 +63,7 @@ func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
 		FS: m.disk.Mount(), Ballast: m.disk.Ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
-		Tuning: m.tuning, Limits: m.s.newLimits(),
+		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Applied: func(index, trace uint64, wall grid.Time) {
 			m.checkDeadlines(wall)
 			m.checkTrace(index, trace)
@@ -133,8 +134,14 @@ func (m *member) awaitReady(life *simworld.Life) {
 	})
 }
 
-// end ends the life, if there is one. To be a crash, it must follow one of the disk.
+// end ends the process. To be a crash, it must follow one of the disk.
 func (m *member) end() {
+	m.endLife()
+	m.memory = replica.Memory{}
+}
+
+// endLife closes the replica, if it is open.
+func (m *member) endLife() {
 	if m.life == nil {
 		return
 	}
@@ -173,7 +180,7 @@ func (s *simulation) reopenStopped() {
 	s.stopped.Store(false)
 	for _, m := range s.members() {
 		if err := m.stop.Swap(nil); err != nil && m.running() {
-			m.end()
+			m.endLife()
 			m.stoppedBy(*err)
 		}
 	}
@@ -227,13 +234,27 @@ func (m *member) event(name string) {
 		m.s.say("%v: %s", m.id, name)
 		m.s.count("event: " + name)
 		m.admitted = m.admitted || name == "admitted"
-		m.steady = m.steady || name == "log caught up"
+		m.steady = m.steady || name == "log caught up" || name == "log remembered"
+		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {
+			m.s.fail("a copy on replica %v did not match its digest, though no replica of any of its sources had diverged", m.id)
+		}
 		if name == "damaged state set aside" && !m.everSpoiled {
 			m.s.fail("replica %v has given up its whole state, though at most a copy in it was damaged", m.id)
 		}
 		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])
 	}
+}
+
+// hasDivergedSource reports whether a group has had a move from one in which a replica has diverged. A copy that doesn't
+// match only aborts its move, which breaks no promise. But it needs such a replica.
+func (s *simulation) hasDivergedSource(g *group) bool {
+	for _, move := range s.watch.moves {
+		if move.destination == g.id && s.group(move.source).diverged {
+			return true
+		}
+	}
+	return false
 }
 
 // ask puts a question to the replica directly. The report is nil if there is none within a second.
@@ -302,7 +323,7 @@ func (m *member) Stray() (strays, differently bool) {
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
 	m.s.count("replica diverged")
-	m.stray = stray{since: m.applied + 1}
+	m.stray, m.group.diverged = stray{since: m.applied + 1}, true
 	return true, m.mayBeScribeOf(m.applied + 1)
 }
 

@@ -69,6 +69,7 @@ type disk struct {
 	// The log lane's own.
 	tail    file
 	buffer  []byte
+	last    header // of the last durable frame
 	failure error
 
 	mu       sync.Mutex
@@ -93,10 +94,11 @@ func (d *disk) write(b *Batch) error {
 			d.buffer = buf
 		}
 	}
-	encodeFrame(buf[:b.size], d.secret, b.header, b.entries)
+	written := encodeFrame(buf[:b.size], d.secret, b.header, b.entries)
 	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {
 		return err
 	}
+	d.last = written
 	d.flushed.Store(b.header.Number)
 	if len(b.released) == 0 {
 		return nil

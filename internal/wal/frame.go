@@ -47,8 +47,8 @@ func (h *header) words() [12]*uint64 {
 	}
 }
 
-// encodeFrame fills buf, which must be large enough.
-func encodeFrame(buf []byte, secret uint64, h header, entries []Entry) {
+// encodeFrame fills buf, which must be large enough, and returns the header as it is written.
+func encodeFrame(buf []byte, secret uint64, h header, entries []Entry) header {
 	rest := buf[headerBytes:]
 	for _, e := range entries {
 		size := entryHeaderBytes + len(e.Data)
@@ -72,6 +72,7 @@ func encodeFrame(buf []byte, secret uint64, h header, entries []Entry) {
 		le.PutUint64(buf[16+8*i:], *word)
 	}
 	le.PutUint64(buf, xxh3.HashSeed(buf[8:headerBytes], secret))
+	return h
 }
 
 // decodeHeader reads the header that starts buf, if an intact one does.

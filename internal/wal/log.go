@@ -11,7 +11,7 @@
 // Only one frame is ever in flight, so a crash can tear only the newest. A chain that stops short
 // of the newest readable frame is therefore damage, and one that reaches it is whole. Damage to
 // the newest frame alone looks like a crash before that flush, as does a disk that was rolled back:
-// no log can tell, and the layer above must not trust a start.
+// no log can tell, and the layer above must not trust a start unless it has a [Mark].
 //
 // The package has no goroutine or clock. Its caller runs three serial lanes: the consensus lane
 // (the methods of [Log], which never write), the log lane ([Batch.Flush]) and a background lane

@@ -253,6 +253,7 @@ func (l *Log) recover(names []string, early EarlyReader) error {
 	l.state, l.damaged = newest.State, newest.Damaged
 	l.baseIndex, l.baseTerm = newest.BaseIndex, newest.BaseTerm
 	l.next = newest.Number + 1
+	l.disk.last = newest.header
 	l.disk.flushed.Store(newest.Number)
 
 	commit := l.baseIndex
