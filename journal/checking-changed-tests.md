@@ -48,3 +48,15 @@ Someone else then read each change to the tests of `sim`, `e2e`, `promises` and 
 | `852247b`: a hostile case deploys its services in one request | Yes. |
 | `8ea95dc`: the test of a copy's rests is deleted | The rests are gone. |
 | `abd53ff`, in `host`: 205 MiB may wait in a flood, where 64 might | No, by design: memory is now lent. The order of the rejects is still checked. |
+
+## A third reading
+
+The second reader changed two tests, and someone who wrote neither change read and ran them.
+
+| change | is it as strict as before? |
+|---|---|
+| `5a80f5b`: late replies of 1 MiB move from `TestMore` to the ordinary tests | Stricter. The calls, their number and size, the groups and the length of the attack are the same, and it is no longer skipped. It passed in 18 s, and a replica took 801 MiB. |
+| `48b4d2c`: a scribe that is made to diverge stores another wrong value than the others | Yes, for all that is promised. Seeds lose two cases. A leader and its scribe that go wrong alike are an exception in the guarantees. A scribe and another follower that do so are not. But the leader doesn't vouch for that scribe, so the group is left as by any two followers, and seeds still have those. With the old fault, the new story failed for one pair of ten, and passed for those with the scribe and a follower. |
+
+**The wide excuse is narrower.** A wrong digest is now judged when it is found. It is excused only if, by then, a replica has diverged in a group that has begun a move to the group that found it.
+The event doesn't name its move, so such a divergence still excuses that destination's other moves.

@@ -288,10 +288,6 @@ func (s *simulation) loadOf(g *group) *control.Load {
 
 // checkMoves holds the registry's account of the moves against what the operator and the clients were told.
 func (s *simulation) checkMoves() {
-	// A copy that doesn't match only aborts its move, which breaks no promise. But it needs a replica that has diverged.
-	if s.reached["event: wrong digest"] > 0 && s.reached["replica diverged"] == 0 {
-		s.fail("a copy did not match its digest, though no replica had diverged")
-	}
 	// Once the registry has forgotten its oldest moves, a service's history may begin anywhere.
 	whole := !s.forgetsMoves()
 	final, routes := map[uint64]*apiv1.Move{}, map[string]grid.Route{}
