@@ -52,7 +52,7 @@ func TestHoldersThatAreAddedOneByOneCannotOverdrawAPoolWithoutEnd(t *testing.T) 
 			p.Used += piece
 		}
 	}
-	if p.Used > 2*size+piece {
+	if p.Used > 3*size+piece {
 		t.Errorf("they have %d of %d", p.Used, size)
 	}
 }

@@ -15,7 +15,7 @@ package admission
 // rule (Choudhury and Hahne, "Dynamic queue length thresholds", 1998). It needs no list of the holders.
 //
 // But holders that come in turn and keep what they take can use all of it up. So each may also have an equal part of
-// Size, whatever the others hold. The total is therefore bounded by twice Size, and the small reserves.
+// Size, whatever the others hold. The total for a fixed set of holders is therefore bounded by twice Size, and the small reserves.
 type Pool struct {
 	Size    int
 	Reserve int // that each holder may always have, however many there are
@@ -33,10 +33,10 @@ const (
 // Share returns how much a holder may have before it is refused, apart from its equal part and its reserve.
 func (p Pool) Share() int { return max(0, p.Size-p.Used+freeShare-1) / freeShare }
 
-// EqualPart returns how much a holder may have whatever the others hold. A fixed set of holders can't overdraw the pool
-// twice over. That takes new ones, which are added after the others have taken their larger parts.
+// EqualPart returns how much a holder may have whatever the others hold. The parts end only when the pool holds three
+// times its size. That takes holders which are added one by one, each after the others have taken their larger parts.
 func (p Pool) EqualPart() int {
-	if p.Holders == 0 || p.Used >= 2*p.Size {
+	if p.Holders == 0 || p.Used >= 3*p.Size {
 		return 0
 	}
 	return p.Size / max(p.Holders, leastParts)
@@ -46,6 +46,12 @@ func (p Pool) EqualPart() int {
 // which is larger than that is not refused for ever.
 func (p Pool) Admits(held, more int) bool {
 	return held+more <= p.Reserve || held < p.Share() || held+more <= p.EqualPart()
+}
+
+// Adopts reports whether a new holder may join with what it has taken from another pool. All the holders of one pool fit
+// in an empty one, and those that are here keep their equal parts.
+func (p Pool) Adopts(held int) bool {
+	return p.Used+held <= 2*p.Size || held <= max(p.Reserve, p.EqualPart())
 }
 
 // Lends reports whether a holder may go beyond its share, for something that it is too late to refuse without loss. That

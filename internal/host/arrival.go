@@ -27,6 +27,7 @@ type arrival struct {
 	stage          arrivalStage
 	inLog          bool   // the service is so small that all of it comes as Changes
 	through        uint64 // the source's index up to which its writes have come
+	recordBytes    int    // that the service brings, once it is sealed
 
 	service *service // only its sum is the same on all replicas
 	copy    localCopy
@@ -164,21 +165,26 @@ func (h *Host) onChanges(from grid.GroupID, m *control.Changes) {
 	}
 	a.service.sum, a.through = a.service.sum.Plus(store.Sum{Digest: m.Digest, Bytes: m.Bytes, Keys: m.Keys}), m.Through
 	if m.Seal != nil {
-		h.seal(a, m.Seal)
+		h.seal(a, m.Seal, int(m.RecordBytes))
 	}
 	if len(m.Pairs) > 0 && a.following() {
 		h.takeBatch(a, m.Pairs)
 	}
 }
 
-func (h *Host) seal(a *arrival, seal *control.Seal) {
+func (h *Host) seal(a *arrival, seal *control.Seal, recordBytes int) {
 	if a.service.sum != sumOf(seal) {
 		h.env.Note("wrong digest")
 		h.refuseArrival(a, "the service's writes don't add up to the digest in the source's seal")
 		return
 	}
+	if !h.mayAdopt(recordBytes) {
+		h.env.Note("no room for an arrival's records")
+		h.refuseArrival(a, fmt.Sprintf("it has no room in memory for the service's %d KiB of timers, sessions and unanswered calls", recordBytes>>10))
+		return
+	}
 	h.env.Note("destination sealed")
-	a.stage, h.choresChanged = sealed, true
+	a.stage, a.recordBytes, h.choresChanged = sealed, recordBytes, true
 	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: h.env.Index}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
 }

@@ -51,14 +51,34 @@ type conduct struct {
 	restUntil grid.Time // it has held up the group
 	factor    int64     // that its charges were multiplied by at factorAt, or 0
 	factorAt  grid.Time
+	writtenBy grid.Time // when its recent writes will have been paid for: see chargeWrite
 }
 
 func (c *conduct) append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.slowUntil), c.restUntil), c.factor), c.factorAt)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.slowUntil), c.restUntil), c.factor), c.factorAt), c.writtenBy)
 }
 
 func readConduct(r *wire.Reader) conduct {
-	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint())}
+	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())}
+}
+
+// chargeWrite accounts for the disk's time. When a replica has too much unwritten state, it applies no entry until a
+// checkpoint has been written, and every service waits. So the leader logs that its store is behind before that, and the
+// services that have lately written most wait instead. At other times this charge has no effect.
+func (s *service) chargeWrite(bytes int) {
+	now, l := s.crew.env.Now, s.crew.limits
+	s.writtenBy = min(max(s.writtenBy, now).Add(l.KiBWriteTime.Get()*time.Duration(bytes)>>10), now.Add(writeMemory*l.WriteBurst.Get()))
+}
+
+// writeMemory is for how many WriteBursts a service's writes count.
+const writeMemory = 4
+
+func (s *service) waitsForStore() bool {
+	if !s.crew.host.storeBehind {
+		return false
+	}
+	s.crew.limits.KiBWriteTime.Use()
+	return s.crew.limits.WriteBurst.Exceeded(s.writtenBy.Sub(s.crew.env.Now))
 }
 
 // bill returns what a step that has used this much fuel is charged.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -321,4 +322,23 @@ func TestInstancesStayWithinTheirMemoryAndLargeOnesGoFirst(t *testing.T) {
 	}
 	g.expect(fmt.Sprint(len(g.ran), smallLoads), fmt.Sprint(5*(modules+1), 1))
 	g.atMost("bytes of instances", held.most, defaults.Host.ProgramBytes.Get()+large)
+}
+
+func TestOnlyHeavyWritersWaitWhileTheStoreIsBehind(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		return errors.Join(h.Put([]byte("k"), m.Body), h.Reply(nil))
+	}
+	for n := range uint64(3) {
+		g.clientOf(a, 1, n+1, make([]byte, sandbox.MaxValue))
+	}
+	g.expect(g.told(), "1 replied, 2 replied, 3 replied")
+	g.facts = &control.Facts{StoreBehind: true}
+	g.restart()
+	g.clientOf(a, 1, 4, nil)
+	g.expectServed()
+	g.expect(g.host.rows[a].service.clients.len(), "1")
+	g.facts = nil
+	g.wait(time.Millisecond)
+	g.expect(g.told(), "4 replied")
 }

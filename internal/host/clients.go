@@ -298,6 +298,7 @@ func (s *service) saveOutcome(id clientCallID, o outcome) {
 	w, value := s.crew, o.encode()
 	s.savedBytes += int64(outcomeKeyBytes + len(value))
 	w.written += int64(outcomeKeyBytes + len(value))
+	s.chargeWrite(len(o.body))
 	if w.limits.HeldOutcomeBytes.Exceeded(len(value)) || s.mirrored() != nil || w.limits.HeldOutcomesBytes.Reached(w.heldBytes) {
 		w.key = id.appendKey(w.key[:0])
 		s.insert(w.key, value)

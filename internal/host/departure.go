@@ -35,11 +35,12 @@ type departure struct {
 	// A service that writes faster than its writes can be sent would never be frozen. So while there is a backlog
 	// it has a credit, which its writes use up and of which it earns back three quarters of what is sent, and it
 	// takes no turn while that is negative. Whatever the rhythm of its writes, the backlog is gone by the time that
-	// four times the backlog and the first credit have been sent.
+	// four times the backlog and the first credit have been sent. Before anything can be sent, it earns by the time
+	// that passes instead: see shareCredit.
 	credit    int64
 	slowed    bool // it has run out of credit at some time
 	sentBytes int64
-	// caughtUp is set once the backlog has been empty. From then on it is the destination that reports progress.
+	// caughtUp is set once the backlog has been empty. From then on the destination reports progress, until it has verified its copies.
 	caughtUp bool
 	// unacked is what the move has sent since the destination had acknowledged all that it sent, and mark is the
 	// stream's number for the last of that.
@@ -75,7 +76,7 @@ func (s *service) mirrored() *mirror {
 func (s *service) tracked() bool { return s.leaving != nil && s.leaving.offer.InRounds }
 
 func (s *service) slowed() bool {
-	return s.leaving != nil && s.leaving.sending() && s.leaving.credit < 0
+	return s.mirrored() != nil && s.leaving.credit < 0
 }
 
 func (d *departure) sending() bool { return d.stage == following || d.stage == verified }
@@ -134,7 +135,7 @@ func (h *Host) startMirror(d *departure) (records int) {
 	s := d.service
 	s.save()
 	d.stage, d.offer.Mirrored, h.choresChanged = mirroring, h.env.Index, true
-	d.mirror = &mirror{space: backlogSpace(d)}
+	d.mirror, d.credit = &mirror{space: backlogSpace(d)}, h.firstCredit()
 	message := &control.Mirror{Move: uint64(d.move), Start: h.describe(s.sum)}
 	records = 16 + s.callers.len() + s.sessions.len() + s.pending.len()
 	if !d.offer.InRounds && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
@@ -166,6 +167,27 @@ func (h *Host) firstCredit() int64 {
 	return int64(h.moves.CreditWindows.Use()) * int64(h.moves.WindowBytes.Get())
 }
 
+// shareCredit keeps a group's backlogs so short that it can send them in seconds. The moves with long ones divide one
+// first credit among them. Those that can't send yet earn a part of what the group could have sent meanwhile.
+func (h *Host) shareCredit(elapsed time.Duration) {
+	long := int64(0)
+	for _, d := range h.departures {
+		if d.mirror != nil && d.mirror.backlog()*ownWindowShare >= h.firstCredit() {
+			long++
+		}
+	}
+	parts := max(1, long)
+	for _, d := range h.departures {
+		if d.stage == mirroring {
+			d.credit += h.moves.DrainBytesPerMs.Get() * min(elapsed, h.moves.ReportInterval.Get()).Microseconds() / 1000 / parts
+			d.slowed = d.slowed || d.credit < 0
+		}
+		if d.mirror != nil && (d.stage == mirroring || long > 1) {
+			d.credit = min(d.credit, h.firstCredit()/parts)
+		}
+	}
+}
+
 // hasRoomFor reports whether the stream toward the destination can take more changes. Other services' calls and
 // other moves may keep that stream full, so each move also has a small window of its own.
 func (h *Host) hasRoomFor(d *departure) bool {
@@ -185,6 +207,7 @@ func (h *Host) sendBatch(d *departure, batch []byte) {
 func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 	wake, started := grid.Never, 0
 	spare := h.moves.DrainBytesPerMs.Use() * h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds() / 1000
+	h.shareCredit(h.env.Now.Sub(h.pumpedAt))
 	h.pumpedAt = h.env.Now
 	for _, move := range inOrder(h.departures) {
 		d := h.departures[move]
@@ -200,7 +223,8 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 			d.unacked = 0
 		}
 		// Getting ready to freeze is itself a write, so it must not add to a backlog that can't be sent.
-		mayFreeze := d.mayFreeze(facts.GetReachable()) && d.mirror.storedBytes == 0 && h.hasRoomFor(d)
+		ready := d.mayFreeze(facts.GetReachable())
+		mayFreeze := ready && d.mirror.storedBytes == 0 && h.hasRoomFor(d)
 		if mayFreeze {
 			d.service.updateTimes() // this entry may be its last here
 		}
@@ -208,7 +232,7 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		d.service.save()
 		if d.sending() {
 			// What this entry wrote is always sent. Older writes share what the group can spare.
-			spare -= max(0, h.sendChanges(d, d.mirror.written+max(spare, 1), mayFreeze)-d.mirror.written)
+			spare -= max(0, h.sendChanges(d, d.mirror.written+max(spare, 1), ready, mayFreeze)-d.mirror.written)
 			wake = min(wake, h.supervise(d))
 		}
 		d.mirror.written = 0
@@ -226,22 +250,26 @@ func (d *departure) mayFreeze(reachable []uint32) bool {
 
 // sendChanges sends about this many bytes of the backlog, as far as the stream has room, and returns how many it
 // sent. If that empties the backlog and all is ready, it freezes the service.
-func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int64) {
+func (h *Host) sendChanges(d *departure, budget int64, ready, mayFreeze bool) (sent int64) {
 	m := d.mirror
 	for m.hasFull() && sent < budget && h.hasRoomFor(d) {
 		sent += m.sendOldest(h.env.Store, func(batch []byte) { h.sendBatch(d, batch) })
 	}
-	d.credit, d.sentBytes = d.credit+sent*3/4, d.sentBytes+sent
+	d.credit, d.sentBytes = d.credit+d.earnedBy(sent), d.sentBytes+sent
 	// The seal needs no room. The writes that got the service ready may have taken the last, and would do so each time.
 	if m.hasFull() || !mayFreeze && !h.hasRoomFor(d) {
 		return sent
 	}
-	d.credit, d.caughtUp = h.firstCredit(), true
+	// With new credit, a service that is about to be frozen could make a new backlog first, and do so each time.
+	if d.caughtUp = true; !ready {
+		d.credit = h.firstCredit()
+	}
 	batch := d.closeBatch(h.env.Index)
 	switch {
 	case mayFreeze:
 		h.env.Note("source frozen")
 		d.stage, d.since, batch.Seal = frozen, h.env.Now, h.describe(d.service.sum)
+		batch.RecordBytes = int64(d.service.recordBytes())
 		d.service.delist()
 		h.report(d)
 		h.env.Streams.Hurry(d.destination)
@@ -252,6 +280,15 @@ func (h *Host) sendChanges(d *departure, budget int64, mayFreeze bool) (sent int
 	}
 	h.sendBatch(d, encodeChanges(batch))
 	return sent + int64(len(batch.Pairs))
+}
+
+// earnedBy returns the credit for bytes that have been sent. A service that has been slowed has shown that it writes
+// about as fast as they can be. Its callers then wait no longer if it earns little, and its move ends far sooner.
+func (d *departure) earnedBy(sent int64) int64 {
+	if d.slowed {
+		return sent / 4
+	}
+	return sent * 3 / 4
 }
 
 // supervise keeps the registry informed of a move that is sending changes, and returns when the move next needs an entry.
@@ -271,7 +308,7 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 		// This entry was due then. The time since, in which this group did not run, doesn't count toward FollowTime.
 		d.since = min(d.since.Add(h.env.Now.Sub(d.reportAt)), h.env.Now)
 		// A move that reports nothing is aborted by the registry, so only real progress is reported.
-		if d.sentBytes > 0 && !d.caughtUp {
+		if d.sentBytes > 0 && (!d.caughtUp || d.stage == verified) {
 			h.report(d)
 		}
 		d.reportAt, d.sentBytes = h.env.Now.Add(h.moves.ReportInterval.Use()), 0

@@ -46,6 +46,7 @@ type handler struct {
 	mirrored   int // the length of the open batch of the service's mirror, before this run
 	spent      int // toward MaxEffectBytes
 	replaced   int // bytes of the old values that it has read in order to change them
+	stored     int // bytes of its writes
 	calls      []stagedCall
 	sent       tally
 	replies    []stagedReply
@@ -126,6 +127,7 @@ func (t *handler) begin(s *service, from *asker) {
 	}
 	t.arena, t.undo, t.calls, t.replies, t.timers = t.arena[:0], t.undo[:0], t.calls[:0], t.replies[:0], t.timers[:0]
 	t.grown, t.spent, t.replaced, t.timerBytes, t.sent, t.reply, t.ticket = store.Sum{}, 0, 0, 0, tally{}, nil, 0
+	t.stored = 0
 	if m := s.mirrored(); m != nil {
 		t.mirrored = len(m.open)
 	}
@@ -154,6 +156,7 @@ func (t *handler) commit() {
 		s.data, s.sum = s.data.Plus(t.grown), s.sum.Plus(t.grown)
 		w.trace = machine.Mix(w.trace, t.grown.Digest)
 		w.written += max(0, t.grown.Bytes)
+		s.chargeWrite(t.stored)
 		if s.mirrored() != nil {
 			s.leaving.commit(t.mirrored, t.grown)
 		}
@@ -167,6 +170,7 @@ func (t *handler) commit() {
 		} else {
 			s.setTimer(staged.name, staged.timer)
 			w.written += int64(len(staged.body))
+			s.chargeWrite(len(staged.body))
 		}
 	}
 	if t.ticket != 0 {
@@ -253,7 +257,7 @@ func (t *handler) change(key, value []byte, present bool) error {
 		w.env.Note("disk too full to write")
 		return errReadOnly
 	}
-	t.grown = grown
+	t.grown, t.stored = grown, t.stored+len(key)+len(value)
 	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
 	if m := s.mirrored(); m != nil {
 		m.record(key, value, present)

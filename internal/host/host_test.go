@@ -34,6 +34,7 @@ type bench struct {
 	machine *machine.Machine
 	host    *Host
 	now     grid.Time
+	facts   *control.Facts // of every entry
 	numbers map[grid.GroupID]uint64
 	mu      sync.Mutex // for ran
 	ran     []string
@@ -131,7 +132,7 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 }
 
 func (g *bench) apply(in machine.Inputs) {
-	entry, err := machine.OpenEntry(machine.Entry(g.now, nil, in))
+	entry, err := machine.OpenEntry(machine.Entry(g.now, g.facts, in))
 	if err != nil {
 		g.t.Fatal(err)
 	}

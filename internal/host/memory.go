@@ -176,6 +176,16 @@ func (s *service) mayRecord(kind, part, more int) bool {
 	return false
 }
 
+// mayAdopt reports whether the group has room for the records of a service that is arriving. They are counted only
+// at its seal, because they may grow until then.
+func (h *Host) mayAdopt(recordBytes int) bool {
+	pool := h.recordPool()
+	for _, a := range h.arrivals {
+		pool.Used += a.recordBytes
+	}
+	return pool.Adopts(recordBytes)
+}
+
 func (s *service) mayAddSession() bool {
 	held := s.sessions.len() * sessionBytes
 	return s.mayRecord(held, held, sessionBytes)

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 9
+const savedFormat = 10
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -282,7 +282,7 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 func (a *arrival) append(b []byte) []byte {
 	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, a.source), a.bytes), a.bytesPerSecond), math.Float64bits(a.load))
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Bool(wire.Bool(b, a.paused), a.inRounds), a.stage), a.inLog), a.through)
-	return a.copy.save(a.service.crew.host, appendSum(wire.Uint(b, a.service.id), a.service.sum))
+	return a.copy.save(a.service.crew.host, wire.Uint(appendSum(wire.Uint(b, a.service.id), a.service.sum), a.recordBytes))
 }
 
 func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
@@ -291,7 +291,7 @@ func (h *Host) readArrival(move grid.MoveID, r *wire.Reader) {
 		paused: r.Bool(), inRounds: r.Bool(), stage: arrivalStage(r.Uint()), inLog: r.Bool(), through: r.Uint(),
 		service: h.newService(grid.ServiceID(r.Uint()), arrivedSpace(move)),
 	}
-	a.service.sum = readSum(r)
+	a.service.sum, a.recordBytes = readSum(r), int(r.Uint())
 	h.arrivals[move] = a
 	h.loadCopy(a, r)
 }

@@ -174,6 +174,7 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 	} else {
 		write.value = r.Bytes()
 	}
+	t.stored += len(key) + len(write.value)
 	if m := s.mirrored(); m != nil {
 		m.record(key, write.value, op != opUnset)
 	}

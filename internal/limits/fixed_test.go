@@ -29,7 +29,7 @@ var fixed = map[string]string{
 		router.add router.lastSecond`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
-		host.longShare host.lapSlack stream.spareSenders
+		host.writeMemory host.longShare host.lapSlack stream.spareSenders
 		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.callerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes`,

@@ -22,8 +22,9 @@ type Host struct {
 	StoredBytes DiskBytes `default:"8GiB" draw:"4KiB.."`
 	// MaxTimers is how many timers it may have.
 	MaxTimers Count `default:"1024" draw:"1.."`
-	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused.
-	MaxSavedBytes DiskBytes `default:"256MiB" draw:"1B.."`
+	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
+	// off may take as much again, and all of it has to be copied when the service moves.
+	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`
 	// MaxHeldAttempts is how many attempts at one client's call it holds while it waits for a lower number.
 	MaxHeldAttempts Count `default:"8" draw:"1.."`
 	// HeldOutcomeBytes is the size up to which an outcome waits in memory for a checkpoint, which it will usually not
@@ -105,6 +106,13 @@ type Host struct {
 	HoldUp Duration `default:"100ms" draw:"20ms.."`
 	// LongestRest is how long it rests at most.
 	LongestRest Duration `default:"1m" draw:"1ms.."`
+
+	// Sharing the disk's time, while checkpoints are behind.
+
+	// KiBWriteTime is what a service is charged for each KiB that it writes, which sets the rate that it may always have.
+	KiBWriteTime Duration `default:"4ms" draw:"1us..1s"`
+	// WriteBurst is how much of that it may owe, and still take its turns.
+	WriteBurst Duration `default:"1s" draw:"1ms.."`
 
 	// Housekeeping.
 

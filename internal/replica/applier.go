@@ -50,20 +50,21 @@ type applier struct {
 
 // progress is what the machine lane tells the control lane.
 type progress struct {
-	generation int
-	applied    uint64
-	now        grid.Time // of that entry
-	wallOffset time.Duration
-	trace      uint64
-	checkpoint uint64
-	awaited    grid.MoveID
-	work       time.Duration // of all handlers so far, by their fuel
-	busy       time.Duration // spent applying so far
-	replay     time.Duration // to replay the entries since the last report
-	chores     *host.Chores  // if they have changed
-	leader     *leader
-	output     *machine.Output
-	overtime   []*control.Overtime
+	generation  int
+	applied     uint64
+	now         grid.Time // of that entry
+	wallOffset  time.Duration
+	trace       uint64
+	checkpoint  uint64
+	awaited     grid.MoveID
+	work        time.Duration // of all handlers so far, by their fuel
+	busy        time.Duration // spent applying so far
+	replay      time.Duration // to replay the entries since the last report
+	chores      *host.Chores  // if they have changed
+	leader      *leader
+	output      *machine.Output
+	overtime    []*control.Overtime
+	storeBehind bool
 }
 
 func newApplier(r *Replica) *applier {
@@ -228,7 +229,7 @@ func (a *applier) announce() {
 }
 
 func (a *applier) report(chores *host.Chores, output *machine.Output) {
-	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.WallOffset(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output, nil}
+	p := progress{a.generation, a.machine.Index(), a.machine.Now(), a.machine.WallOffset(), a.machine.Trace(), a.saved, a.awaited.Move, 0, a.busy, a.takeReplayCost(), chores, a.leader, output, nil, a.storeBehind()}
 	if a.host != nil {
 		p.work, p.overtime = a.host.Work(), a.host.Overtime()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/store"
@@ -80,8 +81,14 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 	a.maybeCheckpoint()
 }
 
-// overfull reports whether entries must wait for the disk to take some of the cache.
-func (a *applier) overfull() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
+// storeBehind reports whether the services that write most must wait for the disk to take some of the cache.
+func (a *applier) storeBehind() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
+
+// overfull reports whether all entries must. The others may go on for longer only if the cache and the disk have room.
+func (a *applier) overfull() bool {
+	return a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
+		a.r.store.Dirty() > min(3*a.dirtyLimit(), a.r.cfg.CacheBytes*2/3))
+}
 
 // dirtyLimit is the unwritten bytes at which a checkpoint is due.
 func (a *applier) dirtyLimit() int {

@@ -44,6 +44,7 @@ type leader struct {
 	budget       budget
 	replayCost   time.Duration       // of the entries that we have applied, and that is not yet in the log
 	overtime     []*control.Overtime // likewise
+	storeBehind  bool
 	handedOverAt time.Duration
 }
 
@@ -311,6 +312,9 @@ func (l *leader) gatherFacts() *control.Facts {
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
 		note().WorkMicros = uint32(l.budget.work.Microseconds())
+	}
+	if l.storeBehind {
+		note().StoreBehind = true
 	}
 	if len(l.overtime) > 0 {
 		note().Overtime = l.overtime

@@ -405,6 +405,7 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.onOutput(p.output)
 		r.leader.scribes.work, r.leader.budget.busy = p.work, p.busy
 		r.leader.replayCost += p.replay
+		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
 	}
 	if news {

@@ -52,6 +52,7 @@ type trial struct {
 	offenders []string
 
 	moved, deleted string // how long that took
+	moves          []*apiv1.Move
 
 	load  context.Context // ends when the clients are to stop
 	loads sync.WaitGroup
@@ -105,7 +106,7 @@ func try(t *testing.T, groups, offenders int, run func(*trial)) {
 	r.stage = removing
 	r.mu.Unlock()
 	r.loads.Go(func() { r.explain(attacking) }) // before the nodes forget
-	r.moved = timed(func() { r.awaitMoves(r.order(1, r.offenders...), apiv1.Phase_PHASE_DONE) })
+	r.moved = timed(func() { r.moves = r.awaitMoves(r.order(1, r.offenders...), apiv1.Phase_PHASE_DONE) })
 	r.deleted = timed(r.deleteOffenders)
 }
 
@@ -125,9 +126,29 @@ func (r *trial) report() {
 	for _, c := range r.worst {
 		fmt.Print(c.explanation)
 	}
+	r.describeLongestMove()
 	if resident > mostResident {
 		r.Errorf("a replica took %d MiB of memory", resident>>20)
 	}
+}
+
+// describeLongestMove prints the phases of the move that took longest once it had begun.
+func (r *trial) describeLongestMove() {
+	var longest time.Duration
+	var text string
+	for _, m := range r.moves {
+		phases, ran := "", time.Duration(0)
+		for i, step := range m.Timeline[:len(m.Timeline)-1] {
+			took := m.Timeline[i+1].At.AsTime().Sub(step.At.AsTime())
+			if phases += fmt.Sprintf(" %d %s;", took.Milliseconds(), step.Phase.Word()); step.Phase != apiv1.Phase_PHASE_QUEUED {
+				ran += took
+			}
+		}
+		if ran > max(longest, time.Second) {
+			longest, text = ran, fmt.Sprintf("    %d ms to move %d MiB:%s\n", ran.Milliseconds(), m.Bytes>>20, phases)
+		}
+	}
+	fmt.Print(text)
 }
 
 // explain asks where the time of a stage's longest wait went, if that is over the aim and hasn't been explained yet.

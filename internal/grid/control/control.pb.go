@@ -1309,6 +1309,7 @@ type Changes struct {
 	Digest        uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	Bytes         int64  `protobuf:"zigzag64,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys          int64  `protobuf:"zigzag64,7,opt,name=keys,proto3" json:"keys,omitempty"`
+	RecordBytes   int64  `protobuf:"varint,8,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"` // with the seal: what the service's records are charged in its group's memory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,6 +1389,13 @@ func (x *Changes) GetBytes() int64 {
 func (x *Changes) GetKeys() int64 {
 	if x != nil {
 		return x.Keys
+	}
+	return 0
+}
+
+func (x *Changes) GetRecordBytes() int64 {
+	if x != nil {
+		return x.RecordBytes
 	}
 	return 0
 }
@@ -1885,7 +1893,9 @@ type Facts struct {
 	// A replica needs a whole state. Each follower pins a checkpoint of exactly this entry, so that any of them can serve it.
 	PinImage bool `protobuf:"varint,60,opt,name=pin_image,json=pinImage,proto3" json:"pin_image,omitempty"`
 	// Services that took far longer on the leader than they were charged.
-	Overtime      []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
+	Overtime []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
+	// The leader's checkpoints are falling behind what is written.
+	StoreBehind   bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2040,13 @@ func (x *Facts) GetOvertime() []*Overtime {
 		return x.Overtime
 	}
 	return nil
+}
+
+func (x *Facts) GetStoreBehind() bool {
+	if x != nil {
+		return x.StoreBehind
+	}
+	return false
 }
 
 // Overtime is time that a service has taken beyond what it was charged.
@@ -4127,7 +4144,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06Mirror\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12,\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.meridian.control.SealR\x05start\x12\x17\n" +
-	"\ano_copy\x18\x03 \x01(\bR\x06noCopy\"\xbb\x01\n" +
+	"\ano_copy\x18\x03 \x01(\bR\x06noCopy\"\xde\x01\n" +
 	"\aChanges\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12*\n" +
@@ -4135,7 +4152,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x12R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\a \x01(\x12R\x04keys\"k\n" +
+	"\x04keys\x18\a \x01(\x12R\x04keys\x12!\n" +
+	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\"k\n" +
 	"\x04Seal\x12!\n" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
@@ -4170,7 +4188,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xac\x04\n" +
+	"\tVERIFYING\x10\x03\"\xcf\x04\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4189,7 +4207,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\rreplay_micros\x18\x14 \x01(\rR\freplayMicros\x12\x17\n" +
 	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
-	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertimeB\t\n" +
+	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
+	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehindB\t\n" +
 	"\a_scribeB\a\n" +
 	"\x05_wallJ\x04\b\a\x10\b\"R\n" +
 	"\bOvertime\x12\x18\n" +
