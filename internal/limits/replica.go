@@ -67,9 +67,9 @@ type Replica struct {
 	// MaxDirtyBytes is the unwritten state at which a checkpoint is due, unless a third of the cache is less. A
 	// checkpoint for every entry would only make a run slow.
 	MaxDirtyBytes Bytes `default:"32MiB" draw:"4KiB.."`
-	// ReplayTime is how long the entries since the last checkpoint may take to apply after a restart, before the next
-	// is due. A checkpoint for every entry would only make a run slow.
-	ReplayTime Duration `default:"1s" draw:"1ms.."`
+	// ReplayTime is how long a majority of a group may take, after a restart, to apply the entries since their
+	// checkpoints. A checkpoint for every entry would only make a run slow.
+	ReplayTime Duration `default:"2s" draw:"1ms.."`
 	// EarlyReplayBytes is how much of the log may be handed to the machine lane while the rest is still being read. It
 	// stays in memory until it has been applied.
 	EarlyReplayBytes Bytes `default:"128MiB" draw:"1B.."`

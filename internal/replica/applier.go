@@ -110,6 +110,7 @@ func (a *applier) start(generation int) {
 	index, term := a.machine.Index(), a.machine.Term
 	a.r.control.Do(func() { a.r.node.SetOpenedState(index, term) })
 	a.schedule()
+	a.awaitTurn(int(a.r.cfg.Self.Index) + 1)
 	a.stock()
 	a.report(chores, nil)
 	a.verifyCopies()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/diskspace"
+	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/store"
@@ -22,6 +23,10 @@ const entryOverheadBytes = 2048
 // that a restarted replica must read from its disk. Only the leader can estimate it, because followers skip most
 // handlers. So the leader puts its estimate in the log (takeReplayCost), and each replica adds that up.
 //
+// After a restart, the first replica to finish its replay serves, provided that a majority is not far behind it. So not
+// every checkpoint has to be recent, and the replicas take turns. They count the same entries, and so keep the
+// distances with which they began.
+//
 // For a catch-up, the log names an entry after which every follower cuts one and pins it (transfer.Server.Share).
 // A follower that is still writing the one before applies nothing until it can. So the leader takes no part, nor does
 // a replica whose disk is full.
@@ -38,18 +43,24 @@ type checkpoints struct {
 	imageDue bool // the last entry has asked for a shared image, which is not cut yet
 	sharing  bool // the one being written is such an image
 
-	bytesLeft  int64         // of log, until the next is due
+	bytesLeft  int64         // of log, until this replica's next turn
 	replayLeft time.Duration // the same in the time to replay
-	dueAt      time.Duration
+	hasTurn    bool
+	dueAt      time.Duration // by age
 	replayCost time.Duration // of all entries up to the last report
+	recountIn  time.Duration // of that cost
 }
 
-// schedule sets when the next checkpoint is due. The replicas of a group apply the same entries, so
-// without the chance element they would all load their disks at the same moment.
+// awaitTurn has this replica's next turn come so many turns from now.
+func (a *applier) awaitTurn(turns int) {
+	a.bytesLeft = a.r.cfg.CheckpointBytes * int64(turns) / int64(a.r.cfg.Replicas)
+	a.replayLeft = a.r.limits.ReplayTime.Get() * time.Duration(turns) / time.Duration(grid.Majority(a.r.cfg.Replicas))
+}
+
+// schedule sets when the next checkpoint is due by its age. Without the chance element, the replicas of a group
+// would all load their disks at the same moment.
 func (a *applier) schedule() {
 	share := 0.6 + 0.4*float64(a.r.world.Random()%1024)/1024
-	a.bytesLeft = int64(share * float64(a.r.cfg.CheckpointBytes))
-	a.replayLeft = time.Duration(share * float64(a.r.limits.ReplayTime.Get()))
 	a.dueAt = a.r.world.Elapsed() + time.Duration(share*float64(a.r.cfg.CheckpointAge))
 }
 
@@ -65,14 +76,22 @@ func (a *applier) needCheckpoint(index uint64) {
 func (a *applier) takeReplayCost() time.Duration {
 	before := a.replayCost
 	a.replayCost = a.busy + time.Duration(a.r.store.SparedReads())*a.r.limits.ColdRead.Use()
-	return max(a.replayCost-before, 0) // a restore resets the store's count
+	cost := max(a.replayCost-before, 0) // a restore resets the store's count
+	if a.recountIn -= cost; a.recountIn <= 0 {
+		a.recountIn = a.r.limits.ReplayTime.Get()
+		a.r.store.Recount() // other replicas have cut meanwhile, and their replays would read the keys again
+	}
+	return cost
 }
 
 func (a *applier) applied(bytes int, facts *control.Facts) {
 	if a.replayLeft -= time.Duration(facts.GetReplayMicros()) * time.Microsecond; a.replayLeft <= 0 {
 		a.r.limits.ReplayTime.Use()
 	}
-	a.bytesLeft -= int64(bytes + entryOverheadBytes)
+	if a.bytesLeft -= int64(bytes + entryOverheadBytes); a.bytesLeft <= 0 || a.replayLeft <= 0 {
+		a.hasTurn = true
+		a.awaitTurn(a.r.cfg.Replicas)
+	}
 	if facts.GetPinImage() && a.leader == nil && !a.starved {
 		a.imageDue = true
 		a.stock()
@@ -109,7 +128,7 @@ func (a *applier) maybeCheckpoint() {
 		a.cut()
 	case a.replaying() && !wanted:
 		// Calls are waiting for the replay, and every replica of the group is replaying at once.
-	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.bytesLeft <= 0 || a.replayLeft <= 0 || a.r.world.Elapsed() >= a.dueAt):
+	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.hasTurn || a.r.world.Elapsed() >= a.dueAt):
 		a.tidying = true
 		a.tidy()
 	}
@@ -131,7 +150,7 @@ func (a *applier) cut() {
 	m, index := a.machine, a.machine.Index()
 	a.writingBytes = int64(a.r.store.Dirty())
 	checkpoint := m.Cut()
-	a.tidying, a.writing, a.sharing, a.imageDue = false, true, a.imageDue, false
+	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()
 	trace, identical := m.Trace(), []store.SpaceID(nil)
 	if a.sharing && a.host != nil {

@@ -294,7 +294,7 @@ func (l *leader) wakeAt(at time.Duration) {
 }
 
 // replaySteps is in about how many steps the log counts up to ReplayTime. Most entries then need no figure.
-const replaySteps = 32
+const replaySteps = 64
 
 func (l *leader) gatherFacts() *control.Facts {
 	f := l.facts.news

@@ -30,6 +30,7 @@ type cache struct {
 	dirty   *generation
 	frozen  *generation // nil unless a checkpoint is running
 	spared  int64       // see Store.SparedReads
+	recount uint32      // how often Store.Recount has been called
 	sweeps  Ticket
 	fetched uint32 // keeps the compiler from dropping the reads of fetch
 	retired []int  // swept chunks that the checkpoint may still be reading
@@ -71,12 +72,13 @@ func newGeneration(epoch uint32, expected int) *generation {
 func (c *cache) isDirty(r *record) bool  { return r.epoch == c.dirty.epoch }
 func (c *cache) isFrozen(r *record) bool { return c.frozen != nil && r.epoch == c.frozen.epoch }
 
-// use marks a record as hot. Its first use since the last cut is one that a replay would need the disk for.
+// use marks a record as hot. Its first use since the last cut or recount is one that a replay would need the disk for.
 func (c *cache) use(r *record) {
-	if tag := uint8(c.dirty.epoch%255 + 1); r.usedIn != tag {
-		if r.usedIn = tag; !c.isDirty(r) {
+	if tag := uint8((c.dirty.epoch+c.recount)%255 + 1); r.usedIn != tag {
+		if r.hot() || !c.isDirty(r) { // otherwise it has only just been added
 			c.spared++
 		}
+		r.usedIn = tag
 	}
 }
 

@@ -187,6 +187,13 @@ func (s *Store) SparedReads() (n int64) {
 	return n + s.sparedBefore
 }
 
+// Recount has SparedReads count the next use of each key, as it does after a cut.
+func (s *Store) Recount() {
+	for _, in := range s.parts {
+		in.cache.recount++
+	}
+}
+
 // Trim keeps a little of the cache free, at the cost of the part that has the oldest records. A part that
 // finds the cache full can only evict its own, so without this an idle one would keep its share for ever.
 func (s *Store) Trim() {
