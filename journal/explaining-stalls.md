@@ -69,3 +69,35 @@ So the cost is probably about 2%, and should be measured again on a quiet machin
   machine some of `apply` is still that.
 - *I expected the recording to be the cost.* It was 1% of a leader's profile. Most of the first set's overhead was on followers, which
   record almost nothing, but made two system calls around each function of the machine lane.
+
+## Keeping a move's longest wait
+
+**The problem.** In `eight-groups` the moves are ordered 90 s before the traffic ends. By then the leaders' rings had turned over, and every early stall was
+`unexplained: group 3 has no record of the next step`. An operator who looked at a move the next morning got nothing either.
+
+| option | |
+|---|---|
+| Larger rings | Only puts it off, and a restart still loses all. |
+| Each node keeps the spans around moves, on its disk | In an order of 500 that is all of them, and an explanation still needs those nodes to exist. |
+| The registry's leader explains | It has no router, and doesn't know clients' calls. |
+| Explain at the moment when the move ends | A move of 4 GB lasts a minute, so its worst wait may be forgotten by then. And that moment is the busiest of a large order. |
+| **Each gateway follows the moves, and the registry keeps the longest that it is given** | chosen ([`admin/longest.go`](../internal/admin/longest.go)) |
+
+One question to each node every 2 s finds the slow calls of all moving services together. Only a call that is still its move's longest after 10 s, or at the
+end, is explained. The command changes nothing if it is repeated, so it takes no memo, and no gateway has to be elected. `bench` times other calls than the
+grid samples, so it asks for its own, 15 s after each.
+
+**Figures,** from single runs of 4 groups of 3 at 60,000 calls/s, with one gateway and an order of 500 moves, on a machine with a load average of 40. It has not been run at 250,000.
+
+- 96 s after the order had ended, 470 moves had an explanation. The other 30 had no call of 15 ms on record. Nine in ten were under 0.1% unexplained, and the worst 43%.
+  The 51 stalls that `bench` measured were 4% unexplained at the median, and 15% at most.
+- In a profile of a second run, the 500 cost the gateway 1.3 s of CPU time, spread over about 12 s, and those of `bench` another 2.0. For both together a leader spent 0.1 to 0.4 s
+  reading its timeline, on a lane of its own. The waits of those seconds could not be told from the machine's noise, which was large.
+- In a run of two minutes on 3 groups of 3, overloaded throughout (a load average of 150), 50 moves were ordered at 10 s. All 50 stalls were explained, each to 9% or less.
+- Recording the frames between gateways and leaders was 0.5% of the gateway's profile, and 0.1 to 0.3% of a leader's.
+
+**The way between a gateway and a leader** is timed with no change to any frame. A frame of calls is known by its first attempt, which only rises, so each end records at
+most one in a millisecond. A frame of answers is known by a digest of its first bytes. They have a ring of their own, so they push out no entries.
+
+**Names.** A lane's long function is still recorded by its name in Go, which needs no hook. A [table](../internal/stall/activities.go) puts that in an operator's words, and a test
+fails if a function in the table is renamed.

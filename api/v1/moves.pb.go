@@ -108,9 +108,12 @@ type Move struct {
 	RateLimit      int64                  `protobuf:"varint,15,opt,name=rate_limit,json=rateLimit,proto3" json:"rate_limit,omitempty"` // in bytes a second; 0 is the replicas' default
 	Receipt        *Receipt               `protobuf:"bytes,17,opt,name=receipt,proto3" json:"receipt,omitempty"`                       // from the commit on
 	Sequence       uint64                 `protobuf:"varint,18,opt,name=sequence,proto3" json:"sequence,omitempty"`                    // of its latest change: see ListMovesRequest.changed_since
-	Slowed         bool                   `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"`                        // the service wrote faster than its writes could be sent, and has had to wait
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The slowest call to or from the service, from the move's start until 5 s after its end, if one took 15 ms or more.
+	// It is recorded within seconds of that time, is given only to a request by ids, and doesn't count as a change.
+	LongestWait   *Explanation `protobuf:"bytes,19,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`
+	Slowed        bool         `protobuf:"varint,50,opt,name=slowed,proto3" json:"slowed,omitempty"` // the service wrote faster than its writes could be sent, and has had to wait
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -262,6 +265,13 @@ func (x *Move) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Move) GetLongestWait() *Explanation {
+	if x != nil {
+		return x.LongestWait
+	}
+	return nil
+}
+
 func (x *Move) GetSlowed() bool {
 	if x != nil {
 		return x.Slowed
@@ -332,6 +342,7 @@ type Receipt struct {
 	Bytes            int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys             int64                  `protobuf:"varint,7,opt,name=keys,proto3" json:"keys,omitempty"`
 	Freeze           *durationpb.Duration   `protobuf:"bytes,8,opt,name=freeze,proto3" json:"freeze,omitempty"` // as the source measured it; unset until the source has said
+	Mirror           *durationpb.Duration   `protobuf:"bytes,9,opt,name=mirror,proto3" json:"mirror,omitempty"` // for which the source recorded the service's writes before the freeze; known when that is
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -418,6 +429,13 @@ func (x *Receipt) GetKeys() int64 {
 func (x *Receipt) GetFreeze() *durationpb.Duration {
 	if x != nil {
 		return x.Freeze
+	}
+	return nil
+}
+
+func (x *Receipt) GetMirror() *durationpb.Duration {
+	if x != nil {
+		return x.Mirror
 	}
 	return nil
 }
@@ -2113,7 +2131,7 @@ var File_api_v1_moves_proto protoreflect.FileDescriptor
 
 const file_api_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x04\n" +
+	"\x12api/v1/moves.proto\x12\vmeridian.v1\x1a\x13api/v1/stalls.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8b\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12\x18\n" +
@@ -2134,11 +2152,12 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\n" +
 	"rate_limit\x18\x0f \x01(\x03R\trateLimit\x12.\n" +
 	"\areceipt\x18\x11 \x01(\v2\x14.meridian.v1.ReceiptR\areceipt\x12\x1a\n" +
-	"\bsequence\x18\x12 \x01(\x04R\bsequence\x12\x16\n" +
+	"\bsequence\x18\x12 \x01(\x04R\bsequence\x12;\n" +
+	"\flongest_wait\x18\x13 \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\x16\n" +
 	"\x06slowed\x182 \x01(\bR\x06slowedJ\x04\b\x10\x10\x11\"\\\n" +
 	"\x04Step\x12(\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x12.meridian.v1.PhaseR\x05phase\x12*\n" +
-	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xfe\x01\n" +
+	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xb1\x02\n" +
 	"\aReceipt\x12!\n" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12+\n" +
 	"\x11destination_index\x18\x02 \x01(\x04R\x10destinationIndex\x12\x18\n" +
@@ -2147,7 +2166,8 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04keys\x18\a \x01(\x03R\x04keys\x121\n" +
-	"\x06freeze\x18\b \x01(\v2\x19.google.protobuf.DurationR\x06freeze\";\n" +
+	"\x06freeze\x18\b \x01(\v2\x19.google.protobuf.DurationR\x06freeze\x121\n" +
+	"\x06mirror\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06mirror\";\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"\"\n" +
@@ -2335,48 +2355,51 @@ var file_api_v1_moves_proto_goTypes = []any{
 	(*PlanRequest_Busiest)(nil),   // 28: meridian.v1.PlanRequest.Busiest
 	(*PlanRequest_Rebalance)(nil), // 29: meridian.v1.PlanRequest.Rebalance
 	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Explanation)(nil),           // 31: meridian.v1.Explanation
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
 }
 var file_api_v1_moves_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Move.phase:type_name -> meridian.v1.Phase
 	2,  // 1: meridian.v1.Move.timeline:type_name -> meridian.v1.Step
 	30, // 2: meridian.v1.Move.time_left:type_name -> google.protobuf.Duration
 	3,  // 3: meridian.v1.Move.receipt:type_name -> meridian.v1.Receipt
-	0,  // 4: meridian.v1.Step.phase:type_name -> meridian.v1.Phase
-	31, // 5: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
-	30, // 6: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
-	4,  // 7: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
-	5,  // 8: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
-	1,  // 9: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
-	8,  // 10: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
-	9,  // 11: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
-	30, // 12: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
-	10, // 13: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
-	30, // 14: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
-	1,  // 15: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
-	1,  // 16: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
-	8,  // 17: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
-	1,  // 18: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
-	8,  // 19: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
-	28, // 20: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
-	29, // 21: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
-	4,  // 22: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
-	9,  // 23: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
-	30, // 24: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
-	30, // 25: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
-	31, // 26: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
-	30, // 27: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
-	30, // 28: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
-	30, // 29: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
-	27, // 30: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
-	30, // 31: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
-	31, // 32: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
-	30, // 33: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	31, // 4: meridian.v1.Move.longest_wait:type_name -> meridian.v1.Explanation
+	0,  // 5: meridian.v1.Step.phase:type_name -> meridian.v1.Phase
+	32, // 6: meridian.v1.Step.at:type_name -> google.protobuf.Timestamp
+	30, // 7: meridian.v1.Receipt.freeze:type_name -> google.protobuf.Duration
+	30, // 8: meridian.v1.Receipt.mirror:type_name -> google.protobuf.Duration
+	4,  // 9: meridian.v1.OrderRequest.moves:type_name -> meridian.v1.Placement
+	5,  // 10: meridian.v1.OrderRequest.swaps:type_name -> meridian.v1.Swap
+	1,  // 11: meridian.v1.OrderResponse.moves:type_name -> meridian.v1.Move
+	8,  // 12: meridian.v1.OrderResponse.refusals:type_name -> meridian.v1.Refusal
+	9,  // 13: meridian.v1.OrderResponse.forecast:type_name -> meridian.v1.Forecast
+	30, // 14: meridian.v1.Forecast.time:type_name -> google.protobuf.Duration
+	10, // 15: meridian.v1.Forecast.groups:type_name -> meridian.v1.GroupForecast
+	30, // 16: meridian.v1.ListMovesRequest.wait:type_name -> google.protobuf.Duration
+	1,  // 17: meridian.v1.ListMovesResponse.moves:type_name -> meridian.v1.Move
+	1,  // 18: meridian.v1.CancelResponse.moves:type_name -> meridian.v1.Move
+	8,  // 19: meridian.v1.CancelResponse.refusals:type_name -> meridian.v1.Refusal
+	1,  // 20: meridian.v1.SteerResponse.moves:type_name -> meridian.v1.Move
+	8,  // 21: meridian.v1.SteerResponse.refusals:type_name -> meridian.v1.Refusal
+	28, // 22: meridian.v1.PlanRequest.busiest:type_name -> meridian.v1.PlanRequest.Busiest
+	29, // 23: meridian.v1.PlanRequest.rebalance:type_name -> meridian.v1.PlanRequest.Rebalance
+	4,  // 24: meridian.v1.PlanResponse.moves:type_name -> meridian.v1.Placement
+	9,  // 25: meridian.v1.PlanResponse.forecast:type_name -> meridian.v1.Forecast
+	30, // 26: meridian.v1.Autopilot.cool_down:type_name -> google.protobuf.Duration
+	30, // 27: meridian.v1.Autopilot.rest:type_name -> google.protobuf.Duration
+	32, // 28: meridian.v1.Autopilot.last_order_at:type_name -> google.protobuf.Timestamp
+	30, // 29: meridian.v1.SetAutopilotRequest.cool_down:type_name -> google.protobuf.Duration
+	30, // 30: meridian.v1.SetAutopilotRequest.rest:type_name -> google.protobuf.Duration
+	30, // 31: meridian.v1.WaitsRequest.last:type_name -> google.protobuf.Duration
+	27, // 32: meridian.v1.WaitsResponse.spells:type_name -> meridian.v1.Spell
+	30, // 33: meridian.v1.WaitsResponse.length:type_name -> google.protobuf.Duration
+	32, // 34: meridian.v1.Spell.at:type_name -> google.protobuf.Timestamp
+	30, // 35: meridian.v1.Spell.longest:type_name -> google.protobuf.Duration
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_moves_proto_init() }
@@ -2384,6 +2407,7 @@ func file_api_v1_moves_proto_init() {
 	if File_api_v1_moves_proto != nil {
 		return
 	}
+	file_api_v1_stalls_proto_init()
 	file_api_v1_moves_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_v1_moves_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_v1_moves_proto_msgTypes[17].OneofWrappers = []any{

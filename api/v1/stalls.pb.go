@@ -394,7 +394,7 @@ type SlowCallsRequest_Last struct {
 }
 
 type SlowCallsRequest_Move struct {
-	Move uint64 `protobuf:"varint,3,opt,name=move,proto3,oneof"` // from this move's order until 5 s after its end. The address may then be left out.
+	Move uint64 `protobuf:"varint,3,opt,name=move,proto3,oneof"` // from this move's start until 5 s after its end, with its longest_wait. The address may then be left out.
 }
 
 func (*SlowCallsRequest_Last) isSlowCallsRequest_Period() {}

@@ -105,7 +105,7 @@ type Server struct {
 	groups atomic.Pointer[[]*apiv1.Group] // as last heard, for when the registry is down
 }
 
-// New returns a Server. Its autopilot needs Run.
+// New returns a Server. Its work in the background needs Run.
 func New(cfg Config) *Server {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -117,6 +117,14 @@ func New(cfg Config) *Server {
 	}
 	s.groups.Store(&groups)
 	return s
+}
+
+// Run flies the autopilot and records the moves' longest waits, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { s.fly(ctx) })
+	running.Go(func() { s.recordLongestWaits(ctx) })
+	running.Wait()
 }
 
 type callerKey struct{}

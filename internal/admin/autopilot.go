@@ -32,9 +32,9 @@ func (s *Server) SetAutopilot(ctx context.Context, r *connect.Request[apiv1.SetA
 	return command[apiv1.Autopilot](ctx, s, &request.Command{Kind: &request.Command_SetAutopilot{SetAutopilot: r.Msg}})
 }
 
-// Run is this gateway's autopilot, until ctx ends. Every gateway has one, so none has to be elected: the
+// fly is this gateway's autopilot, until ctx ends. Every gateway has one, so none has to be elected: the
 // registry takes the first order, and refuses the others.
-func (s *Server) Run(ctx context.Context) {
+func (s *Server) fly(ctx context.Context) {
 	ctx = WithCaller(ctx, token.Claims{Subject: "autopilot"})
 	var watch balance.Watch
 	for process.Sleep(ctx, lookEvery) {

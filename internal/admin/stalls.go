@@ -59,30 +59,57 @@ func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRe
 // SlowCalls finds the slowest calls to and from a service, and explains each.
 func (s *Server) SlowCalls(ctx context.Context, r *connect.Request[apiv1.SlowCallsRequest]) (*connect.Response[apiv1.SlowCallsResponse], error) {
 	x := &explainer{Server: s, ctx: ctx}
-	address, from, to, err := x.period(r.Msg)
-	if err != nil {
-		return nil, err
+	address, limit := r.Msg.Address, int(min(cmp.Or(r.Msg.Limit, defaultSlowCalls), maxSlowCalls))
+	to := s.cfg.Timeline.Now()
+	from := to.Add(-cmp.Or(r.Msg.GetLast().AsDuration(), time.Minute))
+	var kept *apiv1.Explanation
+	if r.Msg.GetMove() != 0 {
+		m, err := x.move(r.Msg.GetMove())
+		if err != nil {
+			return nil, err
+		}
+		address, kept = m.Address, m.LongestWait
+		start, end := x.periodOf(m)
+		from, to = start, min(to, end)
 	}
+	response, err := x.slowest(address, from, to, limit, kept)
+	if err != nil && kept != nil { // the service may have been deleted
+		response, err = &apiv1.SlowCallsResponse{Calls: []*apiv1.Explanation{kept}}, nil
+	}
+	return respond(response, err)
+}
+
+// slowest explains a service's slowest calls. One of them may have been explained before, when the nodes knew more.
+func (x *explainer) slowest(address string, from, to grid.Time, limit int, kept *apiv1.Explanation) (*apiv1.SlowCallsResponse, error) {
 	services, err := x.resolve([]string{address})
 	if err != nil {
 		return nil, err
 	}
 	service := services[address]
 	all, remembered := x.slowCalls(timeline.Query{From: from, To: to, Services: []grid.ServiceID{service.ID}, SlowCalls: true})
-	slowest := slowestApart(all, int(min(cmp.Or(r.Msg.Limit, defaultSlowCalls), maxSlowCalls)))
-	response := &apiv1.SlowCallsResponse{
-		Calls: inParallel(slowest, func(span timeline.Span) *apiv1.Explanation { return x.explainSlowCall(span, all, service.Route.Owner) }),
+	var keptSpan timeline.Span
+	candidates := all
+	if kept != nil {
+		start := x.onTimeline(kept.Start.AsTime())
+		keptSpan = timeline.Span{Start: start, End: start.Add(kept.Wait.AsDuration())}
+		candidates = append([]timeline.Span{keptSpan}, all...)
 	}
-	if remembered > from {
+	response := &apiv1.SlowCallsResponse{Calls: inParallel(slowestApart(candidates, limit), func(span timeline.Span) *apiv1.Explanation {
+		if span == keptSpan {
+			return kept
+		}
+		return x.explainSlowCall(span, all, service.Route.Owner)
+	})}
+	if remembered > from && (kept == nil || limit > 1) {
 		response.RememberedFrom = x.timestamp(remembered)
 	}
-	return connect.NewResponse(response), nil
+	return response, nil
 }
 
 // slowestApart returns the longest calls, leaving out any that overlaps a longer one, as it probably waited
 // for the same thing.
 func slowestApart(calls []timeline.Span, limit int) (slowest []timeline.Span) {
-	slices.SortFunc(calls, func(a, b timeline.Span) int { return cmp.Compare(b.Length(), a.Length()) })
+	slices.SortStableFunc(calls, func(a, b timeline.Span) int { return cmp.Compare(b.Length(), a.Length()) })
 	for _, c := range calls {
 		overlaps := func(other timeline.Span) bool { return c.Start < other.End && other.Start < c.End }
 		if len(slowest) < limit && !slices.ContainsFunc(slowest, overlaps) {
@@ -107,27 +134,47 @@ func (x *explainer) timestamp(t grid.Time) *timestamppb.Timestamp {
 	return timestamppb.New(x.cfg.Router.Now().Add(t.Sub(x.cfg.Timeline.Now())))
 }
 
-func (x *explainer) period(r *apiv1.SlowCallsRequest) (address string, from, to grid.Time, err error) {
-	now := x.cfg.Timeline.Now()
-	if r.GetMove() == 0 {
-		return r.Address, now.Add(-cmp.Or(r.GetLast().AsDuration(), time.Minute)), now, nil
-	}
-	list, err := x.ListMoves(x.ctx, connect.NewRequest(&apiv1.ListMovesRequest{Ids: []uint64{r.GetMove()}}))
+func (x *explainer) move(id uint64) (*apiv1.Move, error) {
+	list, err := x.ListMoves(x.ctx, connect.NewRequest(&apiv1.ListMovesRequest{Ids: []uint64{id}}))
 	if err != nil {
-		return "", 0, 0, err
+		return nil, err
 	}
 	if len(list.Msg.Moves) == 0 || len(list.Msg.Moves[0].Timeline) == 0 {
-		return "", 0, 0, errorf(connect.CodeNotFound, "the registry has no record of move %d", r.GetMove())
+		return nil, errorf(connect.CodeNotFound, "the registry has no record of move %d", id)
 	}
-	m := list.Msg.Moves[0]
-	if to = now; m.Phase.Ended() {
-		to = x.onTimeline(m.Timeline[len(m.Timeline)-1].At.AsTime()).Add(afterMove)
-	}
-	return m.Address, x.onTimeline(m.Timeline[0].At.AsTime()), to, nil
+	return list.Msg.Moves[0], nil
 }
 
-// resolve does without the registry if it has to, since every group has the whole table.
+// started reports whether a move has got beyond the queue, in which it does nothing to its service.
+func started(m *apiv1.Move) bool {
+	return len(m.Timeline) > 1 && m.Timeline[1].Phase != apiv1.Phase_PHASE_ABORTED
+}
+
+// periodOf returns the time in which a slow call counts as a move's. For one that hasn't started, that is since its order.
+func (x *explainer) periodOf(m *apiv1.Move) (from, to grid.Time) {
+	first := m.Timeline[0]
+	if started(m) {
+		first = m.Timeline[1]
+	}
+	if to = grid.Never; m.Phase.Ended() {
+		to = x.onTimeline(m.Timeline[len(m.Timeline)-1].At.AsTime()).Add(afterMove)
+	}
+	return x.onTimeline(first.At.AsTime()), to
+}
+
+// resolve is lookUp for addresses that must all be known.
 func (x *explainer) resolve(addresses []string) (map[string]stall.Service, error) {
+	services, err := x.lookUp(addresses)
+	for _, address := range addresses {
+		if _, ok := services[address]; !ok && err == nil {
+			err = errorf(connect.CodeNotFound, "there is no service %q", address)
+		}
+	}
+	return services, err
+}
+
+// lookUp does without the registry if it has to, since every group has the whole table.
+func (x *explainer) lookUp(addresses []string) (map[string]stall.Service, error) {
 	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}}
 	report, err := x.ask(x.ctx, grid.Registry, q, 2*glanceTimeout)
 	for groups := *x.groups.Load(); err != nil && len(groups) > 0; groups = groups[1:] {
@@ -139,11 +186,6 @@ func (x *explainer) resolve(addresses []string) (map[string]stall.Service, error
 	services := map[string]stall.Service{}
 	for _, row := range report.GetRows().GetRows() {
 		services[row.Address] = serviceOf(row)
-	}
-	for _, address := range addresses {
-		if _, ok := services[address]; !ok {
-			return nil, errorf(connect.CodeNotFound, "there is no service %q", address)
-		}
 	}
 	return services, nil
 }

@@ -19,6 +19,7 @@ const (
 	// ones are about to replace.
 	explainAfter = 15 * time.Second
 	explainEvery = 3 * time.Second
+	maxExplained = 100 // in each explainEvery; one costs its gateway about 4 ms
 	// explainTime bounds the asking about all calls together, after the traffic. The longest waits are asked about first.
 	explainTime = 20 * time.Second
 )
@@ -45,7 +46,7 @@ func (x *explainer) keepUp(ctx context.Context) {
 	t, p := x.g.traffic, &Part{Moves: x.g.reportedMoves(nil)}
 	p.findSlowCalls(x.g.Plan, t.recorder)
 	old := slices.DeleteFunc(x.unknown(p), func(c *SlowCall) bool { return t.now() < c.Due.D()+explainAfter })
-	_ = x.ask(ctx, old, 1) // what is left is asked about again
+	_ = x.ask(ctx, old[:min(len(old), maxExplained)], 1) // what is left is asked about again
 }
 
 // finish gives a part's slow calls their explanations. One that the grid says nothing about stays unexplained.

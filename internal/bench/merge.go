@@ -227,7 +227,7 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 		moves.Refused += n
 	}
 	moves.Ordered = len(moves.Each) + moves.Refused
-	var stalls, freezes []Millis
+	var stalls, freezes, mirrors []Millis
 	cut, outlasted := 0, 0
 	for i := range moves.Each {
 		m := &moves.Each[i]
@@ -243,6 +243,9 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 		if m.Freeze != nil {
 			freezes = append(freezes, *m.Freeze)
 		}
+		if m.Mirror != nil {
+			mirrors = append(mirrors, *m.Mirror)
+		}
 		m.Probed, m.Stall, m.StallCause, m.StallCall = probed(*m, total.Probes), nil, nil, nil
 		if stall := Millis(total.Stalls[m.ID]); stall > 0 && measured(plan, *m) {
 			m.Stall, stalls = &stall, append(stalls, stall)
@@ -256,7 +259,7 @@ func (r *Report) addMoves(plan *workload.Plan, total *Part) {
 	}
 	moves.Unmeasured = len(moves.Each) - len(stalls)
 	moves.StallP50, moves.StallP99, moves.StallMax = ranked(stalls, 0.5), ranked(stalls, 0.99), ranked(stalls, 1)
-	moves.FreezeMax = ranked(freezes, 1)
+	moves.FreezeMax, moves.MirrorMax = ranked(freezes, 1), ranked(mirrors, 1)
 	if outlasted > 0 {
 		r.note("%d moves outlasted the traffic: their stalls are the longest waits until it stopped", outlasted)
 	}

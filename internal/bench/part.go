@@ -122,7 +122,7 @@ func (g *Generator) moves(due map[uint64]time.Duration) (moves []Move) {
 			move.Bytes = m.Receipt.Bytes
 		}
 		if freeze := m.Receipt.GetFreeze(); freeze != nil {
-			move.Freeze = new(Millis(freeze.AsDuration()))
+			move.Freeze, move.Mirror = new(Millis(freeze.AsDuration())), new(Millis(m.Receipt.Mirror.AsDuration()))
 		}
 		moves = append(moves, move)
 	}

@@ -82,6 +82,7 @@ type Moves struct {
 	ControlP99   *Millis `json:"control_p99_ms"`
 	Unmeasured   int     `json:"unmeasured"`
 	FreezeMax    *Millis `json:"freeze_max_ms"`
+	MirrorMax    *Millis `json:"mirror_max_ms"`
 
 	StallP50     *Millis        `json:"stall_p50_ms"`
 	ControlMax   *Millis        `json:"control_max_ms"`
@@ -105,6 +106,7 @@ type Move struct {
 	Ordered     Seconds  `json:"ordered_s"`
 	Committed   *Seconds `json:"committed_s"`
 	Ended       Seconds  `json:"ended_s"`
+	Mirror      *Millis  `json:"mirror_ms"`
 	Freeze      *Millis  `json:"freeze_ms"` // by the source's own account
 	Slowed      bool     `json:"slowed"`    // it slowed its service at some time
 	Probed      bool     `json:"probed"`

@@ -34,8 +34,9 @@ func (r *Report) Summary() string {
 	line("calls", "%s offered, %s answered, %s rejected; %s/s", countText(c.Offered), countText(c.Answered), countText(c.Rejected), countText(int64(c.PerS)))
 	line("waits", "p50 %s, p99 %s, max %s", durationText(c.P50), durationText(c.P99), durationText(c.Max))
 	if m.Ordered > 0 {
-		line("moves", "%d ordered, %d done, %d aborted, %d refused, %d slowed; %s; slowest order %s; longest freeze %s",
-			m.Ordered, m.Done, m.Aborted, m.Refused, m.Slowed, sizeText(m.Bytes), durationText(m.SlowestOrder), optional(m.FreezeMax, durationText))
+		line("moves", "%d ordered, %d done, %d aborted, %d refused, %d slowed; %s; slowest order %s; longest mirror %s, freeze %s",
+			m.Ordered, m.Done, m.Aborted, m.Refused, m.Slowed, sizeText(m.Bytes), durationText(m.SlowestOrder),
+			optional(m.MirrorMax, durationText), optional(m.FreezeMax, durationText))
 		line("stall", "p99 %s, max %s; control %s, above it %s; %d unmeasured", optional(m.StallP99, durationText),
 			optional(m.StallMax, durationText), optional(m.ControlP99, durationText), optional(m.AboveControl, durationText), m.Unmeasured)
 		line("others", "bystanders' p99 %s; relief %s", optional(r.BystanderRatio, format("%.2f×")), optional(r.Relief, durationText))
@@ -72,8 +73,8 @@ func (r *Report) summariseDetails(line func(label, format string, args ...any)) 
 	worst := slices.DeleteFunc(slices.Clone(r.Moves.Each), func(m Move) bool { return m.Stall == nil })
 	slices.SortFunc(worst, func(a, b Move) int { return cmp.Compare(*b.Stall, *a.Stall) })
 	for i, m := range worst[:min(len(worst), 3)] {
-		line("long stall", "%s (%s): %s; freeze %s, control %s", m.Address, sizeText(m.Bytes), durationText(*m.Stall),
-			optional(m.Freeze, durationText), optional(m.Control, durationText))
+		line("long stall", "%s (%s): %s; mirror %s, freeze %s, control %s", m.Address, sizeText(m.Bytes), durationText(*m.Stall),
+			optional(m.Mirror, durationText), optional(m.Freeze, durationText), optional(m.Control, durationText))
 		if i == 0 || *m.Stall != *worst[i-1].Stall { // one burst can set the stalls of several moves
 			m.StallCall.summarise(line)
 		}

@@ -138,6 +138,7 @@ func writeMove(w io.Writer, m *apiv1.Move) {
 		t.row("  saved", fmt.Sprintf("at entry %d of group %d's log", r.DestinationIndex, m.Destination))
 		t.row("  committed", fmt.Sprintf("at table version %d, as epoch %d", r.Version, r.Epoch))
 		if r.Freeze != nil {
+			t.row("  mirror", durationText(r.Mirror.AsDuration()))
 			t.row("  freeze", durationText(r.Freeze.AsDuration()))
 		}
 		t.flush()

@@ -30,7 +30,8 @@ type departure struct {
 	since       grid.Time // when it entered this stage, or was resumed
 	paused      bool
 	offer       Offer
-	mirror      *mirror // from the stage mirroring on
+	mirror      *mirror   // from the stage mirroring on
+	mirroredAt  grid.Time // when that began, for the receipt
 
 	// A service that writes faster than its writes can be sent would never be frozen. So while there is a backlog
 	// it has a credit, which its writes use up and of which it earns back three quarters of what is sent, and it
@@ -135,7 +136,7 @@ func (h *Host) startMirror(d *departure) (records int) {
 	s := d.service
 	s.save()
 	d.stage, d.offer.Mirrored, h.choresChanged = mirroring, h.env.Index, true
-	d.mirror, d.credit = &mirror{space: backlogSpace(d)}, h.firstCredit()
+	d.mirror, d.mirroredAt, d.credit = &mirror{space: backlogSpace(d)}, h.env.Now, h.firstCredit()
 	message := &control.Mirror{Move: uint64(d.move), Start: h.describe(s.sum)}
 	records = 16 + s.callers.len() + s.sessions.len() + s.pending.len()
 	if !d.offer.InRounds && !h.moves.SmallBytes.Exceeded(s.sum.Bytes) {
@@ -404,11 +405,11 @@ func (h *Host) depart(s *service) {
 		forward(message)
 	}
 	h.announceDeparture(s)
+	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.since)), MirrorNanos: int64(d.since.Sub(d.mirroredAt))}
 	d.stopMirror()
 	delete(h.departures, d.move)
 	h.oldCopies[d.move] = &oldCopy{space: s.space, offer: d.offer, freeAt: grid.Never}
 	h.choresChanged = true
-	left := &control.Left{Move: uint64(d.move), FreezeNanos: int64(h.env.Now.Sub(d.since))}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Left{Left: left}})
 }
 

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 10
+const savedFormat = 11
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -252,7 +252,7 @@ func (d *departure) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.stage), d.since)
 	b = d.offer.append(wire.Bool(b, d.paused))
 	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
-	b = wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark), d.mirroredAt)
 	m := d.mirror
 	if b = wire.Bool(b, m != nil); m == nil {
 		return b
@@ -265,7 +265,7 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	d := &departure{
 		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), stage: departureStage(r.Uint()), since: grid.Time(r.Uint()),
 		paused: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
-		caughtUp: r.Bool(), unacked: int64(r.Uint()), mark: r.Uint(),
+		caughtUp: r.Bool(), unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
 	}
 	if d.service == nil {
 		r.Fail()

@@ -27,6 +27,11 @@ func (r *Registry) Request(in machine.Request) {
 		r.respond(asker, request.NewResponse(r.where(where)))
 		return
 	}
+	if waits := c.GetLongestWaits(); waits != nil { // a repeat changes nothing, so it needs no memo
+		r.keepLongestWaits(waits)
+		r.respond(asker, request.NewResponse(nil, nil))
+		return
+	}
 	if memo := new(record.Memo); r.shelf.get(key(memoKeys, in.ID), memo) {
 		r.respond(asker, memo.Response)
 		return

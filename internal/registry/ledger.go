@@ -13,6 +13,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/registry/record"
+	"meridian/internal/registry/request"
 )
 
 // The ledger keeps moves, and describes them. A move's sequence is the index of the entry that last changed
@@ -49,6 +50,21 @@ func (r *Registry) file(m *record.Move) {
 func (r *Registry) amend(m *record.Move) {
 	r.shelf.delete(key(sequenceKeys, m.View.Sequence, m.View.Id))
 	r.file(m)
+}
+
+// keepLongestWaits leaves the moves' sequences alone, since those who follow moves have no use for this.
+func (r *Registry) keepLongestWaits(offered *request.LongestWaits) {
+	for _, w := range offered.Waits {
+		m := r.move(w.Move)
+		if m == nil || w.Call.GetWait().AsDuration() <= m.LongestWait.GetWait().AsDuration() {
+			continue
+		}
+		if m.LongestWait = w.Call; m.View.Phase.Ended() {
+			r.shelf.put(key(endedMoveKeys, w.Move), m)
+		} else {
+			r.shelf.put(key(activeMoveKeys, w.Move), m)
+		}
+	}
 }
 
 // move returns nil for a move that there never was, or that has been forgotten.
@@ -138,6 +154,12 @@ func (r *Registry) listMoves(q *apiv1.ListMovesRequest) (*apiv1.ListMovesRespons
 	}
 	slices.SortFunc(moves, byID)
 	response.Moves = r.views(moves)
+	for i, m := range moves {
+		if len(q.Ids) > 0 && m.LongestWait != nil {
+			response.Moves[i] = proto.CloneOf(response.Moves[i])
+			response.Moves[i].LongestWait = m.LongestWait
+		}
+	}
 	return response, nil
 }
 

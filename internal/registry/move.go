@@ -162,6 +162,9 @@ func (r *Registry) left(from uint32, l *control.Left) {
 		return
 	}
 	m.View.Receipt.Freeze = durationpb.New(time.Duration(l.FreezeNanos))
+	if l.MirrorNanos > 0 {
+		m.View.Receipt.Mirror = durationpb.New(time.Duration(l.MirrorNanos))
+	}
 	switch {
 	case m.View.Phase.Ended():
 		r.amend(m)

@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/timeline"
 )
 
 const maxGateways = 1024
@@ -20,6 +21,7 @@ type gateway struct {
 	path grid.Path
 	// answerFrames counts those that it has been sent, in all terms.
 	answerFrames uint64
+	callFrames   timeline.CallFrames
 
 	clock   *control.Clock // its wall clock, as it last told of it
 	clockAt time.Duration
@@ -46,6 +48,7 @@ func (r *Replica) sendToGateway(index uint16, frame []byte) {
 	}
 	g := r.gateways[index]
 	if grid.FrameKind(frame[0]) == grid.FrameAnswers {
+		r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersSent, Entry: uint64(index)}, frame[1:])
 		g.answerFrames++
 		r.gateways[index] = g
 	}
@@ -65,7 +68,10 @@ func (r *Replica) tellLeadership(to sender) {
 func (r *Replica) noteGateway(from sender, kind grid.FrameKind, content []byte) {
 	g := r.gateways[from.Index]
 	switch kind {
-	case grid.FrameCalls, grid.FrameSubmit:
+	case grid.FrameCalls:
+		g.path = from.path
+		g.callFrames.Note(r.cfg.Timeline, timeline.Span{Kind: timeline.CallsReceived, Entry: uint64(from.Index)}, content)
+	case grid.FrameSubmit:
 		g.path = from.path
 	case grid.FrameProbe:
 		if clock := new(control.Clock); proto.Unmarshal(content, clock) == nil && clock.Followed != 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/timeline"
 )
 
 // A group is what the router knows of one: who leads it, and whether that still seems true.
@@ -35,6 +36,7 @@ type group struct {
 
 	frame  []byte // the FrameCalls being filled
 	filled bool   // listed in Router.filled
+	frames timeline.CallFrames
 }
 
 func (g *group) leads(index uint16) bool { return g.leader.Known && g.leader.Index == index }
@@ -179,6 +181,7 @@ func (r *Router) sendFrame(g *group) {
 	if len(g.frame) == 0 {
 		return
 	}
+	g.frames.Note(r.cfg.Timeline, timeline.Span{Kind: timeline.CallsSent, Peer: g.id}, g.frame[1:])
 	r.sendBy(g.path.Path, g.leaderNode(), bytes.Clone(g.frame))
 	if g.frame = g.frame[:0]; cap(g.frame) > 2*r.limits.FrameBytes.Get() {
 		g.frame = nil

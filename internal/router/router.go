@@ -144,6 +144,7 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			}
 		case grid.FrameAnswers:
 			g.answerFrames[from.Index]++
+			r.cfg.Timeline.Answers(timeline.Span{Kind: timeline.AnswersReceived, Peer: g.id}, content)
 			r.takeAnswers(g, content)
 		case grid.FrameResponse:
 			r.takeResponse(from.Group, content)

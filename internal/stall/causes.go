@@ -46,9 +46,9 @@ func (r rule) exceptAs(all spans, stage Stage, detail string) rule {
 	return r.except(all, func(s span) rule { return blame(stage, s.node, detail) })
 }
 
-// exceptBusy names the long functions of a lane.
+// exceptBusy says what the long functions of a lane were doing.
 func (r rule) exceptBusy(all spans, stage Stage) rule {
-	return r.except(all, func(s span) rule { return blame(stage, s.node, "behind "+s.Note) })
+	return r.except(all, func(s span) rule { return blame(stage, s.node, "busy "+activityOf(s.Note)) })
 }
 
 // exceptStopped takes out the times when a process did not run at all.
@@ -143,10 +143,12 @@ func (r *replay) exceptOutages(base rule, g *group) rule {
 	return base.exceptBusy(long[timeline.ControlBusy], Queue).exceptAs(g.elections, Election, "").exceptProcess(long)
 }
 
-// outside charges the time in which a client's call, or its outcome, was not in a group's log.
-func (r *replay) outside(g *group, detail string) rule {
+// outside charges the time in which a client's call, or its outcome, was not in a group's log. Of that time,
+// it was on its way between the gateway and the group for as long as a span says.
+func (r *replay) outside(g *group, detail string, way spans, direction string) rule {
 	id := r.call.Service.ID
 	return r.exceptOutages(blame(Unexplained, nil, detail).
+		exceptAs(way, Gateway, "on its way "+direction+" "+nameOf(g)).
 		exceptAs(r.gateway.spans[timeline.Resent].of(id), Gateway, "the call was held back, or sent again").
 		exceptBusy(r.gateway.spans[timeline.ControlBusy], Gateway).exceptProcess(r.gateway.spans).
 		exceptAs(g.leader[timeline.Unadmitted].of(id), Mailbox, "not admitted, as the group was overloaded"), g)

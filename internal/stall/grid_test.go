@@ -246,3 +246,41 @@ func TestWrongClocksAreCorrected(t *testing.T) {
 	f.drive(0)
 	f.want(5*time.Millisecond, "apply", "1/0", "a handler of callee", f.explain(f.drive(longRounds)))
 }
+
+func TestAMovesLongestWaitOutlivesEveryTimeline(t *testing.T) {
+	f := start(t, 1)
+	f.slowDisks(1, held/2)
+	id, done := f.order(0), make(chan struct{})
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			default:
+				f.drive(0)
+			}
+		}
+	})
+	m := f.moveUntil(apiv1.Phase_PHASE_DONE, id)
+	close(done)
+	calling.Wait()
+	f.slowDisks(1, 0)
+	for deadline := time.Now().Add(time.Minute); m.Receipt.Freeze == nil || m.LongestWait.GetWait().AsDuration() < held/2; {
+		if time.Now().After(deadline) {
+			t.Fatalf("the move has no longest wait, or its receipt is not complete: %v", m)
+		}
+		time.Sleep(100 * time.Millisecond)
+		m = f.moveUntil(apiv1.Phase_PHASE_DONE, id)
+	}
+	if mirror := m.Receipt.Mirror.AsDuration(); mirror < held/4 || mirror > time.Minute {
+		t.Errorf("the receipt says that the mirror lasted %v", mirror)
+	}
+	for _, n := range f.grid.Nodes() {
+		f.must(errors.Join(n.Kill(), n.Restart()))
+	}
+	for _, n := range f.grid.Nodes() {
+		f.must(n.WaitReady(t.Context()))
+	}
+	f.want(held/4, "flush", "1/0", "", f.slowest(&apiv1.SlowCallsRequest{Period: &apiv1.SlowCallsRequest_Move{Move: id}})...)
+}

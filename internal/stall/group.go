@@ -43,11 +43,12 @@ type byKind map[timeline.Kind]spans
 
 type node struct {
 	name  string
+	index uint64
 	spans byKind
 }
 
 func newNode(t Timeline) *node {
-	n := &node{name: t.Node.String(), spans: byKind{}}
+	n := &node{name: t.Node.String(), index: uint64(t.Node.Index), spans: byKind{}}
 	for _, s := range t.Spans {
 		n.spans[s.Kind] = append(n.spans[s.Kind], span{s, n})
 	}

@@ -43,7 +43,7 @@ func (p path) end() grid.Time {
 func (p path) endsInTime() bool { return p.end() <= p.call.End }
 
 func (p path) charge() []Share {
-	rest := p.outside(p.group, "between group "+p.group.id.String()+" and the client, or waiting for other services")
+	rest := p.outside(p.group, "waiting for other services, or between the gateway and the client", p.wayOut(p.group), "from")
 	if p.lost || p.call.FromService {
 		rest = p.unknown(p.group, nameOf(p.group)+" has no record of the next step")
 	}
@@ -67,7 +67,11 @@ func (r *replay) follow(g *group, first *entry, late bool) path {
 	if r.call.FromService {
 		p.add(first.applied, r.unknown(g, "before the first entry on record"))
 	} else {
-		p.add(first.opened, r.outside(g, "between the client and group "+g.id.String()))
+		way, arrived := r.wayIn(g), first.opened
+		if way != nil {
+			arrived = max(arrived, min(way[0].End, first.proposed))
+		}
+		p.add(arrived, r.outside(g, "between the client and the gateway, or in a later frame to "+nameOf(g), way, "to"))
 		p.through(first)
 		if !p.run(door, 0) {
 			p.deliver(door, p.redirect)

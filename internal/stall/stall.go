@@ -155,8 +155,8 @@ func (r *replay) group(id grid.GroupID) *group {
 }
 
 // firstEntries returns the entries in which the call may have begun. For a client's call these are the
-// first few after its start and, in case it was held up on its way, the first from which it would have ended
-// as late as it did.
+// first few after its start, those after its frame's arrival and, in case it was held up elsewhere, the first
+// from which it would have ended as late as it did.
 func (r *replay) firstEntries(g *group, late bool) []*entry {
 	if r.call.FromService {
 		const tolerance = 100 * time.Microsecond
@@ -167,8 +167,16 @@ func (r *replay) firstEntries(g *group, late bool) []*entry {
 	}
 	entries := g.proposedFrom(r.call.Start)
 	first := slices.Clone(entries[:min(len(entries), firstEntries)])
+	if way := r.wayIn(g); way != nil {
+		later := g.proposedFrom(way[0].End)
+		for _, e := range later[:min(len(later), firstEntries)] {
+			if !slices.Contains(first, e) {
+				first = append(first, e)
+			}
+		}
+	}
 	end := func(i int) grid.Time { return r.follow(g, entries[i], late).end() }
-	if n := sort.Search(len(entries), func(i int) bool { return end(i) > r.call.End }); n > len(first) {
+	if n := sort.Search(len(entries), func(i int) bool { return end(i) > r.call.End }); n > firstEntries {
 		latest := end(n - 1)
 		first = append(first, entries[sort.Search(n-1, func(i int) bool { return end(i) >= latest })])
 	}

@@ -2,6 +2,11 @@ package stall
 
 import (
 	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,12 +97,69 @@ func TestExplain(t *testing.T) {
 	}
 }
 
+func TestTheWayBetweenAGatewayAndALeaderIsTimed(t *testing.T) {
+	frame := func(kind timeline.Kind, ms int, number uint64) timeline.Span {
+		return timeline.Span{Kind: kind, Start: at(ms), End: at(ms), Number: number}
+	}
+	// The link takes 40 ms each way, and meanwhile the leader makes many entries of other calls. The attempts wrap around.
+	leader := []timeline.Span{
+		frame(timeline.CallsReceived, 120, math.MaxUint32-5), frame(timeline.CallsReceived, 140, math.MaxUint32), frame(timeline.CallsReceived, 150, 7),
+		frame(timeline.AnswersSent, 130, 1), frame(timeline.AnswersSent, 144, 2), frame(timeline.AnswersSent, 160, 3),
+	}
+	for i := range 24 {
+		leader = append(leader, logged(uint64(i), 100+4*i, 101+4*i, 103+4*i, 104+4*i)...)
+	}
+	gateway := []timeline.Span{
+		frame(timeline.CallsSent, 80, math.MaxUint32-5), frame(timeline.CallsSent, 100, math.MaxUint32), frame(timeline.CallsSent, 110, 7),
+		frame(timeline.AnswersReceived, 170, 1), frame(timeline.AnswersReceived, 184, 2), frame(timeline.AnswersReceived, 200, 3),
+	}
+	got := map[string]int{}
+	for _, s := range Explain(Call{Start: at(100), End: at(185), Service: Service{ID: 1}}, func(group grid.GroupID, from, to grid.Time) []Timeline {
+		if group == grid.Gateways {
+			return []Timeline{{Spans: gateway}}
+		}
+		return alone(leader)(group, from, to)
+	}) {
+		if s.Stage == Gateway {
+			got[s.Detail] += int(s.Time.Milliseconds())
+		}
+	}
+	if want := map[string]int{"on its way to group 0": 40, "on its way from group 0": 40}; !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestLongFunctionsAreNamedInAnOperatorsWords(t *testing.T) {
+	for function, want := range map[string]string{
+		"replica.(*Replica).receive.func3":               "taking in frames from other nodes",
+		"replica.(*applier).run":                         "applying entries",
+		"replica.(*applier).runSomethingElse":            "with other work",
+		"replica.(*applier).run.(*applier).report.func1": "sending what its entries have produced",
+		"router.(*Router).take.(*Router).do.func2":       "passing on calls and answers",
+	} {
+		if got := activityOf(function); got != want {
+			t.Errorf("%s: got %q, want %q", function, got, want)
+		}
+	}
+	for name := range activities {
+		parts := strings.Split(name, ".")
+		declaration := strings.TrimPrefix(parts[1], "(") + " " + parts[2] + "("
+		files, _ := filepath.Glob(filepath.Join("..", parts[0], "*.go"))
+		if !slices.ContainsFunc(files, func(path string) bool {
+			source, _ := os.ReadFile(path)
+			return strings.Contains(string(source), declaration)
+		}) {
+			t.Errorf("there is no %s any more: give activities its new name", name)
+		}
+	}
+}
+
 // A node's answer is input, and may be anything.
 func TestSharesAddUpWhateverTheTimelinesSay(t *testing.T) {
 	span := rapid.Custom(func(t *rapid.T) timeline.Span {
 		small := func(most int) int { return rapid.IntRange(0, most).Draw(t, "") }
 		start := small(60)
-		s := during(timeline.Kind(1+small(int(timeline.Preempted))), start, start+small(20))
+		s := during(timeline.Kind(1+small(int(timeline.AnswersReceived))), start, start+small(20))
 		s.Entry, s.Number, s.Service, s.Peer = uint64(small(4)), uint64(small(3)), grid.ServiceID(small(2)), grid.GroupID(small(1))
 		return s
 	})

@@ -2,7 +2,7 @@
 // call's time went.
 //
 // Nothing is recorded for each call. A leader records each log entry as it is proposed, committed and
-// applied, and each frame of a stream; every replica records its flushes; and every process records the
+// applied, each frame of a stream, and frames to and from gateways; every replica records its flushes; and every process records the
 // times when it did not run. That is about ten bytes for each event, in rings of a fixed size.
 //
 // A timeline belongs to one process. No replicated state and no decision depends on it.
@@ -92,6 +92,15 @@ const (
 	MachineBusy
 	// Preempted is a MachineBusy in which the thread waited for a CPU, for Number nanoseconds in all.
 	Preempted
+
+	// CallsSent is a gateway's sending a frame of calls to Peer, and CallsReceived a leader's getting one from the
+	// gateway whose index is Entry. Number is the attempt of its first call. See FrameGap.
+	CallsSent
+	CallsReceived
+	// AnswersSent is a leader's sending a frame of answers to the gateway whose index is Entry, and AnswersReceived a
+	// gateway's getting one from Peer. Number is a digest of the frame.
+	AnswersSent
+	AnswersReceived
 )
 
 // Each class of spans has its own ring, so that a flood of one doesn't erase the others.
@@ -101,11 +110,15 @@ const (
 	slowCallRing
 	moveRing
 	electionRing
+	gatewayRing
 	rings
 )
 
-// ringBytes bounds the memory of a timeline, at 13 MiB. It is allocated as it fills.
-var ringBytes = [rings]int{entryRing: 8 << 20, mailboxRing: 2 << 20, slowCallRing: 2 << 20, moveRing: 1 << 20, electionRing: 2 * blockBytes}
+// ringBytes bounds the memory of a timeline, at 21 MiB. It is allocated as it fills.
+var ringBytes = [rings]int{
+	entryRing: 8 << 20, mailboxRing: 2 << 20, slowCallRing: 2 << 20, moveRing: 1 << 20, electionRing: 2 * blockBytes,
+	gatewayRing: 8 << 20,
+}
 
 func (k Kind) ring() int {
 	switch k {
@@ -117,6 +130,8 @@ func (k Kind) ring() int {
 		return moveRing
 	case Elected:
 		return electionRing
+	case CallsSent, CallsReceived, AnswersSent, AnswersReceived:
+		return gatewayRing
 	}
 	return entryRing
 }
@@ -196,6 +211,7 @@ func (r *Recorder) Read(q Query) []byte {
 		return nil
 	}
 	var answer block
+	q.Services = slices.Sorted(slices.Values(q.Services))
 	read := func(ring int, from, to grid.Time) {
 		r.mu.Lock()
 		blocks := slices.Clone(r.rings[ring].blocks) // their bytes are only ever appended to
@@ -226,12 +242,16 @@ func (r *Recorder) Read(q Query) []byte {
 	read(moveRing, 0, grid.Never)
 	read(mailboxRing, q.From, q.To)
 	read(entryRing, q.From, q.To)
+	read(gatewayRing, q.From, q.To)
 	return answer.data
 }
 
 func (q Query) concerns(s Span) bool {
-	return s.Service == 0 || slices.Contains(q.Services, s.Service) ||
-		s.Kind == SlowCall && slices.Contains(q.Services, grid.ServiceID(s.Number))
+	names := func(id grid.ServiceID) bool {
+		_, found := slices.BinarySearch(q.Services, id)
+		return found
+	}
+	return s.Service == 0 || names(s.Service) || s.Kind == SlowCall && names(grid.ServiceID(s.Number))
 }
 
 // shortestWait is the length below which a Wait is not worth recording.

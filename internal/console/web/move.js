@@ -53,6 +53,7 @@ function phases(m) {
 }
 
 const receipt = (r) => [
+  ["Mirror", r.freeze ? time(ms(r.mirror)) : "not yet known"],
   ["Freeze", r.freeze ? time(ms(r.freeze)) : "not yet known"],
   ["State", `${size(r.bytes)}, ${counted(r.keys, "key")}`],
   ["Digest", h("code", {}, BigInt(r.digest ?? 0).toString(16).padStart(16, "0"))],

@@ -1533,6 +1533,7 @@ type Left struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
 	FreezeNanos   int64                  `protobuf:"varint,2,opt,name=freeze_nanos,json=freezeNanos,proto3" json:"freeze_nanos,omitempty"` // from the freeze until the source knew of the commit
+	MirrorNanos   int64                  `protobuf:"varint,3,opt,name=mirror_nanos,json=mirrorNanos,proto3" json:"mirror_nanos,omitempty"` // from the start of the mirror until the freeze
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1578,13 @@ func (x *Left) GetMove() uint64 {
 func (x *Left) GetFreezeNanos() int64 {
 	if x != nil {
 		return x.FreezeNanos
+	}
+	return 0
+}
+
+func (x *Left) GetMirrorNanos() int64 {
+	if x != nil {
+		return x.MirrorNanos
 	}
 	return 0
 }
@@ -4162,10 +4170,11 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\bPrepared\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.meridian.control.SealR\x04seal\x12+\n" +
-	"\x11destination_index\x18\x03 \x01(\x04R\x10destinationIndex\"=\n" +
+	"\x11destination_index\x18\x03 \x01(\x04R\x10destinationIndex\"`\n" +
 	"\x04Left\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12!\n" +
-	"\ffreeze_nanos\x18\x02 \x01(\x03R\vfreezeNanos\"9\n" +
+	"\ffreeze_nanos\x18\x02 \x01(\x03R\vfreezeNanos\x12!\n" +
+	"\fmirror_nanos\x18\x03 \x01(\x03R\vmirrorNanos\"9\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x1a\n" +
 	"\beveryone\x18\x02 \x01(\bR\beveryone\"6\n" +

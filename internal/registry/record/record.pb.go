@@ -495,6 +495,7 @@ type Move struct {
 	CopiedAt      int64                  `protobuf:"varint,9,opt,name=copied_at,json=copiedAt,proto3" json:"copied_at,omitempty"`              // the clock when view.copied was set
 	BacklogBytes  int64                  `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of writes that the source has yet to send
 	Load          float64                `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`                                    // the share of a core that the service used when the move was ordered
+	LongestWait   *v1.Explanation        `protobuf:"bytes,12,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`     // not in the view, which most lists give as it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +605,13 @@ func (x *Move) GetLoad() float64 {
 		return x.Load
 	}
 	return 0
+}
+
+func (x *Move) GetLongestWait() *v1.Explanation {
+	if x != nil {
+		return x.LongestWait
+	}
+	return nil
 }
 
 // An Order's moves have consecutive ids.
@@ -1115,7 +1123,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a'internal/registry/request/request.proto\"\xf9\x04\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\xf9\x04\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1166,7 +1174,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
-	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\xb8\x02\n" +
+	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\xf5\x02\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -1179,7 +1187,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\tcopied_at\x18\t \x01(\x03R\bcopiedAt\x12#\n" +
 	"\rbacklog_bytes\x18\n" +
 	" \x01(\x03R\fbacklogBytes\x12\x12\n" +
-	"\x04load\x18\v \x01(\x01R\x04load\"\xd0\x01\n" +
+	"\x04load\x18\v \x01(\x01R\x04load\x12;\n" +
+	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\"\xd0\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1249,10 +1258,11 @@ var file_internal_registry_record_record_proto_goTypes = []any{
 	(*Spending)(nil),         // 11: meridian.record.Spending
 	(*v1.Replica)(nil),       // 12: meridian.v1.Replica
 	(*v1.Move)(nil),          // 13: meridian.v1.Move
-	(*v1.Refusal)(nil),       // 14: meridian.v1.Refusal
-	(*request.Command)(nil),  // 15: meridian.request.Command
-	(*request.Response)(nil), // 16: meridian.request.Response
-	(*v1.Autopilot)(nil),     // 17: meridian.v1.Autopilot
+	(*v1.Explanation)(nil),   // 14: meridian.v1.Explanation
+	(*v1.Refusal)(nil),       // 15: meridian.v1.Refusal
+	(*request.Command)(nil),  // 16: meridian.request.Command
+	(*request.Response)(nil), // 17: meridian.request.Response
+	(*v1.Autopilot)(nil),     // 18: meridian.v1.Autopilot
 }
 var file_internal_registry_record_record_proto_depIdxs = []int32{
 	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
@@ -1260,19 +1270,20 @@ var file_internal_registry_record_record_proto_depIdxs = []int32{
 	10, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
 	2,  // 3: meridian.record.Group.modules:type_name -> meridian.record.Delivery
 	13, // 4: meridian.record.Move.view:type_name -> meridian.v1.Move
-	14, // 5: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	7,  // 6: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	15, // 7: meridian.record.Pending.command:type_name -> meridian.request.Command
-	16, // 8: meridian.record.Pending.response:type_name -> meridian.request.Response
-	8,  // 9: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	16, // 10: meridian.record.Memo.response:type_name -> meridian.request.Response
-	17, // 11: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	11, // 12: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 5: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	15, // 6: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	7,  // 7: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	16, // 8: meridian.record.Pending.command:type_name -> meridian.request.Command
+	17, // 9: meridian.record.Pending.response:type_name -> meridian.request.Response
+	8,  // 10: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	17, // 11: meridian.record.Memo.response:type_name -> meridian.request.Response
+	18, // 12: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	11, // 13: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_record_record_proto_init() }

@@ -81,7 +81,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -108,6 +108,7 @@ type Command struct {
 	//	*Command_IssueToken
 	//	*Command_RevokeToken
 	//	*Command_Note
+	//	*Command_LongestWaits
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +309,15 @@ func (x *Command) GetNote() *Note {
 	return nil
 }
 
+func (x *Command) GetLongestWaits() *LongestWaits {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_LongestWaits); ok {
+			return x.LongestWaits
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -376,6 +386,10 @@ type Command_Note struct {
 	Note *Note `protobuf:"bytes,18,opt,name=note,proto3,oneof"` // none
 }
 
+type Command_LongestWaits struct {
+	LongestWaits *LongestWaits `protobuf:"bytes,19,opt,name=longest_waits,json=longestWaits,proto3,oneof"` // none
+}
+
 func (*Command_Where) isCommand_Kind() {}
 
 func (*Command_Deploy) isCommand_Kind() {}
@@ -407,6 +421,8 @@ func (*Command_IssueToken) isCommand_Kind() {}
 func (*Command_RevokeToken) isCommand_Kind() {}
 
 func (*Command_Note) isCommand_Kind() {}
+
+func (*Command_LongestWaits) isCommand_Kind() {}
 
 type Order struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -538,6 +554,103 @@ func (x *Size) GetLoad() float64 {
 	return 0
 }
 
+// LongestWaits offers some moves a new v1.Move.longest_wait. Each keeps the longest that it is ever offered.
+type LongestWaits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waits         []*LongestWait         `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongestWaits) Reset() {
+	*x = LongestWaits{}
+	mi := &file_internal_registry_request_request_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongestWaits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongestWaits) ProtoMessage() {}
+
+func (x *LongestWaits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_request_request_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongestWaits.ProtoReflect.Descriptor instead.
+func (*LongestWaits) Descriptor() ([]byte, []int) {
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LongestWaits) GetWaits() []*LongestWait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+type LongestWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Call          *v1.Explanation        `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongestWait) Reset() {
+	*x = LongestWait{}
+	mi := &file_internal_registry_request_request_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongestWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongestWait) ProtoMessage() {}
+
+func (x *LongestWait) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_request_request_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongestWait.ProtoReflect.Descriptor instead.
+func (*LongestWait) Descriptor() ([]byte, []int) {
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LongestWait) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *LongestWait) GetCall() *v1.Explanation {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 // A Note puts in the audit trail something that was done without the registry.
 type Note struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +662,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[3]
+	mi := &file_internal_registry_request_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +674,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[3]
+	mi := &file_internal_registry_request_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +687,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Note) GetAction() string {
@@ -613,7 +726,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[4]
+	mi := &file_internal_registry_request_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +738,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[4]
+	mi := &file_internal_registry_request_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +751,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Query) GetMinIndex() uint64 {
@@ -803,7 +916,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[5]
+	mi := &file_internal_registry_request_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +928,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[5]
+	mi := &file_internal_registry_request_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +941,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocations) GetIds() []string {
@@ -848,7 +961,7 @@ type SurveyQuery struct {
 
 func (x *SurveyQuery) Reset() {
 	*x = SurveyQuery{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[6]
+	mi := &file_internal_registry_request_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +973,7 @@ func (x *SurveyQuery) String() string {
 func (*SurveyQuery) ProtoMessage() {}
 
 func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[6]
+	mi := &file_internal_registry_request_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +986,7 @@ func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyQuery.ProtoReflect.Descriptor instead.
 func (*SurveyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SurveyQuery) GetServices() bool {
@@ -910,7 +1023,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[7]
+	mi := &file_internal_registry_request_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1035,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[7]
+	mi := &file_internal_registry_request_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1048,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Survey) GetVersion() uint64 {
@@ -1029,7 +1142,7 @@ type StuckMoves struct {
 
 func (x *StuckMoves) Reset() {
 	*x = StuckMoves{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_registry_request_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1154,7 @@ func (x *StuckMoves) String() string {
 func (*StuckMoves) ProtoMessage() {}
 
 func (x *StuckMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_registry_request_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1167,7 @@ func (x *StuckMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckMoves.ProtoReflect.Descriptor instead.
 func (*StuckMoves) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StuckMoves) GetSource() uint32 {
@@ -1104,7 +1217,7 @@ type Moving struct {
 
 func (x *Moving) Reset() {
 	*x = Moving{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_registry_request_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1229,7 @@ func (x *Moving) String() string {
 func (*Moving) ProtoMessage() {}
 
 func (x *Moving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_registry_request_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1242,7 @@ func (x *Moving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moving.ProtoReflect.Descriptor instead.
 func (*Moving) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Moving) GetService() uint32 {
@@ -1174,7 +1287,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[10]
+	mi := &file_internal_registry_request_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1299,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[10]
+	mi := &file_internal_registry_request_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1312,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -1241,7 +1354,7 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\"\xcd\a\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x94\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x121\n" +
@@ -1263,7 +1376,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\vissue_token\x18\x10 \x01(\v2\x12.meridian.v1.TokenH\x00R\n" +
 	"issueToken\x12D\n" +
 	"\frevoke_token\x18\x11 \x01(\v2\x1f.meridian.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12,\n" +
-	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04noteB\x06\n" +
+	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04note\x12E\n" +
+	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaitsB\x06\n" +
 	"\x04kind\"\xc5\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
@@ -1274,7 +1388,12 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x04Size\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x01R\x04load\"6\n" +
+	"\x04load\x18\x03 \x01(\x01R\x04load\"C\n" +
+	"\fLongestWaits\x123\n" +
+	"\x05waits\x18\x01 \x03(\v2\x1d.meridian.request.LongestWaitR\x05waits\"O\n" +
+	"\vLongestWait\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12,\n" +
+	"\x04call\x18\x02 \x01(\v2\x18.meridian.v1.ExplanationR\x04call\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xfa\x03\n" +
@@ -1350,79 +1469,85 @@ func file_internal_registry_request_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),             // 0: meridian.request.Response.Code
 	(*Command)(nil),                // 1: meridian.request.Command
 	(*Order)(nil),                  // 2: meridian.request.Order
 	(*Size)(nil),                   // 3: meridian.request.Size
-	(*Note)(nil),                   // 4: meridian.request.Note
-	(*Query)(nil),                  // 5: meridian.request.Query
-	(*Revocations)(nil),            // 6: meridian.request.Revocations
-	(*SurveyQuery)(nil),            // 7: meridian.request.SurveyQuery
-	(*Survey)(nil),                 // 8: meridian.request.Survey
-	(*StuckMoves)(nil),             // 9: meridian.request.StuckMoves
-	(*Moving)(nil),                 // 10: meridian.request.Moving
-	(*Response)(nil),               // 11: meridian.request.Response
-	(*v1.WhereRequest)(nil),        // 12: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),       // 13: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),      // 14: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),       // 15: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),       // 16: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),        // 17: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),          // 18: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil), // 19: meridian.v1.SetAutopilotRequest
-	(*v1.AddGroupRequest)(nil),     // 20: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),        // 21: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),  // 22: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),   // 23: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),               // 24: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),  // 25: meridian.v1.RevokeTokenRequest
-	(*v1.OrderRequest)(nil),        // 26: meridian.v1.OrderRequest
-	(*v1.ListServicesRequest)(nil), // 27: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),    // 28: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),    // 29: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),   // 30: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),        // 31: meridian.v1.AuditRequest
-	(*v1.Group)(nil),               // 32: meridian.v1.Group
-	(*v1.Autopilot)(nil),           // 33: meridian.v1.Autopilot
+	(*LongestWaits)(nil),           // 4: meridian.request.LongestWaits
+	(*LongestWait)(nil),            // 5: meridian.request.LongestWait
+	(*Note)(nil),                   // 6: meridian.request.Note
+	(*Query)(nil),                  // 7: meridian.request.Query
+	(*Revocations)(nil),            // 8: meridian.request.Revocations
+	(*SurveyQuery)(nil),            // 9: meridian.request.SurveyQuery
+	(*Survey)(nil),                 // 10: meridian.request.Survey
+	(*StuckMoves)(nil),             // 11: meridian.request.StuckMoves
+	(*Moving)(nil),                 // 12: meridian.request.Moving
+	(*Response)(nil),               // 13: meridian.request.Response
+	(*v1.WhereRequest)(nil),        // 14: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),       // 15: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),      // 16: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),       // 17: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),       // 18: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),        // 19: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),          // 20: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil), // 21: meridian.v1.SetAutopilotRequest
+	(*v1.AddGroupRequest)(nil),     // 22: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),        // 23: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),  // 24: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),   // 25: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),               // 26: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),  // 27: meridian.v1.RevokeTokenRequest
+	(*v1.OrderRequest)(nil),        // 28: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),         // 29: meridian.v1.Explanation
+	(*v1.ListServicesRequest)(nil), // 30: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),    // 31: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),    // 32: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),   // 33: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),        // 34: meridian.v1.AuditRequest
+	(*v1.Group)(nil),               // 35: meridian.v1.Group
+	(*v1.Autopilot)(nil),           // 36: meridian.v1.Autopilot
 }
 var file_internal_registry_request_request_proto_depIdxs = []int32{
-	12, // 0: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	13, // 1: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	14, // 2: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	15, // 3: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	14, // 0: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	15, // 1: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	16, // 2: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	17, // 3: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
 	2,  // 4: meridian.request.Command.order:type_name -> meridian.request.Order
-	16, // 5: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	17, // 6: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	18, // 7: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	19, // 8: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	20, // 9: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	21, // 10: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	22, // 11: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	23, // 12: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	24, // 13: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	25, // 14: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
-	4,  // 15: meridian.request.Command.note:type_name -> meridian.request.Note
-	26, // 16: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	3,  // 17: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	27, // 18: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	28, // 19: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 20: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	29, // 21: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	30, // 22: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	31, // 23: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	7,  // 24: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	32, // 25: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	33, // 26: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	10, // 27: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	9,  // 28: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	0,  // 29: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 5: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	19, // 6: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	20, // 7: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	21, // 8: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	22, // 9: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	23, // 10: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	24, // 11: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	25, // 12: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	26, // 13: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	27, // 14: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	6,  // 15: meridian.request.Command.note:type_name -> meridian.request.Note
+	4,  // 16: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
+	28, // 17: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	3,  // 18: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	5,  // 19: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	29, // 20: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	30, // 21: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	31, // 22: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 23: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	32, // 24: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	33, // 25: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	34, // 26: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	9,  // 27: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	35, // 28: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	36, // 29: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	12, // 30: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	11, // 31: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	0,  // 32: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_request_request_proto_init() }
@@ -1447,9 +1572,10 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_IssueToken)(nil),
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
+		(*Command_LongestWaits)(nil),
 	}
 	file_internal_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_registry_request_request_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_registry_request_request_proto_msgTypes[6].OneofWrappers = []any{
 		(*Query_Services)(nil),
 		(*Query_Moves)(nil),
 		(*Query_DryRun)(nil),
@@ -1466,7 +1592,7 @@ func file_internal_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_registry_request_request_proto_rawDesc), len(file_internal_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
