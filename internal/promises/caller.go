@@ -11,12 +11,19 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
 )
 
 // A request is one attempt at a call, as docs/http.md describes it.
 type request struct {
 	gateway, service, method, body string
-	identity                       string
+	identity                       *apiv1.CallIdentity
+	deadline                       time.Time
+	api                            bool // it is made with the API's Call, and not as plain HTTP
 	received                       uint64
 	timeout                        time.Duration // the gateway's; the client waits a little longer
 	hangUp                         bool          // the client leaves at the timeout, and the gateway doesn't know it
@@ -24,6 +31,9 @@ type request struct {
 
 // post makes one request, and says what the documents let a client conclude from the response.
 func (r *run) post(ctx context.Context, q request) Attempt {
+	if q.api {
+		return r.postToAPI(ctx, q)
+	}
 	patience := q.timeout + time.Second
 	if q.hangUp {
 		patience, q.timeout = q.timeout, 30*time.Second
@@ -36,8 +46,11 @@ func (r *run) post(ctx context.Context, q request) Attempt {
 	}
 	req.GetBody = nil // or net/http might resend it, and hide an attempt from the record
 	req.Header.Set("Meridian-Timeout", strconv.FormatInt(q.timeout.Milliseconds(), 10))
-	if q.identity != "" {
-		req.Header.Set("Meridian-Call", q.identity)
+	if id := q.identity; id != nil {
+		req.Header.Set("Meridian-Call", fmt.Sprint(id.Session, "/", id.Number, "/", id.FirstSentUnixMs))
+	}
+	if !q.deadline.IsZero() {
+		req.Header.Set("Meridian-Deadline", strconv.FormatInt(q.deadline.UnixMilli(), 10))
 	}
 	if q.received != 0 {
 		req.Header.Set("Meridian-Received", strconv.FormatUint(q.received, 10))
@@ -53,7 +66,43 @@ func (r *run) post(ctx context.Context, q request) Attempt {
 	if err != nil {
 		return Attempt{Result: Doubt, Code: "no response"}
 	}
-	return interpret(resp, body, q.identity != "")
+	return interpret(resp, body, q.identity != nil)
+}
+
+// postToAPI is post over Connect. The request must have an identity.
+func (r *run) postToAPI(ctx context.Context, q request) Attempt {
+	ctx, cancel := context.WithTimeout(ctx, q.timeout)
+	defer cancel()
+	call := &apiv1.CallRequest{Address: q.service, Method: q.method, Body: []byte(q.body), Identity: q.identity}
+	if !q.deadline.IsZero() {
+		call.DeadlineUnixMs = uint64(q.deadline.UnixMilli())
+	}
+	resp, err := apiv1connect.NewGridClient(r.http, q.gateway).Call(ctx, connect.NewRequest(call))
+	if err == nil {
+		return Attempt{Result: Reply, Body: string(resp.Msg.Body), Group: resp.Msg.Group, Epoch: resp.Msg.Epoch}
+	}
+	e, ok := errors.AsType[*connect.Error](err)
+	if !ok || e.Meta().Get("Meridian-Kind") == "" {
+		return Attempt{Result: Doubt, Code: "no response"}
+	}
+	a := place(e.Meta())
+	a.Code = e.Meta().Get("Meridian-Code")
+	rule := errorRules[a.Code]
+	if e.Meta().Get("Meridian-Kind") != rule.kind || e.Meta().Get("Meridian-Retryable") != strconv.FormatBool(rule.retryable) ||
+		(e.Code() == connect.CodeAborted) != (rule.result == Reject) {
+		return Attempt{Result: Garbled, Code: a.Code, Body: fmt.Sprint(e, " ", e.Meta())}
+	}
+	if a.Result = rule.result; a.Result == Reject {
+		a.Body = e.Message()
+	}
+	return a
+}
+
+// place returns an attempt with the group and the epoch that a response names.
+func place(header http.Header) Attempt {
+	group, _ := strconv.ParseUint(header.Get("Meridian-Group"), 10, 32)
+	epoch, _ := strconv.ParseUint(header.Get("Meridian-Epoch"), 10, 32)
+	return Attempt{Group: uint32(group), Epoch: uint32(epoch)}
 }
 
 // An errorRule is a row of the tables of errors in docs/http.md.
@@ -83,9 +132,8 @@ var errorRules = map[string]errorRule{
 }
 
 func interpret(resp *http.Response, body []byte, identified bool) Attempt {
-	group, _ := strconv.ParseUint(resp.Header.Get("Meridian-Group"), 10, 32)
-	epoch, _ := strconv.ParseUint(resp.Header.Get("Meridian-Epoch"), 10, 32)
-	a := Attempt{Result: Reply, Body: string(body), Group: uint32(group), Epoch: uint32(epoch)}
+	a := place(resp.Header)
+	a.Result, a.Body = Reply, string(body)
 	if resp.StatusCode == http.StatusOK {
 		return a
 	}

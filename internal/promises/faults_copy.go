@@ -25,6 +25,7 @@ var copyScenarios = []fault{
 	{"flip-early", func(t *target) { flipWhileCopying(t, 50) }},
 	{"flip-late", func(t *target) { flipWhileCopying(t, 85) }},
 	{"flip-verified", flipVerified},
+	{"flip-minority-down", flipWithMinorityDown},
 }
 
 const (
@@ -206,7 +207,7 @@ func flipWhileCopying(t *target, percent int64) {
 	}
 	a.copyUpTo(percent)
 	a.setPaused(true)
-	a.flipCopies()
+	a.flipCopies(a.nodes())
 	a.setPaused(false)
 	a.expectHealing(a.expectEnd)
 }
@@ -219,16 +220,35 @@ func flipVerified(t *target) {
 		return
 	}
 	allowFreeze := a.verifyUnfrozen(2 * spell)
-	a.flipCopies()
+	a.flipCopies(a.nodes())
 	sleep(t.alive, spell)
 	allowFreeze()
 	a.expectHealing(a.expectEnd)
 }
 
-// flipCopies flips one bit of the arriving copy on each running replica, in the same block of ballast if they all have it.
-func (a *arrival) flipCopies() {
+// flipWithMinorityDown kills a minority, and damages the copies of all the others. Those are a majority only if each still counts
+// after it has repaired its disk. The move must end, and every call have its outcome, before any of the dead returns.
+func flipWithMinorityDown(t *target) {
+	a := t.prepareArrival()
+	if a == nil {
+		return
+	}
+	a.copyUpTo(50)
+	a.setPaused(true)
+	nodes := t.shuffled()
+	t.kill(nodes[:t.minority()]...)
+	a.flipCopies(nodes[t.minority():])
+	flipped := t.now()
+	a.setPaused(false)
+	a.expectEnd(t.limit(healingLimit))
+	t.expect(Deadline{Name: t.fault + ": calls end without it", From: flipped, Limit: healingLimit})
+	t.logf("%s:   healed within %v", t.name, (t.now() - flipped).Round(time.Millisecond))
+}
+
+// flipCopies flips one bit of the arriving copy on each of these running replicas, in the same block of ballast if they all have it.
+func (a *arrival) flipCopies(nodes []*node) {
 	first, bit := 100+a.rng.IntN(100), byte(1)<<a.rng.IntN(8)
-	a.strike("flip a bit of the copy on", a.nodes(), func(n *node) error {
+	a.strike("flip a bit of the copy on", nodes, func(n *node) error {
 		for block := first; block < first+8; block++ { // a block may have been rewritten before it was copied
 			if flipped, err := flipInTables(n.DataDir(), witness.Block(a.address, block, 0), bit); flipped || err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meridian/internal/promises/witness"
+	"meridian/sdk"
 )
 
 // A ledger is a witness's entries, indexed. Each map gives the position of an ID's entry.
@@ -107,21 +108,29 @@ func (j *judge) clientCall(l *ledger, c *Call) (position int, ok bool) {
 		}
 		return position, ok
 	}
-	j.outcome(l, c.ID, c.Method, o.Result, o.Body, Period{c.sent(), o.Ended}, c)
+	j.outcome(l, c.ID, c.Method, o.Result, o.Body, Period{c.sent(), o.Ended}, c.Deadline, c)
 	return position, position != 0
 }
 
 // outcome checks what a caller, be it a client or a service, was told against the callee's ledger.
-func (j *judge) outcome(callee *ledger, id, method string, result Result, body string, during Period, call any) {
+func (j *judge) outcome(callee *ledger, id, method string, result Result, body string, during Period, deadline time.Duration, call any) {
 	position := callee.ran[id]
 	doomed := method == "fail" || method == "trap"
 	claimed, held := callee.holds(body)
+	missed := deadline != 0 && result == Reject && body == sdk.ReasonDeadline
+	if deadline != 0 && j.clocksWereRight(during.To) {
+		if position != 0 && j.timeOf(callee.at(position)) > deadline+clockError {
+			j.broken(CallDeadline, "its deadline was at %v, and it began at %v: %v", deadline, j.timeOf(callee.at(position)), call)
+		} else if missed && during.To < deadline-clockError {
+			j.broken(CallDeadline, "its deadline was at %v, and it had been rejected by %v: %v", deadline, during.To, call)
+		}
+	}
 	switch {
 	case doomed && position != 0:
 		j.broken(Atomic, "a handler that failed left its entry at %d: %v", position, call)
 	case result == Reject && position != 0:
 		j.broken(HonestError, "rejected, and ran at %d: %v", position, call)
-	case result == Reject && !(doomed && strings.Contains(body, witness.Excuse)) && !j.diskExcuses(method, body, during):
+	case result == Reject && !missed && !(doomed && strings.Contains(body, witness.Excuse)) && !j.diskExcuses(method, body, during):
 		j.broken(NoReject, "rejected, and not by the service: %v", call)
 	case result == Reject:
 	case position == 0:
@@ -138,7 +147,7 @@ func (j *judge) outcome(callee *ledger, id, method string, result Result, body s
 }
 
 func defers(method string) bool {
-	return method == "later" || method == "relay" || method == "bulk" || method == "never"
+	return method == "later" || method == "relay" || method == "hurry" || method == "bulk" || method == "never"
 }
 
 // goodTime, in nanoseconds of the service's clock, is well short of the deadline of a deferred reply.
@@ -232,9 +241,19 @@ func (j *judge) departures(l *ledger) {
 			j.broken(OneOutcome, "%s has %q at %d, the outcome of no call", l.address, e, i+1)
 		} else if callee := j.ledgers[e.Peer]; callee != nil {
 			during := Period{j.timeOf(l.at(sent)), j.timeOf(e)}
-			j.outcome(callee, e.ID, l.at(sent).Detail, result, e.Detail, during, l.at(sent).String()+", then "+e.String())
+			method, deadline := j.methodAndDeadline(l.at(sent))
+			j.outcome(callee, e.ID, method, result, e.Detail, during, deadline, l.at(sent).String()+", then "+e.String())
 		}
 	}
+}
+
+// methodAndDeadline reads the entry of a call that a service has sent.
+func (j *judge) methodAndDeadline(sent witness.Entry) (method string, deadline time.Duration) {
+	method, text, _ := strings.Cut(sent.Detail, " ")
+	if at, err := strconv.ParseInt(text, 10, 64); err == nil {
+		deadline = time.Unix(0, at).Sub(j.Start)
+	}
+	return method, deadline
 }
 
 // timeOf returns an entry's time in the run, as far as its service's clock was right.

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/promises/witness"
+	"meridian/sdk"
 	"meridian/sdk/sdktest"
 )
 
@@ -28,6 +29,7 @@ func tell(t *testing.T) *story {
 		"a": {Kind: kindWitness, Blocks: 4, Owner: 1, Read: true}, "b": {Kind: kindWitness, Read: true},
 		"n": {Kind: kindCounter, Read: true}, "east": {Kind: kindBank, Total: 70, Read: true}, "west": {Kind: kindBank, Total: 30, Read: true},
 	}}}
+	s.Start = s.grid.Now()
 	s.grid.Deploy("a", witness.Service)
 	s.grid.Deploy("b", witness.Service)
 	if _, err := s.grid.Call("a", "fill", "0 4"); err != nil {
@@ -38,6 +40,8 @@ func tell(t *testing.T) *story {
 	s.call("second", "note", "")
 	s.call("failure", "fail", "")
 	s.call("relay", "relay", "b 2 note")
+	s.call("hurry", "hurry", "b 1 5000")
+	s.call("hurry in vain", "hurry", "b 1 -5000")
 	s.move()
 	s.call("timer", "later", "10")
 	s.call("third", "note", "")
@@ -143,6 +147,23 @@ func (s *story) rejectForDisk(method string, full Period) {
 	s.add("no room", "a", method, "", Attempt{Result: Reject, Body: "the disks are full", Group: 1, Epoch: 2})
 }
 
+func (s *story) missDeadline(deadline time.Duration) {
+	s.add("missed", "a", "note", "", Attempt{Result: Reject, Body: sdk.ReasonDeadline, Group: 1, Epoch: 2})
+	s.named["missed"].Deadline = deadline
+}
+
+// shiftDeadline changes what a's ledger says of the deadline of its nth call that has one, from 0.
+func (s *story) shiftDeadline(n int, by time.Duration) {
+	for i, e := range s.Services["a"].Ledger {
+		var at time.Duration
+		if _, err := fmt.Sscanf(e.Detail, "note %d", &at); err == nil {
+			if n--; n == -1 {
+				s.Services["a"].Ledger[i].Detail = fmt.Sprint("note ", int64(at+by))
+			}
+		}
+	}
+}
+
 func TestAFaultlessRecordPasses(t *testing.T) {
 	s := tell(t)
 	s.resend("first", func(*Attempt) {})
@@ -154,6 +175,15 @@ func TestAFaultlessRecordPasses(t *testing.T) {
 	s.expect(Deadline{Client: HTTPProbe})
 	s.add("in doubt", "n", "add", "7", Attempt{Result: Doubt})
 	s.named["in doubt"].Session = ""
+	if violations := Judge(s.Record); len(violations) > 0 {
+		t.Fatal(violations)
+	}
+}
+
+func TestDeadlinesThatAreKeptPass(t *testing.T) {
+	s := tell(t)
+	s.missDeadline(1)
+	s.named["third"].Deadline = time.Hour
 	if violations := Judge(s.Record); len(violations) > 0 {
 		t.Fatal(violations)
 	}
@@ -202,6 +232,11 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a move rejects a call", NoReject, func(s *story) {
 			s.add("x", "a", "note", "", Attempt{Result: Reject, Body: "moving", Group: 1, Epoch: 2})
 		}},
+		{"a client's call begins after its deadline", CallDeadline, func(s *story) { s.named["third"].Deadline = 1 }},
+		{"a client's call is rejected before its deadline", CallDeadline, func(s *story) { s.missDeadline(time.Hour) }},
+		{"a call with no deadline misses it", NoReject, func(s *story) { s.missDeadline(0) }},
+		{"a service's call begins after its deadline", CallDeadline, func(s *story) { s.shiftDeadline(0, -7*time.Second) }},
+		{"a service's call is rejected before its deadline", CallDeadline, func(s *story) { s.shiftDeadline(1, 7*time.Second) }},
 		{"a failed handler's write stays", Atomic, func(s *story) {
 			s.append("a", witness.Entry{Kind: witness.Ran, ID: s.named["failure"].ID, Detail: "0"})
 		}},

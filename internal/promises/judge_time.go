@@ -108,6 +108,14 @@ const (
 	wrongTime = time.Minute      // before status must show it
 )
 
+// clockError is how far the groups' and the services' times may be from the true time, until a clock is first stepped.
+// After that a service may stay ahead of its group, whose time is the one that judges a call's deadline.
+const clockError = time.Second
+
+func (j *judge) clocksWereRight(until time.Duration) bool {
+	return !(Period{0, until}).overlapsAny(j.WrongClocks)
+}
+
 // offset returns how far a service's time was from the true time when it ran a call, if it did and replied.
 func (j *judge) offset(l *ledger, c *Call) (offset time.Duration, known bool) {
 	position, o := l.ran[c.ID], c.outcome()

@@ -74,9 +74,10 @@ type Call struct {
 	ID, Service, Method, Args string
 	Session                   string // empty if the call has no identity
 	Number                    uint64
-	Acknowledges              bool // its session lets the service drop the outcomes that it has
-	Alone                     bool // its session makes one call at a time
-	Ancient                   bool // its stamp is older than any record is kept
+	Acknowledges              bool          // its session lets the service drop the outcomes that it has
+	Alone                     bool          // its session makes one call at a time
+	Ancient                   bool          // its stamp is older than any record is kept
+	Deadline                  time.Duration // by which it must begin, or 0
 	Client                    Client
 	Attempts                  []Attempt
 }
@@ -225,6 +226,7 @@ const (
 	NeverStale   Promise = "never-stale"
 	HonestError  Promise = "honest-errors"
 	NoReject     Promise = "no-needless-reject"
+	CallDeadline Promise = "call-deadlines"
 	Atomic       Promise = "atomic"
 	Timers       Promise = "timers"
 	Clock        Promise = "clock"

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"meridian/sdk"
 )
 
 // A Report is the result of a run. Of its times only the record's deadlines and Freeing are part of the verdict.
@@ -25,9 +27,15 @@ type Report struct {
 // Print writes what the run did, its figures and its verdict.
 func (r *Report) Print(w io.Writer) {
 	outcomes, responses, entries, moves := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
+	deadlines := map[string]int{}
 	for _, c := range r.Record.Calls {
 		if o := c.outcome(); o != nil {
 			outcomes[string(o.Result)]++
+			if o.Body == sdk.ReasonDeadline {
+				deadlines["of clients missed"]++
+			} else if c.Deadline != 0 {
+				deadlines["of clients met"]++
+			}
 		}
 		for _, a := range c.Attempts {
 			if !a.Result.isOutcome() {
@@ -37,7 +45,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	for _, s := range r.Record.Services {
 		for _, e := range s.Ledger {
-			entries[e.Kind]++
+			if entries[e.Kind]++; e.Detail == sdk.ReasonDeadline {
+				deadlines["of services missed"]++
+			}
 		}
 	}
 	for _, m := range r.Record.Moves {
@@ -51,6 +61,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "calls of clients: %d (%s)\n", len(r.Record.Calls), tally(outcomes))
 	fmt.Fprintf(w, "other responses:  %s\n", tally(responses))
+	fmt.Fprintf(w, "calls' deadlines: %s\n", tally(deadlines))
 	fmt.Fprintf(w, "ledger entries:   %s\n", tally(entries))
 	fmt.Fprintf(w, "moves:            %d (%s)\n", len(r.Record.Moves), tally(moves))
 	fmt.Fprintf(w, "old copies freed: %.1f s after the last move (promised: 60 s); %d MiB on all disks\n", r.Freeing.Seconds(), r.DiskBytes>>20)

@@ -29,7 +29,7 @@ func TestASteadyRunTrimsLedgersAndSamplesTheGrid(t *testing.T) {
 }
 
 func TestCallsGoOnAfterEachScenario(t *testing.T) {
-	o := Options{Rounds: 1, Faults: []string{"cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded", "clocks-ahead", "clock-behind"}}
+	o := Options{Rounds: 1, Faults: []string{"ask-all-gateways", "cut-one-way", "cut-gateway-link", "cut-gateway-group", "restart-arriving", "restart-loaded", "clocks-ahead", "clock-behind"}}
 	if localgrid.CanBoundDisks() {
 		o.DiskBytes, o.Faults = 1<<30, append(o.Faults, "full-disk", "shrink-disk")
 	} else {

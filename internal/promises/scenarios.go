@@ -18,6 +18,7 @@ import (
 // dealt there without the limits, which overlapping faults would make meaningless.
 var scenarios = slices.Concat([]fault{
 	{"move-written", moveWritten},
+	{"ask-all-gateways", askAllGateways},
 	killLeader, pauseLeader, cutLeader, stopLeader,
 	{"minority-stays-down", minorityStaysDown},
 	{"cut-leader-group", cutLeaderFromGroup},
@@ -251,6 +252,38 @@ func moveWritten(t *target) {
 	t.struck = t.now()
 	if m = t.awaitMove(m, nil); m != nil && aborted(m.Phase) {
 		t.broken(Progress, "with no fault, the move of a service that is being written was aborted: %v", m)
+	}
+}
+
+// askAllGateways sends each of some calls through all gateways at once, to services that put off the reply and may move
+// meanwhile. With no fault, once one gateway has had the outcome the others must have it too.
+func askAllGateways(t *target) {
+	t.struck = t.now()
+	var all sync.WaitGroup
+	for _, address := range slices.Concat(t.byKind[kindAnchor], t.byKind[kindWitness]) {
+		all.Go(func() {
+			for range 5 {
+				t.askThroughAll(address)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func (t *target) askThroughAll(address string) {
+	name := fmt.Sprint("check.", t.asked.Add(1))
+	c := &Call{ID: name, Service: address, Method: "later", Args: "1000", Session: name, Number: 1}
+	q := request{identity: c.identity(time.Now()), timeout: patience}
+	var all sync.WaitGroup
+	for _, gateway := range t.gateways {
+		q := q
+		q.gateway = gateway
+		all.Go(func() { t.attempt(c, q) })
+	}
+	all.Wait()
+	late := func(a Attempt) bool { return !a.Result.isOutcome() || a.Ended-c.end() > t.limit(failoverLimit) }
+	if slices.ContainsFunc(c.Attempts, late) && t.alive.Err() == nil {
+		t.broken(Progress, "with no fault, a gateway was without an outcome %v after another had it: %v", t.limit(failoverLimit), c)
 	}
 }
 

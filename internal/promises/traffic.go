@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/promises/witness"
 )
 
@@ -122,12 +123,24 @@ func (s *session) errand(rng *rand.Rand, depth int) (method, args string) {
 		return "later", strconv.Itoa(rng.IntN(1 + 400>>rng.IntN(8)))
 	case n >= 48 && n < 52:
 		return pick(rng, []string{"fail", "trap"}), ""
+	case n >= 52 && n < 56 && depth < 2:
+		return "hurry", fmt.Sprint(pick(rng, s.byKind[kindWitness]), " ", 1+rng.IntN(4), " ", timeToDeadline(rng).Milliseconds())
 	}
 	return "note", ""
 }
 
+// timeToDeadline is often so short that the call races with its deadline. Some deadlines have long passed, and some
+// are missed only because of a fault.
+func timeToDeadline(rng *rand.Rand) time.Duration {
+	d := upTo(rng, 4*clockError>>(2*rng.IntN(5)))
+	if rng.IntN(4) == 0 {
+		return -d
+	}
+	return d
+}
+
 // call resends a call until it has an outcome, and then frees its slot. Some calls are sent late, with a
-// stamp that must be refused, twice at once, or once more long after their outcome.
+// stamp that must be refused, with a deadline, twice at once, or once more long after their outcome.
 func (s *session) call(stop context.Context, c *Call, rng *rand.Rand, free func()) {
 	trick := rng.IntN(1000)
 	if s.plain {
@@ -137,6 +150,9 @@ func (s *session) call(stop context.Context, c *Call, rng *rand.Rand, free func(
 		sleep(stop, 6*time.Second) // longer than the numbers behind it will wait
 	}
 	stamp := time.Now()
+	if trick >= 130 && trick < 230 && s.record.Services[s.service].Kind == kindWitness {
+		c.Deadline = s.now() + timeToDeadline(rng)
+	}
 	if trick >= 10 && trick < 20 {
 		s.attempt(c, s.request(c, rng, stamp.Add(time.Hour)))
 	}
@@ -170,18 +186,26 @@ func (s *session) insist(c *Call, rng *rand.Rand, stamp time.Time) {
 
 func (s *session) request(c *Call, rng *rand.Rand, stamp time.Time) request {
 	q := request{gateway: pick(rng, s.gateways), timeout: 8 * time.Second}
-	q.identity = fmt.Sprint(c.Session, "/", c.Number, "/", stamp.UnixMilli())
+	q.identity = c.identity(stamp)
+	if c.Deadline != 0 {
+		q.deadline = s.start.Add(c.Deadline)
+	}
 	if s.plain {
 		q.gateway = s.gateways[0]
 	} else if rng.IntN(3) == 0 {
 		q.timeout, q.hangUp = time.Millisecond+upTo(rng, time.Second>>rng.IntN(8)), rng.IntN(4) == 0
 	}
+	q.api = !s.plain && !q.hangUp && rng.IntN(8) == 0
 	if s.acknowledges {
 		s.mu.Lock()
 		q.received = min(s.received, c.Number-1)
 		s.mu.Unlock()
 	}
 	return q
+}
+
+func (c *Call) identity(stamp time.Time) *apiv1.CallIdentity {
+	return &apiv1.CallIdentity{Session: c.Session, Number: c.Number, FirstSentUnixMs: stamp.UnixMilli()}
 }
 
 // stray makes a call outside the session: one with no identity, one too old to run, or one that gets no reply.
@@ -236,7 +260,7 @@ func (r *run) attempt(c *Call, q request) Attempt {
 func (r *run) ask(service, method, args string) (*Call, error) {
 	name := fmt.Sprint("check.", r.asked.Add(1))
 	c := &Call{ID: name, Service: service, Method: method, Args: args, Session: name, Number: 1}
-	rng, identity := r.random(name), fmt.Sprint(name, "/1/", time.Now().UnixMilli())
+	rng, identity := r.random(name), c.identity(time.Now())
 	for sent := r.now(); ; sleep(r.alive, 50*time.Millisecond) {
 		a := r.post(r.alive, request{gateway: pick(rng, r.gateways), service: service, method: method, body: args, identity: identity, timeout: 10 * time.Second})
 		a.Sent, a.Ended = sent, r.now()

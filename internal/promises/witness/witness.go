@@ -9,7 +9,8 @@
 //	later  MS                            replies from a timer
 //	never                                defers its reply, and gives none
 //	relay  ADDRESS COUNT METHOD [MORE]   makes COUNT calls, and replies on the outcome of the last
-//	bulk   ADDRESS COUNT BYTES           likewise, and each call is a "carry" with a payload of that size
+//	hurry  ADDRESS COUNT MS              likewise, and each call is a "note" whose deadline is so far from now
+//	bulk   ADDRESS COUNT BYTES           as relay, and each call is a "carry" with a payload of that size
 //	carry  PAYLOAD                       enters the call, and rejects it if the payload has changed on its way
 //	hoard  PAYLOAD                       likewise, and stores the payload
 package witness
@@ -27,7 +28,7 @@ import (
 var Service = sdk.Service{
 	Calls: sdk.Calls{
 		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
-		"bulk": bulk, "carry": carry, "hoard": hoard,
+		"hurry": hurry, "bulk": bulk, "carry": carry, "hoard": hoard,
 		"fill": fill, "audit": audit, "read": read, "drop": drop, "pending": pending,
 	},
 	Outcomes: sdk.Outcomes{"outcome": outcome},
@@ -107,7 +108,15 @@ func fire(c *sdk.Context, body []byte) error {
 func relay(c *sdk.Context, body []byte) ([]byte, error) {
 	_, receipt, more := begin(c, body)
 	count, _ := strconv.Atoi(more[1])
-	send(c, receipt, more[0], more[2], count, strings.Join(more[3:], " "))
+	send(c, receipt, more[0], more[2], count, strings.Join(more[3:], " "), 0)
+	return nil, nil
+}
+
+func hurry(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, more := begin(c, body)
+	count, _ := strconv.Atoi(more[1])
+	ms, _ := strconv.ParseInt(more[2], 10, 64)
+	send(c, receipt, more[0], "note", count, "", c.Now()+ms*1e6)
 	return nil, nil
 }
 
@@ -115,7 +124,7 @@ func bulk(c *sdk.Context, body []byte) ([]byte, error) {
 	_, receipt, more := begin(c, body)
 	count, _ := strconv.Atoi(more[1])
 	size, _ := strconv.Atoi(more[2])
-	send(c, receipt, more[0], "carry", count, string(Payload(size)))
+	send(c, receipt, more[0], "carry", count, string(Payload(size)), 0)
 	return nil, nil
 }
 
@@ -133,22 +142,26 @@ func hoard(c *sdk.Context, body []byte) ([]byte, error) {
 }
 
 // send makes so many calls, and gives the current call its receipt on the outcome of the last. It names each call
-// after the position of its entry, so the names of one caller's calls give their order.
-func send(c *sdk.Context, receipt, to, method string, count int, args string) {
-	promise := postpone(c, receipt)
+// after the position of its entry, so the names of one caller's calls give their order. The entry has the
+// method, and then the deadline unless that is 0.
+func send(c *sdk.Context, receipt, to, method string, count int, args string, deadline int64) {
+	promise, detail := postpone(c, receipt), method
+	if deadline != 0 {
+		detail += " " + strconv.FormatInt(deadline, 10)
+	}
 	for i := 1; i <= count; i++ {
 		id := c.Self() + "#" + strconv.Itoa(head(c).Position+1)
 		mine := ""
 		if i == count {
 			mine = promise
 		}
-		err := c.Call(to, method, []byte(id+" 0 "+args), "outcome", []byte(id+" "+mine))
+		err := c.CallBy(deadline, to, method, []byte(id+" 0 "+args), "outcome", []byte(id+" "+mine))
 		if err != nil {
 			enter(c, Refused, id, to, err.Error())
 			answer(c, mine)
 			continue
 		}
-		enter(c, Sent, id, to, method)
+		enter(c, Sent, id, to, detail)
 		c.Put("p"+id, nil)
 	}
 }
