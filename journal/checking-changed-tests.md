@@ -60,3 +60,30 @@ The second reader changed two tests, and someone who wrote neither change read a
 
 **The wide excuse is narrower.** A wrong digest is now judged when it is found. It is excused only if, by then, a replica has diverged in a group that has begun a move to the group that found it.
 The event doesn't name its move, so such a divergence still excuses that destination's other moves.
+
+## A fourth reading
+
+Someone who wrote none of the code read each change to an existing test, fault injector or checker in `13221e5`, and from `5a80f5b` to `80266fb`. Only those with a figure were run.
+
+| change | is it as strict as before? |
+|---|---|
+| `4637f23`: `servesWithout` asks whether a closed replica's process remembers its log | **Not for the new promise.** It took the replica's own word, so a replica that remembered nothing was excused as one that had restarted. With that memory taken out, seeds 1 to 30 all passed. Now a sound replica that is closed and opened again must count at once, and seed 2 catches that mutant, `take-opening-again-for-a-restart`. |
+| the same: a replica that has stopped itself no longer counts as restarted | Weaker in one case, by design. Three that have restarted, one that was opened again and one that stayed up used to make the guarantees' third row, and now make the fourth. In other cases it demands more. |
+| `4637f23`: the fault `closeSome` | Stricter. It doesn't ask what the group tolerates. The other faults of a replica are each drawn a seventeenth less often. |
+| `4637f23`: the model's `reopens` | Stricter. No old search has that budget, so each is as it was. Two new mutants must be caught. |
+| `2a6b7c5`: a wrong digest is judged when it is found | Stricter. A divergence that comes later, or in a group that was no source, is no excuse any more. |
+| `04068cb`: the model of moves lets senders pass each other | Stricter. Every old order is still searched. A control message passes any call and none passes it, and a forwarded message counts for its addressee, both as in `stream/fair.go` and `host/routes.go`. |
+| `72bc67f`: `TestAServiceThatFillsAStreamWaitsForIt` has six calls for four | Yes. A stream is now long at 2 MiB, not 1, so one more call runs. It also checks the mailbox, and that the neighbour goes ahead. |
+| `72bc67f`: the test of rejects in order acknowledges the stream first | Yes. It demands the same outcomes in the same order. |
+| `59bc04c`: the test of one handler's timers adds 1,000 services | Yes for the share, which it is about. Weaker by design for the pool: equal parts let that hold two to three times its size. Two tests of `admission` hold those bounds. |
+| `376bce1`: the story that damages a copy while it follows cuts its link twice | Stricter. It now checks that the copy was not yet verified. |
+| `ae1c70b`: the test of a flood looks for refusals among all calls, not by service | Yes. That label is gone, and the count must now be above 0. |
+| `f9f5f97`: a seed can be interrupted | Yes. Such a seed counts neither as passed nor as failed. |
+| `e79a73e`: the hostile cases explain their longest waits | Yes. No call, limit or demand has changed. They judge no latency, as before. |
+| `450d296`, `c281d78`: the tests of full disks | Only new tests. No old one changed. |
+| three more constants that seeds don't draw | Yes. They are two weights and a check of input, as others in that list are. |
+| `13221e5`: `TestSeveralGenerators` uses the host's meter | Yes, it demands the same. But a node's crash now reaches the verdict through its host's part, and this test had no such part. It has one now. |
+| `13221e5`: `play` and `FuzzPart` use `encode` and `decode` | Yes. The parts still go through gzip and JSON, within a bound. They have lost their format's number, since hosts must run the same program. |
+| `13221e5`: each host injects its part of a benchmark's fault | Yes. It makes the same draws in the same order, so a seed picks the same victims. |
+
+None of them hid a bug in the system.

@@ -197,6 +197,12 @@ moves = [{at = "500ms", class = "app", count = 4, to = "swap"}]`)
 	if _, err := connect(workload.Whole); err == nil {
 		t.Error("a generator took a grid that has been used")
 	}
+	// A host that has seen one of its nodes crash fails the whole run.
+	crash := *parts[3]
+	crash.Violations = []string{"a node has ended by itself"}
+	if r, err := Merge(t.Context(), plan, target, append(parts[:3:3], &crash), t.Logf); err != nil || !slices.Contains(r.Violations, crash.Violations[0]) || r.Passed() {
+		t.Errorf("want a verdict of fail for the crash, got %v", err)
+	}
 	// To the checker, calls whose generator is left out ran without being answered.
 	silent := *parts[1]
 	silent.History = &history.Digest{Services: make([]history.Account, len(plan.Services))}

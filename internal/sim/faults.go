@@ -213,6 +213,7 @@ func (s *simulation) closeSome(m *member) func() {
 	}
 	for _, v := range victims {
 		v.endLife()
+		v.closedSound = !v.excused && !v.spoiled
 	}
 	return func() { s.restart(victims) }
 }

@@ -48,6 +48,8 @@ type member struct {
 	excused  bool // a fault gives this life cause to stop
 	stray    stray
 
+	closedSound bool // its process has closed it while it was ready and its disk sound, so it must count when it is opened
+
 	everSpoiled  bool // so damage may still be found anywhere in its state
 	reserveTaken bool // by a fault, so that even the log may find the disk full
 }
@@ -114,7 +116,11 @@ func (m *member) start() {
 		m.stoppedBy(err)
 		return
 	}
-	m.life, m.replica, m.wasReady, m.applied = life, r, false, 0
+	// servesWithout takes the replica's word for what its process remembers, so that word is checked here.
+	if m.closedSound && !m.steady && !m.spoiled && !m.s.diskShort {
+		m.s.fail("replica %v doesn't count, though its process has only closed it and opened it again", m.id)
+	}
+	m.life, m.replica, m.wasReady, m.applied, m.closedSound = life, r, false, 0, false
 	life.AfterStep, m.held.diskRead = m.observe, false
 	life.Listen(r)
 	m.awaitReady(life)
@@ -137,7 +143,7 @@ func (m *member) awaitReady(life *simworld.Life) {
 // end ends the process. To be a crash, it must follow one of the disk.
 func (m *member) end() {
 	m.endLife()
-	m.memory = replica.Memory{}
+	m.memory, m.closedSound = replica.Memory{}, false
 }
 
 // endLife closes the replica, if it is open.

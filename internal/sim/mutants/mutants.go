@@ -27,6 +27,11 @@ var mutants = []mutant{
 		" && q.restarted+q.blank >= majority",
 		"",
 	}}},
+	{"take-opening-again-for-a-restart", []edit{{
+		"internal/consensus/trust.go",
+		"	if !n.trust.counts() {\n		return Memory{}",
+		"	if true {\n		return Memory{}",
+	}}},
 	{"leader-ignores-its-followers-commit", []edit{{
 		"internal/consensus/commit.go",
 		"	if index > n.commit && index <= n.Log.Last() {",
