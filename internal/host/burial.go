@@ -1,6 +1,7 @@
 package host
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"meridian/internal/diskspace"
@@ -17,14 +18,13 @@ type burial struct {
 	sum  store.Sum // of the new space
 }
 
-// bury begins to free a deleted service's data. With few records, that is done at once.
+// bury begins to free a deleted service's data. Thousands may be deleted in one entry, so even the first page waits for a turn.
 func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
 	s.deleted, s.burial = true, &burial{from: []byte{tagOutcome}}
 	s.updateTimes()
 	s.save()
-	h.buryPage(s)
-	s.enlist()
+	s.enlistIn(&s.crew.turns.busy)
 }
 
 // buryPage takes a step of a burial between rounds.
@@ -38,10 +38,7 @@ func (w *crew) buryPage(s *service) {
 	// The copy must fit on a full disk, so there the large outcomes expire now.
 	b, fit := s.burial, w.host.disk.usage().Spare(diskspace.LargeReply) >= s.savedBytes
 	var page, next []byte
-	w.store.Scan(s.space, b.from, nil, func(key, value []byte) bool {
-		if key[0] == tagHead || key[0] == tagTimer {
-			return true
-		}
+	w.scanKept(s, b.from, func(key, value []byte) bool {
 		if w.choresDone() {
 			next = slices.Clone(key)
 			return false
@@ -70,6 +67,66 @@ func (w *crew) buryPage(s *service) {
 	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
 	s.chargeRecords(s.recordBytes())
 	s.sweepAt, s.unsaved = s.clock, true // which ends its deferred replies
+}
+
+// scanKept visits the records that a deleted service keeps, in order from a key on. A scan would step over all the
+// timers and outcomes that have ended since the last compaction, and those can be large. So it leaves out the timers,
+// and finds each outcome by its session.
+func (w *crew) scanKept(s *service, from []byte, visit func(key, value []byte) bool) {
+	more := true
+	if from[0] == tagOutcome {
+		more, from = w.scanOutcomes(s, from, visit), []byte{tagCallee}
+	}
+	for _, span := range [...][2]byte{{tagCallee, tagTimer}, {tagTicket, tagTicket + 1}} {
+		if from[0] < span[0] {
+			from = span[:1]
+		}
+		if more {
+			w.store.Scan(s.space, from, span[1:], func(key, value []byte) bool {
+				more = key[0] == tagHead || visit(key, value)
+				return more
+			})
+		}
+	}
+}
+
+// scanOutcomes reports whether it has visited them all.
+func (w *crew) scanOutcomes(s *service, from []byte, visit func(key, value []byte) bool) bool {
+	var first clientCallID
+	if len(from) == outcomeKeyBytes {
+		r := wire.Read(from[1:])
+		first = clientCallID{readSessionID(&r), binary.BigEndian.Uint64(r.Rest())}
+	}
+	var key []byte
+	for start := first.session.appendKey(nil); start != nil; {
+		// A visit may not use the store, so the sessions are listed first.
+		var sessions []sessionID
+		at := start
+		start = nil
+		w.store.Scan(s.space, at, []byte{tagSession + 1}, func(key, _ []byte) bool {
+			if w.limits.SweepItems.Reached(len(sessions)) {
+				start = slices.Clone(key)
+				return false
+			}
+			r := wire.Read(key[1:])
+			sessions = append(sessions, readSessionID(&r))
+			return true
+		})
+		for _, id := range sessions {
+			known, _ := s.sessions.get(id)
+			next := clientCallID{id, known.dropped + 1}
+			if id == first.session {
+				next.number = max(next.number, first.number)
+			}
+			for ; next.number <= known.ran; next.number++ {
+				key = next.appendKey(key[:0])
+				if value, ok := w.store.Get(s.space, key); ok && !visit(key, value) {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 func (b *burial) append(to []byte) []byte {
