@@ -224,7 +224,7 @@ func (h *Host) lend(hash moduleHash) (loan, error) {
 		h.env.Fail(err)
 		return loan{}, err
 	}
-	p, err := pool.load(code)
+	p, err := pool.loadBeside(pool.modules[hash], code)
 	if errors.Is(err, sandbox.ErrInvalidModule) {
 		return loan{}, sandbox.ErrInvalidModule
 	} else if err != nil {
@@ -232,6 +232,22 @@ func (h *Host) lend(hash moduleHash) (loan, error) {
 		return loan{}, err
 	}
 	return pool.add(hash, p), nil
+}
+
+// loadBeside makes an instance. If the module has others, which may be nil, its size is known. It can then count as lent
+// already, and the other crews need not wait for it.
+func (pool *programs) loadBeside(others *loadedModule, code []byte) (sandbox.Program, error) {
+	if others == nil {
+		return pool.load(code)
+	}
+	size := others.bytes / others.instances
+	pool.lent += size
+	pool.mu.Unlock()
+	p, err := pool.load(code)
+	pool.mu.Lock()
+	pool.lent -= size
+	pool.returned.Broadcast()
+	return p, err
 }
 
 // LikelyModules returns a few modules that the next entries may need: those of the services that run here, and then
