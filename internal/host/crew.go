@@ -95,9 +95,12 @@ func (o *outbox) drain(yield func(item outboxItem, message []byte) bool) {
 	o.data, o.items = emptied(o.data), o.items[:0]
 }
 
-// emptied returns a buffer for reuse, unless it has grown so large that it had better be freed.
+// keptBufferBytes is the size up to which a buffer is always kept for reuse.
+const keptBufferBytes = 1 << 20
+
+// emptied returns a buffer for reuse, unless it is large and was mostly unused.
 func emptied(b []byte) []byte {
-	if cap(b) > 1<<20 {
+	if cap(b) > keptBufferBytes && len(b) < cap(b)/4 {
 		return nil
 	}
 	return b[:0]

@@ -39,7 +39,7 @@ type handler struct {
 	caller    asker
 	recording bool
 
-	arena      []byte // holds every slice below
+	arena      []byte // holds the latest of the slices below
 	key        []byte
 	undo       []undo
 	grown      store.Sum
@@ -117,7 +117,7 @@ func (w *crew) run(s *service, m sandbox.Message, from *asker) (int64, error) {
 }
 
 func (t *handler) begin(s *service, from *asker) {
-	if cap(t.arena) > 1<<20 {
+	if t.spent > keptBufferBytes {
 		*t = handler{}
 	}
 	t.service, t.asker = s, nil
@@ -161,6 +161,7 @@ func (t *handler) commit() {
 			s.leaving.commit(t.mirrored, t.grown)
 		}
 	}
+	w.sent.data = t.growForCalls(w.sent.data)
 	for i := range t.calls {
 		w.call(s, &t.calls[i])
 	}
@@ -181,6 +182,16 @@ func (t *handler) commit() {
 	for _, staged := range t.replies {
 		w.redeem(s, staged.ticket, grid.Replied, staged.body)
 	}
+}
+
+// growForCalls makes room for the staged calls at once. A large buffer grows by only a quarter in append, so one that is
+// filled in pieces is copied five times over.
+func (t *handler) growForCalls(b []byte) []byte {
+	size := 0
+	for i := range t.calls {
+		size += int(t.calls[i].bytes) + messageBytes
+	}
+	return slices.Grow(b, size)
 }
 
 func (t *handler) commitTicket() {
@@ -212,6 +223,9 @@ func (t *handler) rollBack() {
 // keep copies b out of the guest's memory, until the next run.
 func (t *handler) keep(b []byte) []byte {
 	t.spent += len(b)
+	if len(b) > cap(t.arena)-len(t.arena) { // what has been kept stays where it is
+		t.arena = make([]byte, 0, max(len(b), min(2*cap(t.arena), keptBufferBytes)))
+	}
 	start := len(t.arena)
 	t.arena = append(t.arena, b...)
 	return t.arena[start:len(t.arena):len(t.arena)]

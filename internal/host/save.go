@@ -33,7 +33,7 @@ func (h *Host) Tidy() (done bool) {
 
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() (parts [][]byte) {
-	b := append(make([]byte, 0, 64<<10), savedFormat)
+	b := append(make([]byte, 0, savedPartBytes), savedFormat)
 	b = h.disk.append(wire.Uint(wire.Uint(b, h.version), h.pumpedAt))
 	for s := range h.services {
 		s.save()
@@ -63,12 +63,19 @@ func (h *Host) Save() (parts [][]byte) {
 	return parts
 }
 
-// sharedMessageBytes is the size from which a waiting message is a part of its own in what Save returns.
-const sharedMessageBytes = 128
+const (
+	// sharedMessageBytes is the size from which a waiting message is a part of its own in what Save returns.
+	sharedMessageBytes = 128
+	// savedPartBytes is the size of the parts that the others are copied into.
+	savedPartBytes = 64 << 10
+)
 
 // appendMessage adds a waiting message to what Save returns. All but the shortest are shared and not copied, so that
 // full mailboxes don't lengthen the pause for a checkpoint.
 func (h *Host) appendMessage(b, message []byte) []byte {
+	if cap(b)-len(b) < 2*sharedMessageBytes {
+		h.savedParts, b = append(h.savedParts, b), make([]byte, 0, savedPartBytes)
+	}
 	if len(message) < sharedMessageBytes {
 		return wire.Bytes(b, message)
 	}

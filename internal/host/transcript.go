@@ -1,6 +1,7 @@
 package host
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -55,7 +56,11 @@ func (h *Host) Read(transcript []byte) {
 
 // Transcribed ends an entry that was recorded or read. What it returns is valid until the next.
 func (h *Host) Transcribed() (transcript []byte, err error) {
-	transcript = h.transcript[:0]
+	size := 0
+	for _, w := range h.crews {
+		size += len(w.transcript) + binary.MaxVarintLen32
+	}
+	transcript = slices.Grow(h.transcript[:0], size)
 	for _, w := range h.crews {
 		if w.reading.More() || w.reading.Err() != nil {
 			err = ErrTranscript
@@ -101,6 +106,7 @@ func appendWrite(b, key, value []byte, present, existed bool, oldSize int) []byt
 
 // appendEffects adds all but the writes, which were written down as they were made.
 func (t *handler) appendEffects(b []byte, used int64) []byte {
+	b = t.growForCalls(b)
 	for i := range t.calls {
 		c := &t.calls[i]
 		b = wire.Bytes(wire.Uint(wire.Uint(append(b, opCall), c.callee), int(c.bytes)), c.note)

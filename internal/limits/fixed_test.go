@@ -22,7 +22,7 @@ var fixed = map[string]string{
 	"a unit, or a stand-in for never": `host.maxFactor registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond router.never transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.emptied host.begin host.Save host.sharedMessageBytes host.minSlots router.timerSlots registry.maxAhead`,
+	"the size of a buffer":               `host.keptBufferBytes host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead`,
 	"it shapes only what is reported": `host.maxBlockedReported host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed
