@@ -3,8 +3,11 @@ package host
 // A ring holds the services of a crew that have work. Those that were idle before are kept apart, and go first while
 // they have used less than half of a round. So a service with little to do doesn't wait for a turn of each that has a
 // backlog. FQ-CoDel (RFC 8290) treats sparse flows in the same way.
+//
+// A service that has been woken keeps that place for several turns, if few others want it. One turn may be too little for
+// the calls that gathered during a long entry. Among thousands with a backlog, it might then never be idle again.
 type ring struct {
-	woken queue[*service] // they have had no turn since they were idle
+	woken queue[*service] // they have had few turns since they were idle
 	busy  queue[*service]
 }
 
@@ -22,12 +25,22 @@ func (r *ring) all(yield func(*service) bool) {
 
 func (r *ring) queues() [2]*queue[*service] { return [...]*queue[*service]{&r.woken, &r.busy} }
 
-// next takes out the service whose turn it is, when so much of the round's budget has been spent.
-func (r *ring) next(spent, budget int64) *service {
+// next returns the queue whose turn it is, when so much of the round's budget has been spent.
+func (r *ring) next(spent, budget int64) *queue[*service] {
 	if r.busy.len() == 0 || r.woken.len() > 0 && 2*spent < budget {
-		return r.woken.pop()
+		return &r.woken
 	}
-	return r.busy.pop()
+	return &r.busy
+}
+
+// putBack takes a service that has had a whole turn from one of the queues, and still has work.
+func (r *ring) putBack(s *service, from *queue[*service]) {
+	if from == &r.woken {
+		if s.wokenTurns++; s.crew.limits.MaxTurns.Reached(s.wokenTurns * (r.woken.len() + 1)) {
+			from = &r.busy
+		}
+	}
+	from.push(s)
 }
 
 func (r *ring) remove(s *service) {

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 11
+const savedFormat = 12
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -184,7 +184,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 
 func (s *service) appendState(b []byte) []byte {
 	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
-	b = s.burial.append(s.conduct.append(b))
+	b = s.burial.append(s.conduct.append(wire.Uint(b, s.wokenTurns)))
 	b = wire.Uint(b, len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = s.crew.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
@@ -200,7 +200,7 @@ func (s *service) appendState(b []byte) []byte {
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), r.Int()
 	s.readBacklog(r)
-	s.conduct, s.burial = readConduct(r), readBurial(r)
+	s.wokenTurns, s.conduct, s.burial = int(r.Uint()), readConduct(r), readBurial(r)
 	s.crew.slowUntil = max(s.crew.slowUntil, s.slowUntil)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))

@@ -35,6 +35,7 @@ type service struct {
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
 	debt         int64                  // fuel used beyond its turns; negative during a turn
 	inTurns      bool
+	wokenTurns   int // that it has had since it was idle, ahead of those with a backlog
 	leaving      *departure
 	burial       *burial
 	conduct

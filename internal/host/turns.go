@@ -144,7 +144,8 @@ func (w *crew) work() {
 	}
 	turnWork, satOut := fuel(w.limits.TurnWork.Use()), int64(0)
 	for w.turns.len() > 0 && !w.done(satOut) {
-		s := w.turns.next(w.spent, w.budget)
+		from := w.turns.next(w.spent, w.budget)
+		s := from.pop()
 		if s.slow() && w != w.host.round.slowCrew {
 			w.passed = append(w.passed, s)
 			continue
@@ -158,16 +159,16 @@ func (w *crew) work() {
 		switch {
 		case idle:
 			w.holding = w.holding || s.clients.len() > 0
-			if s.inTurns = false; s.alarm != s.nextAlarm() {
+			if s.inTurns, s.wokenTurns = false, 0; s.alarm != s.nextAlarm() {
 				w.rearm = append(w.rearm, s)
 			}
 		case s.sitsOut():
 			w.resting = append(w.resting, s)
 		case s.debt < 0:
-			w.turns.busy.pushFront(s)
+			from.pushFront(s)
 			continue
 		default:
-			w.turns.busy.push(s)
+			w.turns.putBack(s, from)
 		}
 		s.debt = max(s.debt, 0)
 	}
