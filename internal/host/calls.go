@@ -108,7 +108,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 		return 0
 	}
 	if c.lastRun = m.Number; !c.skippedCalls() {
-		c.askAt = s.clock.Add(w.limits.ForgetAfter.Get())
+		c.askAt = s.clock.Add(s.remembersCallers())
 	}
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"meridian/internal/admission"
 	"meridian/internal/diskspace"
@@ -28,7 +29,7 @@ const (
 	messageBytes = 48
 	// holdBytes is for a client's early call. It is more than its memory, because each checkpoint has to sort those.
 	holdBytes    = 1024
-	callerBytes  = 64
+	peerBytes    = 128 // a caller or a callee
 	sessionBytes = 128
 	ticketBytes  = 128
 	timerBytes   = 128
@@ -151,7 +152,7 @@ func (t timer) charge(name timerName) int {
 }
 
 func (s *service) recordBytes() int {
-	return s.unanswered.charge() + s.timerBytes + s.tickets.len()*ticketBytes + s.sessions.len()*sessionBytes + s.callers.len()*callerBytes
+	return s.unanswered.charge() + s.timerBytes + s.tickets.len()*ticketBytes + s.sessions.len()*sessionBytes + (s.callers.len()+s.callees.len())*peerBytes
 }
 
 // chargeRecords brings the group's total up to date with the service's records, or with none.
@@ -189,6 +190,16 @@ func (h *Host) mayAdopt(recordBytes int) bool {
 func (s *service) mayAddSession() bool {
 	held := s.sessions.len() * sessionBytes
 	return s.mayRecord(held, held, sessionBytes)
+}
+
+// remembersCallers returns how long a caller's record lies idle before it may go. A call that has been accepted can't be
+// refused for want of one, so a service that is over its share keeps them for a shorter time instead.
+func (s *service) remembersCallers() time.Duration {
+	l := s.crew.limits
+	if held := s.callers.len() * peerBytes; !s.mayRecord(held, held, 0) {
+		return min(l.ForgetAfter.Get(), l.SweepRest.Get())
+	}
+	return l.ForgetAfter.Get()
 }
 
 func (s *service) mayDefer() bool {

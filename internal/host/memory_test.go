@@ -260,3 +260,17 @@ func TestALongStreamRefusesSmallCallersOnlyOnceItsGroupIsSilent(t *testing.T) {
 	g.wait(defaults.Host.Stalled.Get())
 	g.expect(g.client(5, g.now, "set"), "5 rejected "+sandbox.ErrNoRoom.Error())
 }
+
+func TestAServiceOverItsShareForgetsItsCallersSooner(t *testing.T) {
+	g := newBench(t)
+	s := g.host.rows[a].service
+	g.stream(1, call(a, 1, 0, "set"))
+	g.expect(s.remembersCallers(), defaults.Host.ForgetAfter.Get().String())
+	for id := range callerID(defaults.Host.RecordBytes.Get() / peerBytes / 8) {
+		s.callers.put(s, 10+id, caller{askAt: grid.Never})
+	}
+	g.stream(1, call(a, 2, 1, "set"))
+	g.acknowledgeAll(1)
+	g.wait(defaults.Host.SweepRest.Get() + time.Second)
+	g.expect(slices.ContainsFunc(g.sent, func(m grid.Message) bool { return m.Kind == grid.KindMayForget }), "true")
+}
