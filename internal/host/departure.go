@@ -160,7 +160,9 @@ func (h *Host) describe(sum store.Sum) *control.Seal {
 
 func (h *Host) follow(d *departure) {
 	h.env.Note("source following")
-	d.stage, d.since, d.credit = following, h.env.Now, h.firstCredit()
+	if d.stage, d.since = following, h.env.Now; !d.slowed {
+		d.credit = h.firstCredit()
+	}
 	h.report(d)
 }
 

@@ -103,10 +103,10 @@ func TestResends(t *testing.T) {
 	})
 }
 
-// The offender has 500 timers of 3 KB, which set themselves again at once. TestMore has 24 of them, whose moves fail.
+// Each offender has 500 timers of 3 KB, which set themselves again at once.
 func TestTimersThatNeverRest(t *testing.T) {
-	try(t, 2, 1, func(r *trial) {
-		r.flood(1, patience, "arm", padded(3000, 500, 0, "again"))
+	try(t, 2, 24, func(r *trial) {
+		r.flood(24, patience, "arm", padded(3000, 500, 0, "again"))
 		time.Sleep(*attack)
 	})
 }

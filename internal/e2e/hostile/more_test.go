@@ -26,7 +26,7 @@ func TestMore(t *testing.T) {
 		{"2000 small breeders", 2000, func(r *trial) { r.flood(2000, patience, "breed", padded(0, 2000)) }},
 		{"2000 large breeders", 2000, func(r *trial) { r.flood(100, patience, "breed", padded(large, 2000)) }},
 		{"800 with 3 MB of timers each", 800, func(r *trial) { r.flood(100, patience, "arm", padded(3000, 1000, 3600, "again")) }},
-		{"24 with timers that never rest", 24, func(r *trial) { r.flood(24, patience, "arm", padded(3000, 500, 0, "again")) }},
+		{"one with timers that never rest", 1, func(r *trial) { r.flood(1, patience, "arm", padded(3000, 500, 0, "again")) }},
 		{"100 fill the records in turn", 100, func(r *trial) {
 			r.deploy(0, "bulky")
 			r.deploy(1, "bulky-far")
