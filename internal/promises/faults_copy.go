@@ -242,7 +242,7 @@ func flipWithMinorityDown(t *target) {
 	a.setPaused(false)
 	a.expectEnd(t.limit(healingLimit))
 	t.expect(Deadline{Name: t.fault + ": calls end without it", From: flipped, Limit: healingLimit})
-	t.logf("%s:   healed within %v", t.name, (t.now() - flipped).Round(time.Millisecond))
+	t.logf("%s:   the wait for the move and the calls took %v", t.name, (t.now() - flipped).Round(time.Millisecond))
 }
 
 // flipCopies flips one bit of the arriving copy on each of these running replicas, in the same block of ballast if they all have it.
