@@ -7,7 +7,7 @@ import (
 )
 
 // yieldInterval is how long a process with one CPU computes before it lets its other goroutines run.
-const yieldInterval = 2 * time.Millisecond
+const yieldInterval = 500 * time.Microsecond
 
 // yield lets the goroutines run that are ready, or whose sockets are. Go looks at sockets only when nothing else can run,
 // or every 10 ms. So on one busy CPU each step of a commit would wait for a whole entry to be applied, and

@@ -4,7 +4,13 @@ import (
 	"testing"
 
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 )
+
+func roomForFourLargeCalls(cfg *Config) {
+	cfg.Limits = limits.Default()
+	cfg.Limits.Router.LargeCallsBytes.Set(4 << 20)
+}
 
 func (s *script) callLarge(address string, numbers ...uint64) {
 	for _, n := range numbers {
@@ -14,7 +20,7 @@ func (s *script) callLarge(address string, numbers ...uint64) {
 }
 
 func TestLargeCallsTakeTurnsAndSmallOnesDoNotWait(t *testing.T) {
-	s := newScript(t)
+	s := newScript(t, roomForFourLargeCalls)
 	s.callLarge("a", 2, 3, 4, 5, 6, 7)
 	s.wantAttempts("0/0@1[2] 0/0@1[3] 0/0@1[4] 0/0@1[5]")
 	s.callLarge("b", 21, 22)
@@ -28,7 +34,7 @@ func TestLargeCallsTakeTurnsAndSmallOnesDoNotWait(t *testing.T) {
 }
 
 func TestAServiceThatDoesNotAnswerCannotKeepTheWindowForLargeCalls(t *testing.T) {
-	s := newScript(t)
+	s := newScript(t, roomForFourLargeCalls)
 	s.callLarge("a", 2, 3, 4, 5)
 	s.attempts()
 	s.callLarge("b", 21)
