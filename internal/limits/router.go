@@ -46,7 +46,9 @@ type Router struct {
 
 	// QueueTarget is the wait in a service's queue above which its calls are held at the gateway.
 	QueueTarget Duration `default:"100ms" draw:"1ms..500ms"`
-	// StandingWait is how long the oldest held call may wait before the service's backlog may no longer grow.
+	// GrowingWait is how long the oldest held call may wait before the service's backlog may no longer grow.
+	GrowingWait Duration `default:"1s" draw:"20ms.."`
+	// StandingWait is how long it may wait before the backlog must shrink.
 	StandingWait Duration `default:"5s" draw:"20ms.."`
 	// FirstWindow is a service's window after a long outage. A group's refusals shrink none below this: they may be
 	// for one session only, whose call must not hold up all others.

@@ -45,7 +45,7 @@ func (r *Router) shrink(s *service, least int) {
 // of a call.
 func (r *Router) pace(s *service, wait time.Duration, first bool) {
 	if first && s.window.Limited() {
-		s.ceiling.Serve(r.standing(s))
+		s.ceiling.Serve(r.limits.StandingWait.Reached(r.standing(s)))
 		s.queue.Serve(r.now)
 	}
 	if r.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
@@ -100,16 +100,35 @@ func (r *Router) dispatch(s *service, c *call) {
 
 func (r *Router) pastDeadline(c *call) bool { return c.deadline != 0 && r.wall.Now() > c.deadline }
 
-// standing reports whether the oldest held call has waited too long, since the service's group last came back.
-func (r *Router) standing(s *service) bool {
+// drainMargin is the part of a second's calls by which more must end than come, for that not to be chance.
+const drainMargin = 16
+
+// draining reports whether the gateway as a whole is working a backlog off. One service's calls are too few to tell: after an
+// outage many a queue goes on growing for seconds, while older work is finished elsewhere.
+func (r *Router) draining() bool {
+	offered := r.offered.lastSecond(r.now)
+	return r.ended.lastSecond(r.now) > offered+offered/drainMargin
+}
+
+// mustStopGrowing reports whether a backlog has stood for long enough to get a ceiling. That takes longer just after an
+// outage of any group, when the groups are busy with what they have held for each other, and with resent calls.
+func (r *Router) mustStopGrowing(standing time.Duration) bool {
+	if r.now-r.backAt < r.limits.StandingWait.Get() {
+		return r.limits.StandingWait.Reached(standing)
+	}
+	return r.limits.GrowingWait.Reached(standing)
+}
+
+// standing returns how long the oldest held call has waited, since the service's group last came back.
+func (r *Router) standing(s *service) time.Duration {
 	if s.queue.Since < s.group.backAt {
 		r.measureAfresh(s)
 	}
 	if s.held == 0 {
 		s.ceiling = admission.Ceiling{}
-		return false
+		return 0
 	}
-	return r.limits.StandingWait.Reached(r.now - max(s.firstHeld().arrived, s.queue.Since))
+	return r.now - max(s.firstHeld().arrived, s.queue.Since)
 }
 
 // turnAway decides whether a new call is refused, and if so says how.
@@ -145,10 +164,10 @@ func (r *Router) overloaded(s *service, in *Call) (excess time.Duration, overloa
 	if in.Deadline != 0 {
 		left = min(left, max(0, in.Deadline.Sub(r.wall.Now())))
 	}
-	standing := r.standing(s)
+	standing := r.mustStopGrowing(r.standing(s))
 	wait := s.queue.Wait(r.now, s.backlog())
 	// The other half is for the estimate's error, and for the call itself.
-	return wait - min(left/2, r.limits.StandingWait.Get()), !s.ceiling.Admits(s.backlog(), standing) || wait > left/2
+	return wait - min(left/2, r.limits.StandingWait.Get()), !s.ceiling.Admits(s.backlog(), standing) && !r.draining() || wait > left/2
 }
 
 // refusal counts and describes a refusal for want of a service's capacity. A flood of them shares one description.

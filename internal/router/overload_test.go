@@ -202,6 +202,7 @@ type flood struct {
 	capacity, rate          int // calls a second
 	roundTrip               time.Duration
 	patience, deadline      time.Duration
+	calm                    time.Duration // before it begins
 	pauseAt, pause, seconds int
 }
 
@@ -210,6 +211,11 @@ type second struct{ reached, replied, refused, other, longestQueue int }
 
 func (f flood) run(t *testing.T) []second {
 	s, seconds := newScript(t), make([]second, f.seconds+1)
+	for end := s.now + f.calm; s.now < end; s.pass(time.Millisecond) {
+		for _, probe := range s.take(grid.FrameProbe) {
+			s.lead(probe.to, 0, 1)
+		}
+	}
 	start := s.now
 	at := func() *second { return &seconds[(s.now-start)/time.Second] }
 	var queue []grid.ClientCall
@@ -274,8 +280,8 @@ func TestOverloadIsRefusedSteadilyAndTheServiceIsAlwaysFed(t *testing.T) {
 	}{
 		"short timeouts":      {flood{capacity: 185, rate: 300, roundTrip: 5 * ms, patience: 5 * time.Second, seconds: 30}, 6},
 		"ten times, deadline": {flood{capacity: 500, rate: 5000, roundTrip: 5 * ms, patience: time.Minute, deadline: time.Second, seconds: 10}, 2},
-		"twice, patient":      {flood{capacity: 500, rate: 1000, roundTrip: 5 * ms, patience: time.Minute, seconds: 120}, 12},
-		"long round trip":     {flood{capacity: 500, rate: 1000, roundTrip: 80 * ms, patience: time.Minute, seconds: 30}, 12},
+		"twice, patient":      {flood{capacity: 500, rate: 1000, roundTrip: 5 * ms, patience: time.Minute, seconds: 120}, 6},
+		"long round trip":     {flood{capacity: 500, rate: 1000, roundTrip: 80 * ms, patience: time.Minute, seconds: 30}, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for i, got := range c.run(t)[c.steadyFrom:] {
@@ -286,6 +292,13 @@ func TestOverloadIsRefusedSteadilyAndTheServiceIsAlwaysFed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRefusalsBeginWithinThreeSecondsOfTwiceTheCapacity(t *testing.T) {
+	f := flood{capacity: 500, rate: 1000, roundTrip: 5 * time.Millisecond, patience: time.Minute, calm: defaults.Router.StandingWait.Get(), seconds: 4}
+	if got := f.run(t); got[0].refused > 0 || got[2].refused == 0 || got[3].refused < 450 {
+		t.Errorf("%+v", got)
 	}
 }
 

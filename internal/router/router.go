@@ -73,6 +73,9 @@ type Router struct {
 	lookups    lookups
 	history    history
 
+	offered, ended secondCount   // calls that have come, and those of them that were accepted and have ended
+	backAt         time.Duration // when any group last came back from being down
+
 	exchanges map[uint64]*exchange
 	waiting   []*exchange // the same in order, and until the next tick some that are done
 
@@ -131,7 +134,9 @@ func (r *Router) take(from grid.NodeID, by grid.Path, frame []byte) {
 			return
 		}
 		if g.leads(from.Index) && r.down(g) {
-			g.backAt = r.now
+			if g.backAt = r.now; r.ticking { // an idle router hears nothing between surveys
+				r.backAt = r.now
+			}
 		}
 		switch content := frame[1:]; grid.FrameKind(frame[0]) {
 		case grid.FrameLeader:
