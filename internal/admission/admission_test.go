@@ -70,6 +70,13 @@ func TestAQueueFollowsTheRateAtWhichItIsServed(t *testing.T) {
 	if q.Begin(now); q.Wait(now+time.Millisecond, 1_000_000) > fastestGrowth*time.Millisecond {
 		t.Error("a burst that has not had its turn yet is taken for a long wait")
 	}
+	flooded := q
+	for range 5 {
+		flooded.Serve(now)
+	}
+	if wait := flooded.Wait(now+60*time.Millisecond, 50); wait != 500*time.Millisecond {
+		t.Errorf("60 ms into a flood, behind 50 items of 10 ms each, the wait is %v", wait)
+	}
 	for _, each := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 100 * time.Microsecond} {
 		for end := now + 5*time.Second; now < end; now += each {
 			q.Serve(now)

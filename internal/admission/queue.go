@@ -14,7 +14,8 @@ const (
 	// memory is about the longest time over which a queue's rate is measured.
 	memory = time.Second
 	// fastestGrowth bounds the estimate, as a multiple of the time for which the queue has not been empty. A queue that
-	// has hardly been served yet may just be waiting for its turn, and its rate says little.
+	// has hardly been served yet may just be waiting for its turn, and its rate says little. For an estimate of up to memory,
+	// the bound rises by as much again for each item that has been served, so that a sudden flood is seen early.
 	fastestGrowth = 4
 )
 
@@ -35,5 +36,9 @@ const longest = time.Hour
 // Wait estimates how long an item would wait behind so many others.
 func (q *Queue) Wait(now time.Duration, length int) time.Duration {
 	each := min(now-q.From, longest) / time.Duration(q.Served+1)
-	return min(each*time.Duration(min(length, 1<<20)), fastestGrowth*min(now-q.Since, longest))
+	bound := fastestGrowth * min(now-q.Since, longest)
+	if bound < memory {
+		bound = min(bound*time.Duration(1+q.Served), memory)
+	}
+	return min(each*time.Duration(min(length, 1<<20)), bound)
 }

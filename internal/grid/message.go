@@ -42,6 +42,7 @@ type Message struct {
 // A Backlog is what a callee says of its mailbox. It is zero unless callers should send less.
 type Backlog struct {
 	Wait time.Duration // that a call would now wait, to the microsecond
+	Each time.Duration // that each further call would add to that
 	Full bool          // the callee is near its share of its group's memory
 }
 
@@ -50,13 +51,23 @@ func (l Backlog) append(b []byte) []byte {
 	if l.Full {
 		word++
 	}
-	return wire.Uint(b, word)
+	if b = wire.Uint(b, word); word > 1 {
+		b = wire.Uint(b, l.Each.Microseconds())
+	}
+	return b
 }
 
 // ReadBacklog reads the field that follows the sender in an outcome or a KindBacklog.
 func ReadBacklog(r *wire.Reader) Backlog {
+	span := func(micros uint64) time.Duration {
+		return time.Duration(min(micros, uint64(MaxSpan.Microseconds()))) * time.Microsecond
+	}
 	word := r.Uint()
-	return Backlog{time.Duration(min(word>>1, uint64(MaxSpan.Microseconds()))) * time.Microsecond, word&1 == 1}
+	b := Backlog{Wait: span(word >> 1), Full: word&1 == 1}
+	if b.Wait > 0 {
+		b.Each = span(r.Uint())
+	}
+	return b
 }
 
 func appendHeader(b []byte, kind Kind, to ServiceID, epoch Epoch) []byte {

@@ -28,6 +28,11 @@ type notice struct {
 	drainedAt grid.Time // when the calls that were waiting will have run; 0 if they weren't waiting long
 	until     grid.Time // when the notice lapses
 	full      bool      // the callee is near its share of its group's memory
+
+	// What a callee says is a round trip old, and a flood can send it seconds of work in that time. So the group adds up
+	// the calls with deadlines that it has sent since. It then sends them as fast as they are served, and not in waves.
+	each        time.Duration // that one call adds to the wait
+	bookedUntil grid.Time     // when those calls will have run
 }
 
 // A mailbox is a queue of messages, with an estimate of the wait in it.
@@ -71,30 +76,41 @@ func (s *service) longWait() time.Duration {
 }
 
 func (s *service) backlog(full bool) grid.Backlog {
-	return grid.Backlog{Wait: s.longWait(), Full: full}
+	b := grid.Backlog{Wait: s.longWait(), Full: full}
+	if b.Wait > 0 {
+		b.Each = b.Wait / time.Duration(s.mail.len())
+	}
+	return b
 }
 
 // noteBacklog takes what a callee has said of its mailbox.
 func (h *Host) noteBacklog(callee grid.ServiceID, b grid.Backlog) {
 	if b == (grid.Backlog{}) {
 		if len(h.noticed) > 0 && h.rows[callee].notice != nil {
-			*h.rows[callee].notice = notice{}
+			n := h.rows[callee].notice
+			n.drainedAt, n.full = 0, false
 		}
 		return
 	}
-	n := notice{until: h.env.Now.Add(h.limits.NoticeLife.Clamp(max(b.Wait, h.limits.LongWait.Get()))), full: b.Full}
-	if b.Wait > 0 {
+	n := h.noticeOf(callee)
+	n.until = h.env.Now.Add(h.limits.NoticeLife.Clamp(max(b.Wait, h.limits.LongWait.Get())))
+	if n.drainedAt, n.full, n.each = 0, b.Full, b.Each; b.Wait > 0 {
 		n.drainedAt = h.env.Now.Add(b.Wait)
 	}
-	h.setNotice(callee, n)
 }
 
-func (h *Host) setNotice(id grid.ServiceID, n notice) {
-	r := &h.rows[id]
+// noticeOf returns a callee's notice, which it makes if there is none.
+func (h *Host) noticeOf(callee grid.ServiceID) *notice {
+	r := &h.rows[callee]
 	if r.notice == nil {
-		r.notice, h.noticed = new(notice), append(h.noticed, id)
+		r.notice, h.noticed = new(notice), append(h.noticed, callee)
 	}
-	*r.notice = n
+	return r.notice
+}
+
+// book counts a call with a deadline that has been sent to the callee.
+func (n *notice) book(now grid.Time) {
+	n.bookedUntil = min(max(n.bookedUntil, n.drainedAt, now).Add(n.each), now.Add(grid.MaxSpan))
 }
 
 func (h *Host) dropLapsedNotices() {
@@ -124,8 +140,8 @@ func (w *crew) tooBusy(callee *row, deadline grid.Time) bool {
 	if n == nil {
 		return false
 	}
-	wait := n.drainedAt.Sub(w.env.Now)
-	return n.full || w.limits.LongestWait.Exceeded(wait) || deadline != 0 && wait > deadline.Sub(w.env.Wall())/2
+	return n.full || w.limits.LongestWait.Exceeded(n.drainedAt.Sub(w.env.Now)) ||
+		deadline != 0 && max(n.drainedAt, n.bookedUntil).Sub(w.env.Now) > deadline.Sub(w.env.Wall())/2
 }
 
 // calleeWork is the fuel that is charged for looking at one of a service's callees.
@@ -193,7 +209,7 @@ func (s *service) appendBacklog(b []byte) []byte {
 			b = s.crew.host.appendMessage(b, message)
 		}
 	}
-	return b
+	return wire.Int(b, s.clientsAhead)
 }
 
 func (s *service) readBacklog(r *wire.Reader) {
@@ -205,6 +221,7 @@ func (s *service) readBacklog(r *wire.Reader) {
 			s.countMail(message, +1)
 		}
 	}
+	s.clientsAhead = r.Int()
 }
 
 func (h *Host) appendNotices(b []byte) []byte {
@@ -212,6 +229,7 @@ func (h *Host) appendNotices(b []byte) []byte {
 	for _, id := range h.noticed {
 		n := h.rows[id].notice
 		b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full)
+		b = wire.Uint(wire.Uint(b, n.each), n.bookedUntil)
 	}
 	return b
 }
@@ -220,7 +238,7 @@ func (h *Host) readNotices(r *wire.Reader) {
 	h.recheckAt = grid.Time(r.Uint())
 	for range r.Count() {
 		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
-			h.setNotice(id, notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool()})
+			*h.noticeOf(id) = notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool(), time.Duration(r.Uint()), grid.Time(r.Uint())}
 		}
 	}
 }

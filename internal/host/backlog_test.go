@@ -11,6 +11,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
+	"meridian/internal/wire"
 )
 
 func (g *bench) hearOfBacklog(wait time.Duration) {
@@ -92,7 +93,7 @@ func TestStuckCallsAndAFloodedNeighbourDoNotKeepAServicesClientsWaiting(t *testi
 func TestABacklogIsReportedOnlyOnceItHasStood(t *testing.T) {
 	g := newBench(t)
 	g.flood(a)
-	g.expect(g.sent[0].Backlog, "{0s false}")
+	g.expect(g.sent[0].Backlog, "{0s 0s false}")
 	for range 100 {
 		g.wait(3 * time.Millisecond)
 	}
@@ -120,6 +121,48 @@ func TestACallThatWouldWaitTooLongIsRefusedInItsHandler(t *testing.T) {
 		}
 		g.hearOfBacklog(c.wait)
 		g.expect(g.client(1, g.now, "x"), "1 replied")
+	}
+}
+
+// The callee's wait is 200 ms, and each call adds 10 ms. Half of the calls' time is 500 ms.
+func TestAFloodOfCallsWithDeadlinesIsSentAsFastAsItIsServed(t *testing.T) {
+	g, sent := newBench(t), 0
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if h.Call([]byte("far"), []byte("x"), nil, nil, nil, m.Now+int64(time.Second)) == nil {
+			sent++
+		}
+		return nil
+	}
+	news := grid.Message{Kind: grid.KindBacklog, To: a, Epoch: 1, From: far, Backlog: grid.Backlog{Wait: 200 * time.Millisecond, Each: 10 * time.Millisecond}}
+	began := g.now
+	for n := range uint64(1000) {
+		if n%100 == 99 {
+			g.restart()
+		}
+		g.now = g.now.Add(time.Millisecond)
+		g.stream(1, news.Append(nil))
+		g.client(n+1, g.now, "x")
+	}
+	if want := 30 + int(g.now.Sub(began)/(10*time.Millisecond)); sent < want-2 || sent > want+2 {
+		t.Errorf("%d calls were sent, not about %d", sent, want)
+	}
+}
+
+func TestExpiredCallsDoNotEachWaitForAClientsCall(t *testing.T) {
+	g := newBench(t)
+	var clients []byte
+	var expired [][]byte
+	for n := range uint64(200) {
+		clients = wire.Bytes(clients, (&grid.ClientCall{To: a, Epoch: 1, Number: n + 1, FirstSent: g.now, Method: []byte("slow")}).Append(nil))
+		expired = append(expired, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: far, Number: n + 1, Deadline: 1, Method: []byte("slow")}).Append(nil))
+	}
+	g.apply(machine.Inputs{}.Calls(clients))
+	s := g.host.rows[a].service
+	for g.stream(1, expired...); s.mail.len() > 0; {
+		g.wait(time.Millisecond)
+	}
+	if ran := 200 - s.clients.len(); ran > 20 {
+		t.Errorf("%d clients' calls ran before the expired calls had been rejected", ran)
 	}
 }
 

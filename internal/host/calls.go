@@ -54,6 +54,9 @@ func (w *crew) call(s *service, staged *stagedCall) {
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
 	w.send(&m)
+	if m.Deadline != 0 && w.host.rows[p.callee].notice != nil {
+		w.booked = append(w.booked, w.host.rows[p.callee].notice)
+	}
 }
 
 // owe counts a call in or out of what its callee owes this service.

@@ -41,7 +41,8 @@ type crew struct {
 	sent    outbox // by group
 	answers outbox // by gateway
 	rearm   []*service
-	holding bool // some service holds its clients
+	holding bool      // some service holds its clients
+	booked  []*notice // once for each call to book
 	freed   []store.SpaceID
 	putOff  [][]byte // outcomes to park
 	written int64    // bytes to charge to the disk credit
@@ -124,6 +125,9 @@ func (h *Host) merge(w *crew) {
 		_, to, _, _ := grid.Header(message)
 		h.park(to, message)
 	}
+	for _, n := range w.booked {
+		n.book(h.env.Now)
+	}
 	if w.holding {
 		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
 	}
@@ -131,7 +135,7 @@ func (h *Host) merge(w *crew) {
 		h.env.Store.Drop(space)
 	}
 	h.disk.written += w.written
-	w.putOff, w.freed, w.written, w.holding = nil, nil, 0, false
+	w.putOff, w.booked, w.freed, w.written, w.holding = nil, nil, nil, 0, false
 	for item, message := range w.sent.drain {
 		if group := grid.GroupID(item.to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))

@@ -34,6 +34,7 @@ type service struct {
 	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
 	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
 	debt         int64                  // fuel used beyond its turns; negative during a turn
+	clientsAhead int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
 	inTurns      bool
 	wokenTurns   int // that it has had since it was idle, ahead of those with a backlog
 	leaving      *departure

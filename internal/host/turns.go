@@ -206,10 +206,10 @@ func (w *crew) turn(s *service, more int64) (idle bool) {
 	return idle
 }
 
-// clientsNext reports whether the next message is to be a client's call. The two mailboxes take turns, and every second
-// step may go to a timer.
+// clientsNext reports whether the next message is to be a client's call. While both mailboxes have messages, they get
+// equal time. If they took turns, each call that only has to be rejected for its deadline would wait for one that runs.
 func (s *service) clientsNext() bool {
-	return s.clients.len() > 0 && (s.mail.len() == 0 || s.handled/2%2 == 0)
+	return s.clients.len() > 0 && (s.mail.len() == 0 || s.clientsAhead <= 0)
 }
 
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
@@ -230,10 +230,22 @@ func (w *crew) step(s *service, client bool) int64 {
 		return stepWork + w.sweep(s)
 	case timer && (!mail || s.handled%2 == 0): // neither may starve the other
 		return stepWork + w.fireTimer(s)
-	case client:
-		return stepWork + w.onClientCall(s, s.take(&s.clients))
 	}
-	return stepWork + w.onMessage(s, s.take(&s.mail))
+	return w.takeMessage(s, client)
+}
+
+// takeMessage handles the next message of one of a service's mailboxes, and returns its cost in fuel.
+func (w *crew) takeMessage(s *service, client bool) (used int64) {
+	if client {
+		used = stepWork + w.onClientCall(s, s.take(&s.clients))
+		s.clientsAhead += used
+	} else if used = stepWork + w.onMessage(s, s.take(&s.mail)); s.clientsAhead > 0 {
+		s.clientsAhead -= used // clients that are held save up no time
+	}
+	if s.mail.len() == 0 {
+		s.clientsAhead = 0
+	}
+	return used
 }
 
 func (s *service) take(from *mailbox) []byte {
