@@ -16,6 +16,7 @@ import (
 // A group takes one atomic step for each log entry, and a stream loses and reorders nothing: that is what
 // consensus and sequence numbers provide. But a message between services may wait for its place on the stream, and is
 // then passed by control messages and by those of other senders (stream/fair.go). The copy is reduced to "the destination becomes ready".
+// held_test.go adds the copies of held messages that follow the seal.
 
 var large = flag.Bool("large", false, "also search the models within bounds that take minutes and gigabytes")
 
@@ -81,10 +82,15 @@ const (
 	prepared
 	commit
 	abort
+	heldCopy
+	lastCopy
 )
 
 func (k kind) String() string {
-	return [...]string{"", "a call", "a reply", "MayForget", "Forget", "Begin", "Expect", "Ready", "the seal", "Prepared", "the commit", "the abort"}[k]
+	return [...]string{
+		"", "a call", "a reply", "MayForget", "Forget", "Begin", "Expect", "Ready", "the seal", "Prepared", "the commit", "the abort",
+		"a copy", "the end of the copies",
+	}[k]
 }
 
 // service is all that travels in a move.
@@ -95,7 +101,7 @@ type service struct {
 }
 
 type message struct {
-	kind                               kind
+	kind, copyOf                       kind
 	svc, epoch, n, after, move, toward int8
 	state                              service
 	// sender is one more than the service that sent the message, or for which it is forwarded; 0 for a control message.
@@ -129,7 +135,7 @@ type slot struct {
 	running, frozen, readySent bool
 	leaving, arriving, peer    int8
 	state, staged              service
-	held                       queue
+	held, copied               queue
 }
 
 // hold keeps a message. Who sent it on its last stream no longer matters, and would only make states differ.
@@ -144,6 +150,8 @@ type world struct {
 	slots          [groups][2]slot
 	streams        [groups + 1][groups + 1]queue
 	table          [2]record
+	copies         [2]copies // by move, from 1. Each belongs to that move's destination
+	spareDead      bool
 	moves, forgets int8
 	ran, answered  int8 // the observer's truth
 }
@@ -241,7 +249,7 @@ func (w *state) applyAtGroup(g int8, m message) {
 		}
 	case seal:
 		if s.arriving == m.move {
-			s.staged = m.state
+			s.staged, w.copies[m.move-1].expected = m.state, true
 			w.streams[g][registry].push(message{kind: prepared, svc: m.svc, move: m.move})
 		}
 	case commit, abort:
@@ -249,11 +257,14 @@ func (w *state) applyAtGroup(g int8, m message) {
 		if m.kind == commit {
 			next = slot{owner: m.toward, epoch: m.epoch, running: m.toward == g, state: s.staged}
 		}
-		held := s.held
+		before := *s
 		*s = next
-		for held.len > 0 {
-			w.deliver(g, held.pop())
+		w.decideCopies(g, m, &before)
+		for before.held.len > 0 {
+			w.deliver(g, before.held.pop())
 		}
+	case heldCopy, lastCopy:
+		w.takeCopy(g, m)
 	default:
 		w.deliver(g, m)
 	}
@@ -291,10 +302,11 @@ func (s step) String() string { return fmt.Sprintf(s.format, s.at, s.peer, s.mes
 
 // steps offers each thing that can happen next.
 func (b moves) steps(w *state, offer func(s step, take func(*state))) {
+	copySteps(w, offer)
 	for from := range w.streams {
 		for to := range w.streams {
 			for i := range w.streams[from][to].len {
-				if !w.streams[from][to].mayComeNext(i) {
+				if !w.streams[from][to].mayComeNext(i) || w.dead(int8(to)) {
 					continue
 				}
 				offer(step{"%[1]v takes %[3]v from %[2]v", end(to), end(from), w.streams[from][to].at[i].kind, false}, func(w *state) {
@@ -310,14 +322,14 @@ func (b moves) steps(w *state, offer func(s step, take func(*state))) {
 	for svc := range int8(2) {
 		r := w.table[svc]
 		if r.move != 0 {
-			offer(step{"%[1]v aborts the move to %[2]v", registry, end(r.to), 0, true}, func(w *state) {
+			offer(step{"%[1]v aborts the move to %[2]v", registry, end(r.to), 0, !w.dead(r.to)}, func(w *state) {
 				w.table[svc] = record{owner: r.owner, epoch: r.epoch}
 				w.streams[registry][r.owner].push(message{kind: abort, svc: svc})
 				w.streams[registry][r.to].push(message{kind: abort, svc: svc})
 			})
 		}
 		for g := range int8(groups) {
-			if r.move == 0 && g != r.owner && w.moves < b.moves {
+			if r.move == 0 && g != r.owner && w.moves < b.moves && !w.dead(g) {
 				offer(step{[]string{"%[1]v begins to move the caller to %[2]v", "%[1]v begins to move the callee to %[2]v"}[svc], registry, end(g), 0, true}, func(w *state) {
 					w.moves++
 					w.table[svc].move, w.table[svc].to = w.moves, g
@@ -362,6 +374,7 @@ func (w *state) check(atRest bool) {
 		w.must(!atRest || w.slots[r.owner][svc].running, "at rest every service runs")
 	}
 	if atRest {
+		w.must(w.copies == [2]copies{}, "at rest no destination expects copies")
 		sent := w.slots[w.table[caller].owner][caller].state.sent
 		w.must(w.ran == sent && w.answered == 1<<(sent+1)-2, "at rest every call has run and has its outcome")
 	}
