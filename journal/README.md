@@ -27,6 +27,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
 - [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.
 - [quiet-moves](quiet-moves.md): why callers noticed moves when the freeze was short.
+- [held-calls](held-calls.md): sending copies of a frozen service's calls behind the seal, so that they wait for three hops and not four.
 - [forward-or-return](forward-or-return.md): what an old owner does with a call that isn't for it any more.
 - [admitting-moves](admitting-moves.md): running hundreds of moves with no deadlock, and no small one stuck behind a giant.
 - [choosing-moves](choosing-moves.md): cooling a hot group with little copying, and no going back and forth.

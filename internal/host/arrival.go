@@ -185,6 +185,7 @@ func (h *Host) seal(a *arrival, seal *control.Seal, recordBytes int) {
 	}
 	h.env.Note("destination sealed")
 	a.stage, a.recordBytes, h.choresChanged = sealed, recordBytes, true
+	h.heldCopies[a.move] = &heldCopies{source: a.source}
 	prepared := &control.Prepared{Move: uint64(a.move), Seal: seal, DestinationIndex: h.env.Index}
 	h.tellRegistry(&control.Message{Kind: &control.Message_Prepared{Prepared: prepared}})
 }
@@ -210,6 +211,7 @@ func (h *Host) abortArrival(move grid.MoveID) {
 	if a := h.arrivals[move]; a != nil {
 		h.env.Note("partial copy freed")
 		h.env.Store.Drop(a.service.space)
+		h.dropCopies(move)
 		delete(h.arrivals, move)
 		h.choresChanged = true
 	}

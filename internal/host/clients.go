@@ -148,13 +148,15 @@ func (w *crew) taken(s *service, c *grid.ClientCall) {
 	})
 }
 
-// announceDeparture tells the gateways where a service has gone, if it has put off replies. A gateway that only waits
-// for one of those sends nothing that could be turned away, and so would not notice trouble at the new owner.
+// announceDeparture tells the gateways where a service has gone, if it has put off replies or has had clients' calls copied. A gateway
+// that only waits for one of those is not turned away, and so would not notice trouble at the new owner.
 func (h *Host) announceDeparture(s *service) {
-	if s.tickets.len() > 0 {
+	if s.tickets.len() > 0 || slices.ContainsFunc(s.leaving.copied.messages, isClientCall) {
 		h.desk().tell(grid.EveryGateway, &grid.Answer{Service: s.id, Status: grid.Moved, Route: h.rows[s.id].Route})
 	}
 }
+
+func isClientCall(message []byte) bool { return grid.Kind(message[0]) == grid.KindClientCall }
 
 // clientsWait returns how long a further client's call would wait. A freeze is no reason to send fewer.
 func (s *service) clientsWait() time.Duration {

@@ -32,6 +32,7 @@ type departure struct {
 	offer       Offer
 	mirror      *mirror   // from the stage mirroring on
 	mirroredAt  grid.Time // when that began, for the receipt
+	copied      parked    // the held messages of which the destination has been sent copies: see held.go
 
 	// A service that writes faster than its writes can be sent would never be frozen. So while there is a backlog
 	// it has a credit, which its writes use up and of which it earns back three quarters of what is sent, and it
@@ -212,7 +213,8 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 	spare := h.moves.DrainBytesPerMs.Use() * h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds() / 1000
 	h.shareCredit(h.env.Now.Sub(h.pumpedAt))
 	h.pumpedAt = h.env.Now
-	for _, move := range inOrder(h.departures) {
+	moves := inOrder(h.departures)
+	for _, move := range moves {
 		d := h.departures[move]
 		if d.stage == near && h.moves.StartRecords.Reached(started) {
 			wake = min(wake, h.env.Now.Add(h.moves.DrainInterval.Use()))
@@ -241,6 +243,11 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		d.mirror.written = 0
 		d.mirror.storeFull(h.env.Store)
 		h.giveUpIfHopeless(d)
+	}
+	for _, move := range moves { // behind all of this entry's seals
+		if d := h.departures[move]; d.stage == frozen {
+			h.copyHeld(d)
+		}
 	}
 	return wake
 }
@@ -359,6 +366,7 @@ func (h *Host) abortDeparture(move grid.MoveID) {
 	}
 	if d.stage == frozen {
 		h.env.Note("source thawed")
+		d.restoreOriginals()
 		for _, m := range [...]*mailbox{&d.service.mail, &d.service.clients} {
 			m.estimate.Begin(time.Duration(h.env.Now)) // the freeze says nothing of how fast it is served
 		}
@@ -377,7 +385,7 @@ type oldCopy struct {
 	freeAt grid.Time
 }
 
-// depart acts on the commit: it sends on all that was held, oldest first.
+// depart acts on the commit: it sends on all that was held and not copied, oldest first.
 func (h *Host) depart(s *service) {
 	if !s.frozen() {
 		panic("host: the registry gave away a service that was not frozen")
@@ -388,6 +396,7 @@ func (h *Host) depart(s *service) {
 	s.crew.unanswered -= s.unanswered.calls
 	h.setAlarm(s, alarm{})
 	s.chargeRecords(0)
+	h.dropOriginals(d)
 	forward := func(message []byte) {
 		s.countMail(message, -1)
 		h.forward(r, message)

@@ -21,6 +21,9 @@ func (h *Host) VerifiedCopies(yield func(grid.MoveID, store.SpaceID) bool) {
 	}
 }
 
+// ExpectsCopies reports whether the group still keeps a record of some move's held messages.
+func (h *Host) ExpectsCopies() bool { return len(h.heldCopies) > 0 }
+
 // TakenOver returns, in order, the moves whose services the last entry has taken over.
 func (h *Host) TakenOver() (moves []grid.MoveID) {
 	for _, move := range inOrder(h.settling) {

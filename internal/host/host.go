@@ -75,6 +75,7 @@ type Host struct {
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy
 	arrivals   map[grid.MoveID]*arrival
+	heldCopies map[grid.MoveID]*heldCopies
 	settling   map[grid.MoveID]uint64 // the index of the commit
 	pumpedAt   grid.Time
 	disk       diskCredit
@@ -108,6 +109,8 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 		h.onMirror(from, m.Mirror)
 	case *control.Message_Changes:
 		h.onChanges(from, m.Changes)
+	case *control.Message_Held:
+		h.onHeld(from, m.Held)
 	}
 }
 

@@ -112,6 +112,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, parked := range h.parked {
 		load.Waiting += int64(len(parked.messages))
 	}
+	for _, c := range h.heldCopies {
+		load.Waiting += int64(len(c.waiting.messages))
+	}
 	var listed []*service
 	for s := range h.services {
 		load.Waiting += s.waiting()
@@ -156,7 +159,11 @@ func (s *service) expectedWait() time.Duration {
 }
 
 func (s *service) waiting() int64 {
-	return int64(s.queued() + len(s.early) + len(s.earlyClients))
+	n := s.queued() + len(s.early) + len(s.earlyClients)
+	if s.leaving != nil {
+		n += len(s.leaving.copied.messages)
+	}
+	return int64(n)
 }
 
 func (h *Host) stuck() (reasons []string) {

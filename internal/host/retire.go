@@ -33,11 +33,14 @@ func (h *Host) onRetire(m *control.Retire) {
 	for _, slice := range h.env.Streams.Close(grid.GroupID(m.Group)) {
 		for r := wire.Read(slice.Data); r.More(); {
 			// Unlike a call, an outcome may safely arrive twice.
-			if message := r.Bytes(); len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
-				h.Deliver(slices.Clone(message))
+			for _, message := range carriedBy(r.Bytes()) {
+				if len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
+					h.Deliver(slices.Clone(message))
+				}
 			}
 		}
 	}
+	h.endCopiesFrom(grid.GroupID(m.Group))
 	if !m.Dead {
 		return
 	}

@@ -65,10 +65,14 @@ func (h *Host) knowsSender(from grid.ServiceID, message []byte) bool {
 	return known
 }
 
-// parked holds the messages that wait for one row. They are charged as if to a service.
+// parked holds messages that wait for news from the registry. Those that wait for one row are charged as if to a service.
 type parked struct {
 	messages [][]byte
 	bytes    int
+}
+
+func (p *parked) add(message []byte) {
+	p.messages, p.bytes = append(p.messages, message), p.bytes+chargeFor(message)
 }
 
 // park keeps a message from a sender that has heard from the registry sooner than we have.
@@ -81,7 +85,8 @@ func (h *Host) park(awaited grid.ServiceID, message []byte) {
 
 func (h *Host) keepParked(awaited grid.ServiceID, message []byte) {
 	p := h.parked[awaited]
-	h.parked[awaited] = parked{append(p.messages, message), p.bytes + chargeFor(message)}
+	p.add(message)
+	h.parked[awaited] = p
 	h.parkedBytes += chargeFor(message)
 }
 
@@ -144,6 +149,7 @@ func (h *Host) onRow(change *control.Row) {
 		}
 	}
 	h.countLiving(id, +1)
+	h.deliverCopies(grid.MoveID(change.Move))
 	h.unpark(id)
 }
 

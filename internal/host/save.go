@@ -112,7 +112,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID]parked{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
-		arrivals: map[grid.MoveID]*arrival{}, settling: map[grid.MoveID]uint64{},
+		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
 	h.programs.returned.L = &h.programs.mu
@@ -224,6 +224,7 @@ func appendByMove[V any](b []byte, moves map[grid.MoveID]V, encode func(V, []byt
 func (h *Host) appendMoves(b []byte) []byte {
 	b = appendByMove(b, h.departures, (*departure).append)
 	b = appendByMove(b, h.arrivals, (*arrival).append)
+	b = appendByMove(b, h.heldCopies, h.appendHeldCopies)
 	b = appendByMove(b, h.settling, func(index uint64, b []byte) []byte { return wire.Uint(b, index) })
 	return appendByMove(b, h.oldCopies, func(old *oldCopy, b []byte) []byte {
 		return wire.Uint(old.offer.append(wire.Uint(b, old.space)), old.freeAt)
@@ -236,6 +237,9 @@ func (h *Host) readMoves(r *wire.Reader) {
 	}
 	for range r.Count() {
 		h.readArrival(grid.MoveID(r.Uint()), r)
+	}
+	for range r.Count() {
+		h.readHeldCopies(grid.MoveID(r.Uint()), r)
 	}
 	for range r.Count() {
 		move := grid.MoveID(r.Uint())
@@ -260,6 +264,7 @@ func (d *departure) append(b []byte) []byte {
 	b = d.offer.append(wire.Bool(b, d.paused))
 	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark), d.mirroredAt)
+	b = d.service.crew.host.appendMessages(b, d.copied.messages)
 	m := d.mirror
 	if b = wire.Bool(b, m != nil); m == nil {
 		return b
@@ -277,6 +282,10 @@ func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	if d.service == nil {
 		r.Fail()
 		return
+	}
+	for _, message := range readMessages(r) {
+		d.copied.add(message)
+		d.service.countMail(message, +1)
 	}
 	if r.Bool() {
 		d.mirror = &mirror{

@@ -13,10 +13,7 @@ import (
 
 // post puts a message in one of a service's mailboxes. A frozen service's mailboxes are where its calls are held.
 func (h *Host) post(s *service, message []byte) {
-	box := &s.mail
-	if grid.Kind(message[0]) == grid.KindClientCall {
-		box = &s.clients
-	}
+	box := s.mailboxFor(message)
 	if s.frozen() {
 		h.env.Note("held")
 	}
@@ -27,6 +24,13 @@ func (h *Host) post(s *service, message []byte) {
 	box.add(message, h.env.Now)
 	s.countMail(message, +1)
 	s.enlist()
+}
+
+func (s *service) mailboxFor(message []byte) *mailbox {
+	if isClientCall(message) {
+		return &s.clients
+	}
+	return &s.mail
 }
 
 // queued counts the messages in both of a service's mailboxes.

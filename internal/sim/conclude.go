@@ -274,6 +274,9 @@ func (s *simulation) unfinishedBusiness() string {
 		if l := s.loadOf(g); l == nil || l.Waiting > 0 || l.Leaving > 0 || l.Arriving > 0 || l.OldCopies > 0 {
 			return fmt.Sprintf("group %v still holds messages or copies: %v", g.id, l)
 		}
+		if leader := g.leader(); leader == nil || leader.replica.Holdings().Host == nil || leader.replica.Holdings().Host.ExpectsCopies() {
+			return fmt.Sprintf("group %v still expects copies of held messages", g.id)
+		}
 	}
 	return ""
 }

@@ -96,7 +96,15 @@ func TestAMoveToAFullGroupFailsOnceAndSaysWhy(t *testing.T) {
 
 // dfinity/ic 2725.
 func TestCallsToSelfAreHeldAndForwardedLikeAnyOther(t *testing.T) {
-	story(t, calm(2, 3), func(s *simulation) {
+	callSelfWhileMoving(t, copyingHeld(1, calm(2, 3)), "forwarded")
+}
+
+func TestCallsToSelfAreCopiedLikeAnyOther(t *testing.T) {
+	callSelfWhileMoving(t, calm(2, 3), "copy delivered")
+}
+
+func callSelfWhileMoving(t *testing.T, shape setup, event string) {
+	story(t, shape, func(s *simulation) {
 		narcissus := s.deployOn(0)[0]
 		me := narcissus.address
 		stop := s.keepCalling(narcissus, 2*time.Millisecond, witness.Task{
@@ -106,7 +114,7 @@ func TestCallsToSelfAreHeldAndForwardedLikeAnyOther(t *testing.T) {
 			s.move(narcissus, destination)
 		}
 		stop()
-		s.expectEvent("forwarded")
+		s.expectEvent(event)
 	})
 }
 
@@ -246,7 +254,7 @@ func TestHeldCallsRunAsSoonAsAFreezeIsAborted(t *testing.T) {
 
 // akka 30957.
 func TestNoCallIsDroppedToKeepOrder(t *testing.T) {
-	story(t, calm(3, 3), func(s *simulation) {
+	story(t, copyingHeld(1, calm(3, 3)), func(s *simulation) {
 		services := s.deployOn(0, 2)
 		mover, caller := services[0], services[1]
 		id, thaw := s.freeze(mover, 1)
@@ -283,7 +291,7 @@ func TestAMoveDoesNotWaitForACrashedReplica(t *testing.T) {
 
 // orleans 7637.
 func TestAStaleCallIsNotForwardedInACircle(t *testing.T) {
-	story(t, calm(3, 3), func(s *simulation) {
+	story(t, copyingHeld(1, calm(3, 3)), func(s *simulation) {
 		services := s.deployOn(0, 2)
 		mover, caller := services[0], services[1]
 

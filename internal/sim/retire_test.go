@@ -56,9 +56,9 @@ func (s *simulation) heard(c *service, status grid.Status, reason string) (n int
 	return n
 }
 
-// The source of a move dies with calls to the frozen service, and outcomes for it, in its custody.
+// The source of a move dies with calls to the frozen service, and outcomes for it, in its custody. None has been copied.
 func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
-	story(t, calm(3, 3), func(s *simulation) {
+	story(t, copyingHeld(1, calm(3, 3)), func(s *simulation) {
 		services := s.deployOn(0, 2)
 		peer, mover := services[0], services[1]
 		stopIn, stopOut := s.keepCalling(peer, 2*time.Millisecond, relay(mover, 2)), s.keepCalling(mover, 2*time.Millisecond, relay(peer, 2))

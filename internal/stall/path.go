@@ -16,13 +16,20 @@ const maxForwards = 8
 // A path is one way in which a call may have gone through the grid.
 type path struct {
 	*replay
-	// late takes a message to have been last in its mailbox. Otherwise it was as early as it could have been.
-	late bool
+	guess
 	legs []leg
 	// The path has come to the end of this entry, or is lost in this group: the timelines show no next step.
 	group *group
 	entry *entry
 	lost  bool
+}
+
+// A guess stands in for what the timelines don't say of a message.
+type guess struct {
+	// late takes it to have been last in its mailbox. Otherwise it was as early as it could have been.
+	late bool
+	// forwarded takes it to have left a frozen service's source only after the commit. Otherwise a copy followed the seal.
+	forwarded bool
 }
 
 // A leg lasts from the end of the one before.
@@ -61,8 +68,8 @@ func (p path) chargeWith(rest rule) []Share {
 }
 
 // follow replays the call from its first entry, along the chain of onward calls that ends last.
-func (r *replay) follow(g *group, first *entry, late bool) path {
-	p := path{replay: r, late: late, group: g, entry: first}
+func (r *replay) follow(g *group, first *entry, guess guess) path {
+	p := path{replay: r, guess: guess, group: g, entry: first}
 	door := r.call.Service
 	if r.call.FromService {
 		p.add(first.applied, r.unknown(g, "before the first entry on record"))
@@ -171,22 +178,28 @@ func (p *path) waitFor(e *entry, r rule) {
 }
 
 // run follows a message with an epoch's stamp from its arrival in the path's entry until its service handles
-// it. It reports false if the service has left, so that the message goes on.
+// it. It reports false if the service has left, so that the message goes on, or its copy has.
 func (p *path) run(s Service, stamp grid.Epoch) bool {
 	if p.lost {
 		return true
 	}
 	g := p.group
-	if row, ok := g.moves.first(func(m span) bool { return m.Service == s.ID && m.Number >= uint64(stamp) }); ok && g.route(s, p.entry.index).Epoch < stamp {
-		p.waitFor(g.entryFrom(row.Entry), blame(Freeze, p.entry.leader, "waiting to hear of the move's commit").exceptStopped(g.leader))
-	}
+	p.waitForRow(s, stamp, blame(Freeze, p.entry.leader, "waiting to hear of the move's commit").exceptStopped(g.leader))
 	if !p.lost && g.route(s, p.entry.index).Owner == g.id {
 		arrived := p.entry.applied
 		if p.waitInMailbox(s.ID); !p.lost {
-			p.waitWhileFrozen(s.ID, arrived)
+			p.waitWhileFrozen(s, arrived)
 		}
 	}
-	return p.lost || g.route(s, p.entry.index).Owner == g.id
+	return p.lost || p.group == g && g.route(s, p.entry.index).Owner == g.id
+}
+
+// waitForRow moves the path to the entry in which its group learns of a service's epoch, unless it knows of that already.
+func (p *path) waitForRow(s Service, epoch grid.Epoch, r rule) {
+	g := p.group
+	if row, ok := g.moves.first(func(m span) bool { return m.Service == s.ID && m.Number >= uint64(epoch) }); ok && g.route(s, p.entry.index).Epoch < epoch {
+		p.waitFor(g.entryFrom(row.Entry), r)
+	}
 }
 
 // waitInMailbox places a message among the spans of a backlog. Each ends when all that was waiting at its
@@ -217,34 +230,54 @@ func (p *path) waitInMailbox(service grid.ServiceID) {
 		exceptAs(slowed, Mailbox, "slowed by its move").exceptStopped(g.leader))
 }
 
-func (p *path) waitWhileFrozen(service grid.ServiceID, arrived grid.Time) {
+// waitWhileFrozen follows a held message until the source hears the decision, or its copy until the destination does.
+func (p *path) waitWhileFrozen(s Service, arrived grid.Time) {
 	g, t := p.group, p.entry.applied
 	// A message that came in the entry that froze its service had run by then, unless it was behind others.
-	freeze, ok := g.leader[timeline.Frozen].of(service).first(func(s span) bool { return arrived < s.End && (s.Start < t || s.Start == t && arrived < t) })
-	if ok && t < freeze.End {
-		p.waitFor(g.appliedFrom(freeze.End), blame(Freeze, freeze.node, p.freezeDetail(g.id, freeze)))
+	freeze, ok := g.leader[timeline.Frozen].of(s.ID).first(func(f span) bool { return arrived < f.End && (f.Start < t || f.Start == t && arrived < t) })
+	if !ok || t >= freeze.End {
+		return
+	}
+	// A copy can run long before the source hears of the commit, so that entry may be beyond the call's time.
+	decided := g.appliedFrom(freeze.End)
+	if aborted := decided != nil && g.route(s, decided.index).Owner == g.id; aborted || p.forwarded {
+		p.waitFor(decided, blame(Freeze, freeze.node, p.freezeDetail(g.id, freeze, g.id)))
+		return
+	}
+	p.metCopy = true
+	next, to := g.route(s, p.entry.index).Epoch+1, p.replay.group(freeze.Peer)
+	if p.stream(to); !p.lost {
+		p.waitForRow(s, next, blame(Freeze, freeze.node, p.freezeDetail(g.id, freeze, to.id)))
 	}
 }
 
+// A freezeKey names a freeze by its start, and the group at which a message waited for its end.
+type freezeKey struct {
+	start grid.Time
+	at    grid.GroupID
+}
+
 // freezeDetail says what held a freeze longest. It follows the seal to the destination, the destination's
-// word to the registry, and the registry's decision back to the source.
-func (r *replay) freezeDetail(source grid.GroupID, freeze span) string {
-	if detail, ok := r.freezes[freeze.Start]; ok {
+// word to the registry, and the registry's decision to the group at which the message waited.
+func (r *replay) freezeDetail(source grid.GroupID, freeze span, at grid.GroupID) string {
+	key := freezeKey{freeze.Start, at}
+	if detail, ok := r.freezes[key]; ok {
 		return detail
 	}
 	detail := "waiting for the move's commit"
 	seal := path{replay: newReplay(Call{Start: freeze.Start, End: freeze.End}, r.source)}
 	seal.group = seal.replay.group(source)
 	if seal.entry = seal.group.entryFrom(freeze.Entry); seal.entry != nil {
-		for _, next := range []grid.GroupID{freeze.Peer, grid.Registry, source} {
+		for _, next := range []grid.GroupID{freeze.Peer, grid.Registry, at} {
 			seal.stream(seal.replay.group(next))
 		}
+		seal.call.End = min(seal.call.End, seal.end())
 		shares := seal.chargeWith(seal.unknown(seal.group, ""))
 		if main := MainStage(shares); main != Unexplained {
 			detail += fmt.Sprintf(", itself mostly %s on %s", main, shares[slices.IndexFunc(shares, func(s Share) bool { return s.Stage == main })].Node)
 		}
 	}
-	r.freezes[freeze.Start] = detail
+	r.freezes[key] = detail
 	return detail
 }
 

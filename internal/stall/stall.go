@@ -90,9 +90,12 @@ func Explain(c Call, source Source) []Share {
 	r := newReplay(c, source)
 	g := r.group(r.group(c.Service.Route.Owner).ownerAt(c.Service, c.Start))
 	var paths []path
-	for _, late := range []bool{false, true} {
-		for _, e := range r.firstEntries(g, late) {
-			paths = append(paths, r.follow(g, e, late))
+	for _, guess := range []guess{{}, {late: true}, {forwarded: true}, {late: true, forwarded: true}} {
+		if guess.forwarded && !r.metCopy {
+			break
+		}
+		for _, e := range r.firstEntries(g, guess) {
+			paths = append(paths, r.follow(g, e, guess))
 		}
 	}
 	if len(paths) == 0 {
@@ -138,11 +141,12 @@ type replay struct {
 	gateway *node
 	source  Source
 	groups  map[grid.GroupID]*group
-	freezes map[grid.Time]string // the detail of each, by its start
+	freezes map[freezeKey]string // the detail of each
+	metCopy bool                 // some path has followed the copy of a held message
 }
 
 func newReplay(c Call, source Source) *replay {
-	r := &replay{call: c, source: source, groups: map[grid.GroupID]*group{}, freezes: map[grid.Time]string{}}
+	r := &replay{call: c, source: source, groups: map[grid.GroupID]*group{}, freezes: map[freezeKey]string{}}
 	r.gateway = r.group(grid.Gateways).replicas[0]
 	return r
 }
@@ -157,7 +161,7 @@ func (r *replay) group(id grid.GroupID) *group {
 // firstEntries returns the entries in which the call may have begun. For a client's call these are the
 // first few after its start, those after its frame's arrival and, in case it was held up elsewhere, the first
 // from which it would have ended as late as it did.
-func (r *replay) firstEntries(g *group, late bool) []*entry {
+func (r *replay) firstEntries(g *group, guess guess) []*entry {
 	if r.call.FromService {
 		const tolerance = 100 * time.Microsecond
 		if e := g.appliedFrom(r.call.Start.Add(-tolerance)); e != nil {
@@ -175,7 +179,7 @@ func (r *replay) firstEntries(g *group, late bool) []*entry {
 			}
 		}
 	}
-	end := func(i int) grid.Time { return r.follow(g, entries[i], late).end() }
+	end := func(i int) grid.Time { return r.follow(g, entries[i], guess).end() }
 	if n := sort.Search(len(entries), func(i int) bool { return end(i) > r.call.End }); n > firstEntries {
 		latest := end(n - 1)
 		first = append(first, entries[sort.Search(n-1, func(i int) bool { return end(i) >= latest })])

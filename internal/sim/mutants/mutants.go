@@ -67,6 +67,47 @@ var mutants = []mutant{
 		"	for message := range s.mail.all {\n		forward(message)\n	}\n",
 		"",
 	}}},
+	{"forward-what-was-copied", []edit{{
+		"internal/host/held.go",
+		"		d.service.countMail(message, -1)\n",
+		"		d.service.countMail(message, -1)\n		h.forward(&h.rows[d.service.id], message)\n",
+	}}},
+	{"drop-late-copies", []edit{{
+		"internal/host/held.go",
+		"	if c.ended {\n",
+		"	if true {\n",
+	}}},
+	{"deliver-copies-after-an-abort", []edit{{
+		"internal/host/arrival.go",
+		"		h.dropCopies(move)\n",
+		"		delete(h.arrivals, move)\n		h.deliverCopies(move)\n		h.dropCopies(move)\n",
+	}}},
+	{"tag-copies-by-epoch", []edit{{
+		"internal/host/held.go",
+		"		h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: fresh}}})\n",
+		"		for _, m := range fresh {\n			if isClientCall(m) {\n				h.env.Tell(d.destination, &control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: uint64(d.move), Messages: [][]byte{m}}}})\n" +
+			"			} else {\n				h.env.Streams.Send(d.destination, grid.Restamp(nil, m, h.rows[s.id].Epoch+1))\n			}\n		}\n",
+	}}},
+	{"lose-the-originals-in-an-abort", []edit{{
+		"internal/host/departure.go",
+		"		d.restoreOriginals()\n",
+		"",
+	}}},
+	{"leave-copies-out-of-a-checkpoint", []edit{{
+		"internal/host/held.go",
+		"c.ended), c.waiting.messages)",
+		"c.ended), nil)",
+	}}},
+	{"leave-originals-out-of-a-checkpoint", []edit{{
+		"internal/host/save.go",
+		"appendMessages(b, d.copied.messages)",
+		"appendMessages(b, nil)",
+	}}},
+	{"never-end-the-copies", []edit{{
+		"internal/host/held.go",
+		"	c.ended = m.Last\n",
+		"",
+	}}},
 	{"take-a-slice-twice", []edit{{
 		"internal/stream/stream.go",
 		"	if e.closed || number != e.received+1 {\n		return false\n",
