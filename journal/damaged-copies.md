@@ -73,7 +73,8 @@ voted in the same term as a steady replica. That was found by argument: the mode
 - Seeds have a new fault, which closes any number of a group's replicas whatever else has failed. 600 seeds from 7,710,000 and 2,000 from 7,720,000 passed,
   in which a log was remembered 3,737 times.
 - On real processes, in a group of three under load, one was killed and a bit was flipped in the verified copies of the other two. Both erased them, and the group
-  answered while the third was still dead. That is one run, of a variant of `flip-verified` that is not kept.
+  answered while the third was still dead. That is one run, of a variant of `flip-verified` that is not kept. `TestReplicasThatRepairTheirStoresGoOnCountingBesideADeadOne`
+  does the same without load, and fails if the process doesn't hand the memory on.
 
 ## The state that is set aside
 
