@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 13
+const savedFormat = 14
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
