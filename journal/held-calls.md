@@ -80,6 +80,7 @@ Each rule has a mutant, and seeds from 1 caught them all:
 
 Of 2,000 seeds from 7,320,000, 904 delivered copies, 51 dropped some that came after an abort, and 112 reached the bound. One failed, and does so at the same instant with no copies sent: 7320263 draws
 `Host.RecordBytes` as one byte, and a destination then refuses a move that the check of progress expects to arrive. After a rebase, 2,000 seeds from 7,330,000 all passed.
+After another, 999 of 1,000 from 7,340,000 did. In 7340551 the check reads a diary 7 ms after full disks were given space, and is told that they are full. The last copy had been delivered 1.2 s before.
 
 Seeds can't check that a copied attempt gets no `Moved`, because their gateways never claim that a call has not run. `TestASourceTurnsBackOnlyTheAttemptsThatItHasNotCopied` does.
 
