@@ -67,42 +67,14 @@ func readConduct(r *wire.Reader) conduct {
 // services that have lately written most wait instead. At other times this charge has no effect.
 func (s *service) chargeWrite(bytes int) {
 	now, l := s.crew.env.Now, s.crew.limits
-	s.crew.stored += int64(bytes)
 	s.writtenBy = min(max(s.writtenBy, now).Add(l.KiBWriteTime.Get()*time.Duration(bytes)>>10), now.Add(writeMemory*l.WriteBurst.Get()))
 }
 
 // writeMemory is for how many WriteBursts a service's writes count.
 const writeMemory = 4
 
-// A writeBrake says when heavy writers wait. If they did so only while the store is behind, they would keep the disk
-// saturated, and each of a move's checkpoints and copies would take seconds. So a group that has moves, and whose store
-// has lately been behind, writes only as fast as it could send the writes to a destination.
-type writeBrake struct {
-	on     bool      // in this entry
-	until  grid.Time // the store has lately been behind
-	paidAt grid.Time // when the group's writes since then could have been sent
-}
-
-func (h *Host) setWriteBrake(storeBehind bool) {
-	b, now := &h.brake, h.env.Now
-	if storeBehind {
-		b.until = now.Add(h.limits.BehindMemory.Use())
-	}
-	if now >= b.until || len(h.departures)+len(h.arrivals) == 0 {
-		b.paidAt = 0
-	}
-	b.on = storeBehind || now < b.paidAt
-}
-
-func (h *Host) countWrites(bytes int64) {
-	if b := &h.brake; h.env.Now < b.until {
-		took := time.Duration(bytes*1000/h.moves.DrainBytesPerMs.Get()) * time.Microsecond
-		b.paidAt = min(max(b.paidAt, h.env.Now).Add(took), h.env.Now.Add(h.limits.WriteBurst.Get()))
-	}
-}
-
 func (s *service) waitsForStore() bool {
-	if !s.crew.host.brake.on {
+	if !s.crew.host.storeBehind {
 		return false
 	}
 	s.crew.limits.KiBWriteTime.Use()

@@ -342,26 +342,3 @@ func TestOnlyHeavyWritersWaitWhileTheStoreIsBehind(t *testing.T) {
 	g.wait(time.Millisecond)
 	g.expect(g.told(), "4 replied")
 }
-
-func TestAGroupWithMovesWritesSlowlyForAWhileAfterItsStoreWasBehind(t *testing.T) {
-	const calls = 12
-	g := newBench(t)
-	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
-		return errors.Join(h.Put([]byte("k"), make([]byte, sandbox.MaxValue)), h.Reply(nil))
-	}
-	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: uint32(b), Destination: 1}}}).Encode())
-	g.facts = &control.Facts{StoreBehind: true}
-	g.wait(time.Millisecond)
-	g.facts = nil
-	g.restart()
-	g.calls(calls, inOneSession)
-	for range 100 {
-		g.wait(time.Millisecond)
-	}
-	g.atMost("MiB written in 100 ms", len(g.answers), 2+int(100*defaults.Move.DrainBytesPerMs.Get()>>20))
-	g.now = g.now.Add(defaults.Host.BehindMemory.Get())
-	for range calls {
-		g.wait(time.Millisecond)
-	}
-	g.expect(len(g.answers), fmt.Sprint(calls))
-}

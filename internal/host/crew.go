@@ -46,7 +46,6 @@ type crew struct {
 	freed   []store.SpaceID
 	putOff  [][]byte // outcomes to park
 	written int64    // bytes to charge to the disk credit
-	stored  int64    // bytes of its services' writes, whether or not they add to the disk
 	trace   uint64
 
 	// The rest is this replica's own.
@@ -137,8 +136,6 @@ func (h *Host) merge(w *crew) {
 	}
 	h.disk.written += w.written
 	w.putOff, w.booked, w.freed, w.written, w.holding = nil, nil, nil, 0, false
-	h.countWrites(w.stored)
-	w.stored = 0
 	for item, message := range w.sent.drain {
 		if group := grid.GroupID(item.to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))

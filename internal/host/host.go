@@ -70,7 +70,7 @@ type Host struct {
 	round        round
 	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
 	lastSlowCrew int
-	brake        writeBrake
+	storeBehind  bool // in this entry
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy
@@ -152,7 +152,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 			h.onDiskCredit(facts.Disk)
 		}
 	}
-	h.setWriteBrake(facts.GetStoreBehind())
+	h.storeBehind = facts.GetStoreBehind()
 	h.ringAlarms()
 	h.recheckHeld()
 	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))

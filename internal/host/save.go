@@ -53,7 +53,6 @@ func (h *Host) Save() (parts [][]byte) {
 		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
-	b = wire.Uint(wire.Uint(b, h.brake.until), h.brake.paidAt)
 	b = wire.Uint(b, len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
@@ -149,7 +148,6 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.readNotices(&r)
 	h.overrun, h.lastSlowCrew = int64(r.Uint()), int(r.Uint()%store.Parts)
-	h.brake.until, h.brake.paidAt = grid.Time(r.Uint()), grid.Time(r.Uint())
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}

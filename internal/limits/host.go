@@ -113,8 +113,6 @@ type Host struct {
 	KiBWriteTime Duration `default:"4ms" draw:"1us..1s"`
 	// WriteBurst is how much of that it may owe, and still take its turns.
 	WriteBurst Duration `default:"1s" draw:"1ms.."`
-	// BehindMemory is for how long afterwards a group that has moves writes no faster than Move.DrainBytesPerMs.
-	BehindMemory Duration `default:"5s" draw:"1ms.."`
 
 	// Housekeeping.
 
