@@ -29,8 +29,6 @@ type instance struct {
 	handle      api.Function
 	nativeStack reflect.Value
 	fuel, stack api.MutableGlobal
-	modelBelow  api.MutableGlobal
-	given       int64 // the fuel that modelBelow is set for
 	inbox       struct{ address, size uint32 }
 	imageTicks  uint64
 	args        [1]uint64
@@ -65,13 +63,12 @@ func newInstance(c *compiled) (*instance, error) {
 	}
 	mem.engine = module.Memory()
 	p := &instance{
-		Context:    context.Background(),
-		compiled:   c,
-		module:     module,
-		memory:     mem,
-		fuel:       module.ExportedGlobal(rewrite.Fuel).(api.MutableGlobal),
-		modelBelow: module.ExportedGlobal(rewrite.ModelBelow).(api.MutableGlobal),
-		stack:      module.ExportedGlobal(rewrite.Stack).(api.MutableGlobal),
+		Context:  context.Background(),
+		compiled: c,
+		module:   module,
+		memory:   mem,
+		fuel:     module.ExportedGlobal(rewrite.Fuel).(api.MutableGlobal),
+		stack:    module.ExportedGlobal(rewrite.Stack).(api.MutableGlobal),
 	}
 	p.free = sync.OnceFunc(func() {
 		_ = module.Close(ctx) // it has no files to fail on
@@ -104,25 +101,8 @@ func (p *instance) Bytes() (own, shared int) {
 // Close implements Resident.
 func (p *instance) Close() { p.free() }
 
-// give begins a run with so much fuel.
-func (p *instance) give(fuel int64) {
-	if p.fuel.Set(uint64(fuel)); fuel != p.given {
-		p.modelBelow.Set(uint64(fuel - unmodelledFuel))
-		p.given = fuel
-	}
-}
-
-// fuelLeft ends a run, and leaves the model of the cache empty for the next.
-func (p *instance) fuelLeft() int64 {
-	left := int64(p.fuel.Get())
-	if left < p.given-unmodelledFuel {
-		clear(p.memory.marks[rewrite.Tags:][:rewrite.TagsBytes])
-	}
-	return left - p.owed
-}
-
 func (p *instance) initialise() error {
-	p.give(initFuel)
+	p.fuel.Set(initFuel)
 	for _, name := range []string{rewrite.Start, exportInitialize, exportInbox, rewrite.Save} {
 		p.stack.Set(rewrite.MaxStack)
 		if f := p.module.ExportedFunction(name); f != nil {
@@ -137,7 +117,6 @@ func (p *instance) initialise() error {
 	if _, ok := p.memory.read(p.inbox.address, p.inbox.size); !ok {
 		return errors.New("its inbox lies outside its memory")
 	}
-	p.fuelLeft()
 	p.memory.saveImage()
 	p.imageTicks = p.ticks
 	p.run = run{}
@@ -148,10 +127,10 @@ func (p *instance) initialise() error {
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	fuel = max(0, min(fuel, initFuel))
 	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, stderr: p.stderr[:0]}
-	p.give(fuel)
+	p.fuel.Set(uint64(fuel))
 	err = p.deliver()
 	p.host, p.message = nil, nil
-	left := p.fuelLeft() - p.memory.reset()
+	left := int64(p.fuel.Get()) - p.owed - p.memory.reset()
 	runtime.KeepAlive(p) // or its memory could be unmapped during the reset
 	if left < 0 {
 		return fuel, ErrOutOfFuel

@@ -22,8 +22,6 @@ const (
 	FuelPerMicrosecond = 5000
 	// MaxFuel is what a group gives one message. A handler can't be interrupted, so its neighbours wait that long.
 	MaxFuel = 20_000 * FuelPerMicrosecond
-	// unmodelledFuel is what a run uses before it pays for missing the cache. At worst that takes about 15 ms.
-	unmodelledFuel = 50 * FuelPerMicrosecond
 	// initFuel is what a module's initialisation is given, and the most that any run is.
 	initFuel = 100_000 * FuelPerMicrosecond
 )

@@ -88,7 +88,7 @@ func (f *function) instruction(in wasm.Instruction) {
 func (f *function) emit(in wasm.Instruction) {
 	switch op := in.Op; {
 	case op.IsLoad():
-		f.load(in)
+		f.out = f.out.Access(op, shiftedOffset(in.Index))
 	case op.IsStore():
 		f.store(in)
 	case op == wasm.Br:

@@ -4,7 +4,6 @@
 //
 //   - It pays for each instruction from the global Fuel before running it, and
 //     traps at the next call or loop once that is negative.
-//   - A long run also pays for the loads that would miss a small cache.
 //   - Each call takes an upper bound of its native frame from the global Stack,
 //     and traps if that is negative, long before the engine's stack is full. So
 //     the depth reached doesn't depend on the engine's compiler.
@@ -17,8 +16,8 @@
 // below Base, which is added to every address that the guest uses, in a way that
 // can't wrap around:
 //
-//	0       savedGlobals    Tags   Base
-//	| marks | saved globals | tags | the guest's memory, from its address 0 ...
+//	0       savedGlobals      Base
+//	| marks | saved globals   | the guest's memory, from its address 0 ...
 package rewrite
 
 import (
@@ -42,7 +41,7 @@ const (
 
 	blockShift   = 9
 	savedGlobals = MaxMemory/BlockSize + 8
-	basePages    = (Tags+TagsBytes)/wasm.PageSize + 1
+	basePages    = (savedGlobals+8*maxMutableGlobals)/wasm.PageSize + 1
 )
 
 // MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
@@ -52,17 +51,16 @@ const maxMutableGlobals = 64
 
 // The exports that are added.
 const (
-	Fuel       = "sandbox.fuel"  // an i64 global
-	Stack      = "sandbox.stack" // an i64 global
-	ModelBelow = "sandbox.model" // an i64 global: see misses.go
-	Start      = "sandbox.start" // the original's start function, if it had one
-	Save       = "sandbox.save"  // a function that records the globals
+	Fuel  = "sandbox.fuel"  // an i64 global
+	Stack = "sandbox.stack" // an i64 global
+	Start = "sandbox.start" // the original's start function, if it had one
+	Save  = "sandbox.save"  // a function that records the globals
 )
 
 // added holds the indices of what the rewritten code refers to.
 type added struct {
-	fuel, stack, modelBelow uint32 // globals
-	copy, fill, grow        uint32 // functions
+	fuel, stack      uint32 // globals
+	copy, fill, grow uint32 // functions
 }
 
 // Module rewrites m in place; entry names an exported function.
@@ -79,7 +77,7 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()
-	a := added{fuel: globals, stack: globals + 1, modelBelow: globals + 2, copy: funcs, fill: funcs + 1, grow: funcs + 2}
+	a := added{fuel: globals, stack: globals + 1, copy: funcs, fill: funcs + 1, grow: funcs + 2}
 	if err := rewriteBodies(m, a); err != nil {
 		return err
 	}

@@ -44,7 +44,6 @@ func rewritten(t *testing.T, config wazero.RuntimeConfig, code []byte) api.Modul
 	}
 	instance := instantiate(t, config, m.Encode())
 	instance.ExportedGlobal(Fuel).(api.MutableGlobal).Set(plenty)
-	instance.ExportedGlobal(ModelBelow).(api.MutableGlobal).Set(plenty - 1000)
 	if _, err := instance.ExportedFunction(Save).Call(t.Context()); err != nil {
 		t.Fatal(err)
 	}

@@ -43,12 +43,6 @@ func (s *size) add(in wasm.Instruction) {
 	}
 }
 
-// addLookUp counts the branch before a load, and the values that live across it.
-func (s *size) addLookUp() {
-	s.values += 3
-	s.branches++
-}
-
 // frame is an upper bound of the native frame, in bytes.
 func (s *size) frame() int64 { return 8 * (s.values + int64(s.locals) + 32) }
 

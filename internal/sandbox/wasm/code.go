@@ -55,7 +55,6 @@ const (
 	F64Const Op = 0x44
 
 	I32Eqz  Op = 0x45
-	I32Eq   Op = 0x46
 	I32LtS  Op = 0x48
 	I32GtU  Op = 0x4b
 	I32LeU  Op = 0x4d
