@@ -216,9 +216,11 @@ func placed(group uint32, addresses ...string) (services []*apiv1.NewService) {
 
 func (r *trial) deploy(group uint32, address string) { r.deployAll(placed(group, address)) }
 
-func (r *trial) deployAll(services []*apiv1.NewService) {
+// deployAll gives all the services one module. The sections, if any, are added to it.
+func (r *trial) deployAll(services []*apiv1.NewService, sections ...byte) {
 	code, err := module()
 	r.must(err)
+	code = slices.Concat(code, sections)
 	_, err = r.operator.Grid().Deploy(r.Context(), connect.NewRequest(&apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: services}))
 	r.must(err)
 }

@@ -45,6 +45,13 @@ func TestMore(t *testing.T) {
 				session.Go(address, "arm", padded(0, 20, 1, "burn"), func(client.Reply, error) {})
 			}
 		}},
+		{"24 with a module each", 0, func(r *trial) {
+			for i := range byte(24) {
+				r.offenders = append(r.offenders, fmt.Sprint("offender-", i))
+				r.deployAll(placed(0, r.offenders[i]), 0, 3, 1, 'x', i) // a custom section, named x
+			}
+			r.flood(2400, patience, "count", nil)
+		}},
 		{"large calls from a client", 24, func(r *trial) { r.flood(2000, patience, "count", padded(large)) }},
 		{"large writes", 24, func(r *trial) { r.flood(400, patience, "store", padded(large, 16)) }},
 		{"large replies to a client", 24, func(r *trial) { r.flood(2000, patience, "fetch", padded(0, large)) }},
