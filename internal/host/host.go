@@ -79,6 +79,7 @@ type Host struct {
 	settling   map[grid.MoveID]uint64 // the index of the commit
 	pumpedAt   grid.Time
 	disk       diskCredit
+	residences residences
 	compiling  map[moduleHash]struct{}
 
 	// The rest is this replica's own, and has no effect on the above.
@@ -157,6 +158,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	h.recheckHeld()
 	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
 	h.merge(h.desk())
+	h.reloadModule()
 	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 

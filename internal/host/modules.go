@@ -35,7 +35,13 @@ func (h *Host) onModule(m *control.Module) {
 	for i, part := range slices.Collect(slices.Chunk(m.Code, modulePartBytes)) {
 		h.env.Store.Set(moduleSpace, append(slices.Clone(m.Hash), byte(i)), part)
 	}
-	h.compiling[moduleHash(m.Hash)] = struct{}{}
+	hash := moduleHash(m.Hash)
+	if h.residences.byHash[hash] == nil {
+		r := &residence{hash: hash, codeBytes: len(m.Code), since: h.env.Now}
+		h.makeRoomFor(r)
+		h.addResidence(r)
+	}
+	h.compiling[hash] = struct{}{}
 	h.choresChanged = true
 }
 
@@ -47,6 +53,9 @@ func (h *Host) noteCompiled(facts *control.Facts) {
 		if _, ok := h.compiling[moduleHash(hash)]; ok {
 			delete(h.compiling, moduleHash(hash))
 			h.choresChanged = true
+			if r := h.residences.byHash[moduleHash(hash)]; r.state == reloading {
+				h.setResidence(r, loaded)
+			}
 			h.tellRegistry(&control.Message{Kind: &control.Message_ModuleReady{ModuleReady: &control.ModuleReady{Hash: hash}}})
 		}
 	}
@@ -69,13 +78,15 @@ func (h *Host) Code(hash [sha256.Size]byte) []byte {
 }
 
 // programs holds the instances of modules. A module has as many as have ever run at once, while there is memory for
-// them. Nothing here is replicated: it decides only when an instance has to be made again.
+// them. Nothing here is replicated: it decides only when an instance has to be made again. That is rare unless instances
+// are far larger than their code, because the group keeps only so many modules loaded (residence.go).
 type programs struct {
 	mu       sync.Mutex // during a round, also for the store's first part and for Env.Fail
 	returned sync.Cond  // of a loan
 	load     func(code []byte) (sandbox.Program, error)
 	modules  map[moduleHash]*loadedModule
 	evicted  map[moduleHash]bool // those that have lost an instance
+	unwanted map[moduleHash]bool // those that the group has unloaded
 	idle     int                 // instances
 	bytes    int                 // of all modules
 	lent     int                 // the part of that in loans
@@ -111,7 +122,11 @@ func (h *Host) Warm(hash [sha256.Size]byte, p sandbox.Program) {
 	pool := &h.programs
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	pool.putIdle(pool.add(hash, p), h.limits)
+	if !pool.unwanted[hash] {
+		pool.putIdle(pool.add(hash, p), h.limits)
+	} else if p, ok := p.(sandbox.Resident); ok {
+		p.Close()
+	}
 }
 
 // add counts a new instance.
@@ -145,15 +160,29 @@ func (pool *programs) trim(limit *limits.Host) {
 				most = m
 			}
 		}
-		l := pool.take(most)
-		pool.evicted[l.hash] = true
-		if p, ok := l.program.(sandbox.Resident); ok {
-			p.Close()
-		}
-		if most.instances, most.bytes, pool.bytes = most.instances-1, most.bytes-l.own, pool.bytes-l.own; most.instances == 0 {
-			pool.bytes -= most.bytes
-			delete(pool.modules, l.hash)
-		}
+		pool.evicted[most.idle[0].hash] = true
+		pool.dropInstance(most)
+	}
+}
+
+func (pool *programs) dropInstance(m *loadedModule) {
+	l := pool.take(m)
+	if p, ok := l.program.(sandbox.Resident); ok {
+		p.Close()
+	}
+	if m.instances, m.bytes, pool.bytes = m.instances-1, m.bytes-l.own, pool.bytes-l.own; m.instances == 0 {
+		pool.bytes -= m.bytes
+		delete(pool.modules, l.hash)
+	}
+}
+
+// want says, between rounds, whether the pool is to keep instances of a module.
+func (pool *programs) want(hash moduleHash, wanted bool) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.unwanted[hash] = !wanted
+	for m := pool.modules[hash]; !wanted && m != nil && len(m.idle) > 0; {
+		pool.dropInstance(m)
 	}
 }
 
@@ -254,7 +283,7 @@ func (pool *programs) loadBeside(others *loadedModule, code []byte) (sandbox.Pro
 // others that the group has been given, for services that arrive or are upgraded.
 func (h *Host) LikelyModules(limit *limits.Count) (hashes [][sha256.Size]byte) {
 	add := func(hash moduleHash) {
-		if !slices.Contains(hashes, hash) && !limit.Reached(len(hashes)) {
+		if r := h.residences.byHash[hash]; (r == nil || r.state == loaded) && !slices.Contains(hashes, hash) && !limit.Reached(len(hashes)) {
 			hashes = append(hashes, hash)
 		}
 	}

@@ -53,7 +53,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
-	b = wire.Uint(b, len(h.compiling))
+	b = wire.Uint(h.residences.append(b), len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
 	}
@@ -115,6 +115,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
 		compiling: map[moduleHash]struct{}{}, programs: programs{load: load, modules: map[moduleHash]*loadedModule{}, evicted: map[moduleHash]bool{}},
 	}
+	h.residences.byHash, h.programs.unwanted = map[moduleHash]*residence{}, map[moduleHash]bool{}
 	h.programs.returned.L = &h.programs.mu
 	for i := range h.crews {
 		h.crews[i] = &crew{host: h, env: env, limits: h.limits, store: env.Store}
@@ -148,6 +149,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.readNotices(&r)
 	h.overrun, h.lastSlowCrew = int64(r.Uint()), int(r.Uint()%store.Parts)
+	h.readResidences(&r)
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}

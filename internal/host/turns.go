@@ -185,9 +185,9 @@ func (w *crew) done(more int64) bool {
 	return w.spent+more >= w.budget || w.limits.RoundBytes.Reached(len(w.sent.data)) || w.wroteEnough()
 }
 
-// sitsOut reports whether a service must wait for what it has written to be sent or stored, or for having held up the group.
+// sitsOut reports whether a service must wait for what it has written to be sent or stored, for its module, or for having held up the group.
 func (s *service) sitsOut() bool {
-	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.crew.env.Now < s.restUntil
+	return s.slowed() || s.waitsForStream() || s.waitsForStore() || s.waitsForModule() || s.crew.env.Now < s.restUntil
 }
 
 // turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.

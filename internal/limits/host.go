@@ -130,6 +130,10 @@ type Host struct {
 	MaxPrograms Count `default:"96" draw:"1.."`
 	// ProgramBytes is the memory that they may hold, with their code. A Go module with one instance takes about 25 MiB.
 	ProgramBytes Bytes `default:"384MiB" draw:"1B.."`
+	// ModuleIdle is how long a module must have been unused to be unloaded before one that is in use.
+	ModuleIdle Duration `default:"10s" draw:"1ms.."`
+	// ModuleTurn is how long a module stays loaded at least, while others wait for its place.
+	ModuleTurn Duration `default:"100ms" draw:"1ms.."`
 	// MaxLoans is how many of those a crew holds at once.
 	MaxLoans Count `default:"8" draw:"1.."`
 }

@@ -1,0 +1,59 @@
+package host
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
+)
+
+func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
+	const modules, first, entries = 24, 10, 400
+	g := newBench(t)
+	loadedInAnEntry := 0
+	g.expectServed()
+	g.host.programs.load = func([]byte) (sandbox.Program, error) {
+		loadedInAnEntry++
+		return g, nil
+	}
+	ran := map[string]int{}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		ran[m.Self]++
+		return h.Reply(nil)
+	}
+	// The replicas load what they are asked to, and the next entry says so.
+	load := func() {
+		g.facts = new(control.Facts)
+		for _, hash := range g.host.compilingInOrder() {
+			g.host.Warm(hash, g)
+			g.facts.Compiled = append(g.facts.Compiled, hash[:])
+		}
+	}
+	for id := range uint32(modules) {
+		code := fmt.Append(make([]byte, 2<<20), id)
+		hash := sha256.Sum256(code)
+		g.now = g.now.Add(time.Millisecond)
+		g.host.onModule(&control.Module{Hash: hash[:], Code: code})
+		load()
+		g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+	}
+	for n := range uint64(entries) {
+		calls := [][]byte{call(a, n+1, n, "set")}
+		for id := range grid.ServiceID(modules) {
+			calls = append(calls, call(first+id, n+1, n, "set"))
+		}
+		g.now = g.now.Add(10 * time.Millisecond)
+		g.stream(1, calls...)
+		g.expect(ran["a"], fmt.Sprint(n+1))
+		load()
+	}
+	g.expect(fmt.Sprint(loadedInAnEntry, len(ran)), fmt.Sprint(0, modules+1))
+	g.atMost("modules in memory", len(g.host.programs.modules), defaults.Host.ProgramBytes.Get()/(loadedPerByte<<21))
+	before := g.host.residences.append(nil)
+	g.restart()
+	g.expect(g.host.residences.append(nil), fmt.Sprint(before))
+}
