@@ -183,8 +183,8 @@ func (h *Host) shareCredit(elapsed time.Duration) {
 	parts := max(1, long)
 	for _, d := range h.departures {
 		if d.stage == mirroring {
-			d.credit += h.moves.DrainBytesPerMs.Get() * min(elapsed, h.moves.ReportInterval.Get()).Microseconds() / 1000 / parts
 			d.slowed = d.slowed || d.credit < 0
+			d.credit += d.earnedBy(h.moves.DrainBytesPerMs.Get() * min(elapsed, h.moves.ReportInterval.Get()).Microseconds() / 1000 / parts)
 		}
 		if d.mirror != nil && (d.stage == mirroring || long > 1) {
 			d.credit = min(d.credit, h.firstCredit()/parts)
