@@ -52,10 +52,11 @@ func TestSearchForAttacks(t *testing.T) {
 	}
 	measures := map[string]func(harm) float64{
 		"time":   func(h harm) float64 { return h.overall },
+		"phase":  func(h harm) float64 { return h.ratio },
 		"step":   func(h harm) float64 { return float64(h.longest) },
 		"memory": func(h harm) float64 { return h.memoryRatio },
 	}
-	names, worst := []string{"time", "step", "memory"}, map[string][]found{}
+	names, worst := []string{"time", "phase", "step", "memory"}, map[string][]found{}
 	seeds := slices.DeleteFunc(slices.Clone(knownAttacks), func(a attack) bool { return a.ringMiB > 0 })
 	rng, trials := rand.New(rand.NewPCG(*searchSeed, 0)), 0
 	for began := time.Now(); time.Since(began) < *search; trials++ {
