@@ -174,9 +174,14 @@ func (h *Host) firstCredit() int64 {
 // shareCredit keeps a group's backlogs so short that it can send them in seconds. The moves with long ones divide one
 // first credit among them. Those that can't send yet earn a part of what the group could have sent meanwhile.
 func (h *Host) shareCredit(elapsed time.Duration) {
-	long := int64(0)
+	long, mirrors := int64(0), int64(0)
 	for _, d := range h.departures {
-		if d.mirror != nil && d.mirror.backlog()*ownWindowShare >= h.firstCredit() {
+		if d.mirror != nil {
+			mirrors++
+		}
+	}
+	for _, d := range h.departures {
+		if d.mirror != nil && d.mirror.backlog()*max(ownWindowShare, mirrors) >= h.firstCredit() {
 			long++
 		}
 	}
