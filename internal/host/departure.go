@@ -188,13 +188,23 @@ func (h *Host) shareCredit(elapsed time.Duration) {
 	parts := max(1, long)
 	for _, d := range h.departures {
 		if d.stage == mirroring {
-			d.slowed = d.slowed || d.credit < 0
+			h.becomesSlowed(d)
 			d.credit += d.earnedBy(h.moves.DrainBytesPerMs.Get() * min(elapsed, h.moves.ReportInterval.Get()).Microseconds() / 1000 / parts)
 		}
 		if d.mirror != nil && (d.stage == mirroring || long > 1) {
 			d.credit = min(d.credit, h.firstCredit()/parts)
 		}
 	}
+}
+
+// becomesSlowed notes, and reports, that a move has run out of credit for the first time.
+func (h *Host) becomesSlowed(d *departure) bool {
+	if d.slowed || d.credit >= 0 {
+		return false
+	}
+	h.env.Note("slowed")
+	d.slowed = true
+	return true
 }
 
 // hasRoomFor reports whether the stream toward the destination can take more changes. Other services' calls and
@@ -314,9 +324,7 @@ func (h *Host) supervise(d *departure) (wake grid.Time) {
 	if h.desk().stalled(d.destination) {
 		d.credit = h.firstCredit() // the hold-up is elsewhere, and the callers need not suffer for it
 	}
-	if d.credit < 0 && !d.slowed {
-		h.env.Note("slowed")
-		d.slowed = true
+	if h.becomesSlowed(d) {
 		h.report(d)
 	}
 	if d.reportAt <= h.env.Now {
