@@ -67,7 +67,10 @@ func (h *Host) compilingInOrder() []moduleHash {
 
 // Code returns a module that the group has been given.
 func (h *Host) Code(hash [sha256.Size]byte) []byte {
-	var code bytes.Buffer // it doubles, where append would copy all of it again for each part
+	var code bytes.Buffer
+	if r := h.residences.byHash[hash]; r != nil {
+		code.Grow(r.codeBytes)
+	}
 	for i := 0; ; i++ {
 		part, ok := h.env.Store.Get(moduleSpace, append(hash[:], byte(i)))
 		if !ok {

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -48,7 +49,8 @@ func (s *Set) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) {
 	default:
 		q := s.queueOf(e, sender)
 		if n := len(q.runs); n == 0 || s.limits.SliceBytes.Reached(max(len(q.runs[n-1]), len(message))) {
-			q.runs = append(q.runs, nil)
+			// A sender that has filled a run may have a whole mailbox to forward, and growing each run would copy that again.
+			q.runs = append(q.runs, make([]byte, 0, min(q.bytes, s.limits.SliceBytes.Get())+len(message)+binary.MaxVarintLen32))
 		}
 		run := &q.runs[len(q.runs)-1]
 		before := len(*run)
