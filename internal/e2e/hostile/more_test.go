@@ -63,6 +63,18 @@ func TestMore(t *testing.T) {
 			r.deploy(1, "sink")
 			r.flood(400, patience, "spray", padded(large, 4, "sink", "count"))
 		}},
+		{"several attacks at once", 100, func(r *trial) {
+			for i := range byte(11) {
+				r.deployAll(placed(0, fmt.Sprint("module-", i)), 0, 3, 1, 'x', i)
+			}
+			modules := r.dial(r.hostile, patience).NewSession()
+			r.atRate(110, func(i int) { modules.Go(fmt.Sprint("module-", i%11), "count", nil, func(client.Reply, error) {}) })
+			r.flood(100, patience, "store", padded(large, 8))
+			r.flood(100, patience, "arm", padded(3000, 200, 3600, "again"))
+			r.flood(100, patience, "breed", padded(64<<10, 100))
+			r.flood(100, patience, "breed", padded(0, 100))
+			r.flood(100, patience, "fetch", padded(0, large))
+		}},
 		{"a neighbour is sent small calls", 24, func(r *trial) { r.flood(500, patience, "spray", padded(0, 1000, "calm", "work", 10_000)) }},
 		{"a neighbour is sent large calls", 24, func(r *trial) { r.flood(200, patience, "spray", padded(64<<10, 100, "calm", "work", 300_000)) }},
 		{"a neighbour is sent early calls", 1, func(r *trial) {
