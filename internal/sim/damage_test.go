@@ -82,9 +82,15 @@ func (s *simulation) pauseOnceChecked(mover *service) (id uint64) {
 	return id
 }
 
+// damageLiveCopy waits for Pebble, whose compactions run in real time. One that has read its tables already would
+// replace the damaged ones with sound ones.
+func (m *member) damageLiveCopy(id uint64) {
+	m.replica.Holdings().Store.WithoutCompactions(func() { m.disk.DamageCopy(id, simdisk.Middle) })
+}
+
 // harms each damage a replica's copy where it isn't found at once.
 var harms = map[string]func(m *member, id uint64){
-	"while running": func(m *member, id uint64) { m.disk.DamageCopy(id, simdisk.Middle) },
+	"while running": (*member).damageLiveCopy,
 	"while down": func(m *member, id uint64) {
 		m.kill()
 		m.disk.DamageCopy(id, simdisk.Middle)
@@ -176,7 +182,7 @@ func TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy(t *testing.T) {
 				s.expectServed(services[1], witness.Task{}, 5*time.Second)
 				for _, m := range g.members[c.dead : c.dead+c.damaged] {
 					m.excused = true
-					m.disk.DamageCopy(id, simdisk.Middle)
+					m.damageLiveCopy(id)
 				}
 				s.pass(time.Minute)
 				call := s.ask(services[1], witness.Task{})

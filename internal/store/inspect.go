@@ -1,6 +1,9 @@
 package store
 
-import "errors"
+import (
+	"errors"
+	"runtime"
+)
 
 // These say what is on the disk, whatever the machine lane has done since the last checkpoint. The simulation
 // judges a replica by them.
@@ -20,4 +23,17 @@ func (s *Store) OnDisk(spaces []SpaceID) (index uint64, complete []bool, err err
 		complete, err = append(complete, progress.Done), errors.Join(err, readErr)
 	}
 	return index, complete, err
+}
+
+// WithoutCompactions calls f once the compactions that may run have ended, and starts none until it returns. So the tables
+// that f finds on the disk include those that the store goes on with. No lane may run meanwhile.
+func (s *Store) WithoutCompactions(f func()) {
+	for s.Err() == nil && !s.compactions.keepsSlot() {
+		if s.scheduler.takeIfFree() {
+			defer s.scheduler.Done()
+			break
+		}
+		runtime.Gosched()
+	}
+	f()
 }

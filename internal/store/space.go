@@ -149,6 +149,12 @@ func (g *compactionGate) keep(release func()) bool {
 	return true
 }
 
+func (g *compactionGate) keepsSlot() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.release != nil
+}
+
 func (g *compactionGate) postpone(postponed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

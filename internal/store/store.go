@@ -84,6 +84,7 @@ type Store struct {
 	fs           vfs.FS
 	pebbleFS     vfs.FS
 	compactions  compactionGate
+	scheduler    *scheduler
 	dir          string
 	lock         *pebble.Lock
 	db           *pebble.DB
@@ -165,8 +166,8 @@ func (s *Store) openTables(options *pebble.Options, compactions *scheduler) (err
 }
 
 func (s *Store) open(o Options) error {
-	compactions := &scheduler{gate: &s.compactions}
-	if err := s.openTables(s.pebbleOptions(o), compactions); err != nil {
+	s.scheduler = &scheduler{gate: &s.compactions}
+	if err := s.openTables(s.pebbleOptions(o), s.scheduler); err != nil {
 		return err
 	}
 	// Pebble reads every table's properties in the background anyway. Waiting for that finds a ruined table now,
@@ -177,7 +178,7 @@ func (s *Store) open(o Options) error {
 	if err := s.eraseLeftoverCopies(); err != nil {
 		return err
 	}
-	compactions.Done()
+	s.scheduler.Done()
 	if err := s.loadIncrements(); err != nil {
 		return err
 	}

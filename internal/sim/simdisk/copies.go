@@ -34,14 +34,14 @@ func (d *Disk) copyPrefix(move uint64) []byte {
 }
 
 // DamageCopy flips a bit in each table that has a key of a move's copy, whatever else that table has. The replica may be
-// running.
+// running, if its compactions are held.
 func (d *Disk) DamageCopy(move uint64, place Place) {
 	prefix := d.copyPrefix(move)
 	for _, name := range list(d.files, stateDir) {
 		if prefix == nil || !isTable(name) {
 			continue
 		}
-		// A compaction may have removed the file, or may be writing it.
+		// Pebble may have removed the file since, if a compaction had replaced it.
 		file, err := d.files.Open(name)
 		if err != nil {
 			continue
