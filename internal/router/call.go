@@ -108,7 +108,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	f := r.flows[id]
 	c := f.call(in.Number)
 	if c == nil {
-		r.offered.add(r.now)
+		r.balance.come()
 		if o, refused := r.turnAway(id, f, in); refused {
 			o.Tag, o.TurnedAway = in.Tag, true
 			done(o)
@@ -388,7 +388,7 @@ func (r *Router) takenWait(c *call) time.Duration {
 func (r *Router) finish(c *call, o Outcome) {
 	r.history.record(&c.service.waits, r.now, r.now-c.arrived)
 	r.cfg.Timeline.Call(0, c.service.id, r.now-c.arrived)
-	r.ended.add(r.now)
+	r.balance.end()
 	c.service.remove(c)
 	r.leaveFlow(c)
 	r.timers.stop(c)

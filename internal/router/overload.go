@@ -100,15 +100,18 @@ func (r *Router) dispatch(s *service, c *call) {
 
 func (r *Router) pastDeadline(c *call) bool { return c.deadline != 0 && r.wall.Now() > c.deadline }
 
-// drainMargin is the part of a second's calls by which more must end than come, for that not to be chance.
+// A balance says whether the gateway as a whole is working a backlog off. One service's calls are too few to tell: after an
+// outage many a queue goes on growing for seconds, while older work is finished elsewhere. Calls that end raise it, calls
+// that come lower it by a little more, and each survey halves it. So neither chance nor one bad second turns it.
+type balance int64
+
+// drainMargin is the part of the calls by which more must end than come.
 const drainMargin = 16
 
-// draining reports whether the gateway as a whole is working a backlog off. One service's calls are too few to tell: after an
-// outage many a queue goes on growing for seconds, while older work is finished elsewhere.
-func (r *Router) draining() bool {
-	offered := r.offered.lastSecond(r.now)
-	return r.ended.lastSecond(r.now) > offered+offered/drainMargin
-}
+func (b *balance) come()         { *b -= drainMargin + 1 }
+func (b *balance) end()          { *b += drainMargin }
+func (b *balance) fade()         { *b /= 2 }
+func (b balance) draining() bool { return b > 0 }
 
 // mustStopGrowing reports whether a backlog has stood for long enough to get a ceiling. That takes longer just after an
 // outage of any group, when the groups are busy with what they have held for each other, and with resent calls.
@@ -167,7 +170,7 @@ func (r *Router) overloaded(s *service, in *Call) (excess time.Duration, overloa
 	standing := r.mustStopGrowing(r.standing(s))
 	wait := s.queue.Wait(r.now, s.backlog())
 	// The other half is for the estimate's error, and for the call itself.
-	return wait - min(left/2, r.limits.StandingWait.Get()), !s.ceiling.Admits(s.backlog(), standing) && !r.draining() || wait > left/2
+	return wait - min(left/2, r.limits.StandingWait.Get()), !s.ceiling.Admits(s.backlog(), standing) && !r.balance.draining() || wait > left/2
 }
 
 // refusal counts and describes a refusal for want of a service's capacity. A flood of them shares one description.

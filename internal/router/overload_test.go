@@ -302,6 +302,22 @@ func TestRefusalsBeginWithinThreeSecondsOfTwiceTheCapacity(t *testing.T) {
 	}
 }
 
+func TestNoQueueIsRefusedForItsLengthWhileTheGatewayDrains(t *testing.T) {
+	s := newBacklog(t)
+	s.passLed(2 * defaults.Router.StandingWait.Get() / 3)
+	s.backAt = 0
+	for range 1000 { // as if other services had ended so many calls
+		s.balance.end()
+	}
+	for n := uint64(10); n < 30; n++ {
+		s.callWith(Call{Number: n, Patience: time.Hour})
+	}
+	s.wantOutcomes("")
+	s.balance = 0
+	s.callWith(Call{Number: 30, Patience: time.Hour})
+	s.wantOutcomes("30:overloaded")
+}
+
 func TestABacklogDrainsAfterAPauseWithNoRefusal(t *testing.T) {
 	for _, pause := range []int{0, 2, 10} {
 		f := flood{capacity: 1000, rate: 800, roundTrip: 5 * time.Millisecond, patience: time.Minute, pauseAt: 2, pause: pause, seconds: 8 + 6*pause}

@@ -73,8 +73,8 @@ type Router struct {
 	lookups    lookups
 	history    history
 
-	offered, ended secondCount   // calls that have come, and those of them that were accepted and have ended
-	backAt         time.Duration // when any group last came back from being down
+	balance balance
+	backAt  time.Duration // when any group last came back from being down
 
 	exchanges map[uint64]*exchange
 	waiting   []*exchange // the same in order, and until the next tick some that are done
@@ -226,6 +226,7 @@ func (r *Router) tick() {
 // survey probes every group, so that each replica has a recent reading of this gateway's clock.
 func (r *Router) survey() {
 	r.holes.age()
+	r.balance.fade()
 	for _, g := range r.ordered {
 		r.probe(g)
 	}
