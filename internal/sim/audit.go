@@ -20,6 +20,8 @@ type service struct {
 	diary  []witness.Line
 	route  grid.Route // where it was read
 	reader *session
+	// firstRefused is when a read was first refused for full disks, or 0.
+	firstRefused time.Duration
 }
 
 // loose names something that a service is waiting for.

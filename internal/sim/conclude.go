@@ -20,6 +20,8 @@ const (
 	patience = time.Minute
 	// freedWithin is how long a copy may outlast its move.
 	freedWithin = time.Minute
+	// measuredWithin is how long a group may refuse calls for full disks that have space again.
+	measuredWithin = 2 * time.Second
 )
 
 // conclude heals the grid, sees it come to rest, and checks the promises.
@@ -218,7 +220,8 @@ func (s *simulation) readDiaries() {
 	})
 }
 
-// readPage reads the next lines of a diary. It gives done -1 lines if the answer expired before it came.
+// readPage reads the next lines of a diary. It gives done -1 lines if the answer expired before it came, or if the
+// group has yet to learn that its disks have space again.
 func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 	var after witness.Mark
 	if len(c.diary) > 0 {
@@ -230,7 +233,7 @@ func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 		c.reader = s.newSession(c)
 	}
 	s.call(c.reader, witness.MethodRead, witness.ReadRequest(after), func(o *outcome) {
-		if o.status > grid.NoReply && o.mayExpire {
+		if o.status > grid.NoReply && o.mayExpire || s.stillCountsAsFull(c, o) {
 			done(-1, 0)
 			return
 		}
@@ -250,6 +253,15 @@ func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 		}
 		done(len(page.Lines), page.Open)
 	})
+}
+
+// stillCountsAsFull reports whether a read was rejected for full disks, within measuredWithin of the first such read.
+func (s *simulation) stillCountsAsFull(c *service, o *outcome) bool {
+	if o.status != grid.Rejected || !s.diskFull(string(o.body)) {
+		return false
+	}
+	c.firstRefused = cmp.Or(c.firstRefused, s.Now())
+	return s.Now()-c.firstRefused < measuredWithin
 }
 
 func (s *simulation) undrainedStreams() string {

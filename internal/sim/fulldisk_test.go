@@ -188,3 +188,23 @@ func TestACopyWaitsOnAFullMinorityAndIsAbortedOnAFullMajority(t *testing.T) {
 		}
 	})
 }
+
+// The diary is a large reply. The conclusion reads it, and allows only measuredWithin from the first refusal.
+func TestReadsAreAnsweredSoonAfterFullDisksHaveSpaceAgain(t *testing.T) {
+	story(t, cramped(1, 3), func(s *simulation) {
+		keeper := s.deployOn(0)[0]
+		for range 1000 {
+			s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		}
+		for _, m := range s.groups[0].members {
+			m.fill(0, 12)
+		}
+		s.pass(2 * time.Second)
+		s.readPage(keeper, func(int, int) {})
+		s.awaitCalls()
+		s.expect(keeper.firstRefused > 0, "no read was refused")
+		for _, m := range s.groups[0].members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
