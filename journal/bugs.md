@@ -111,3 +111,4 @@ because what a seed does changes with the code.
 | a second reading of the guarantees | Erasing a damaged copy counted as a restart. With one replica of seven dead and three damaged copies, the group waited for an operator. | A process remembers where its log ended: see [damaged-copies](damaged-copies.md#a-repair-is-no-restart). | `TestADamagedCopyBesideADeadMinorityCostsOnlyThatCopy` |
 | the check from outside | On full disks a handler's call, or a large reply that it had put off, was refused with "no room for another unanswered call". An outcome's handler that went on after that lost its call. | Both stop the handler and name the disks, as a write does. An outcome or a timer then waits for space. | `e2e/fulldisk`: `TestACallThatFullDisksRefuseSaysSo`; `host`: `TestAFullDiskStopsAHandlerThatCallsOrRepliesAndSaysWhy` |
 | a story that failed 12 runs of 60 on busy cores | The story's own fault: it damaged tables that a compaction had read already, so one replica went on with a sound copy. A compaction was running in all 12. | The fault waits for Pebble's compactions, and holds them meanwhile. None of 60 runs fails. | `sim`: `TestACopyThatIsDamagedOnAllReplicasCostsNothingElse` |
+| seed 7320263 | A service has a reserve for each kind of record, but a destination with no room allowed for only one. It refused a move for "0 KiB" of records. | It allows for all five, and gives the size in bytes. A seed excuses the refusal only beyond them, and with a lowered limit. | `sim`: `TestAServiceWithinItsReservesMovesToAGroupWithNoMemoryForRecords` |

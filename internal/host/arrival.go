@@ -180,7 +180,7 @@ func (h *Host) seal(a *arrival, seal *control.Seal, recordBytes int) {
 	}
 	if !h.mayAdopt(recordBytes) {
 		h.env.Note("no room for an arrival's records")
-		h.refuseArrival(a, fmt.Sprintf("it has no room in memory for the service's %d KiB of timers, sessions and unanswered calls", recordBytes>>10))
+		h.refuseArrival(a, fmt.Sprintf("it has no room in memory for the service's %d bytes of timers, sessions and unanswered calls", recordBytes))
 		return
 	}
 	h.env.Note("destination sealed")

@@ -177,14 +177,22 @@ func (s *service) mayRecord(kind, part, more int) bool {
 	return false
 }
 
+// recordKinds counts those that have a reserve each: unanswered calls, deferred replies, sessions, callers and timers.
+const recordKinds = 5
+
 // mayAdopt reports whether the group has room for the records of a service that is arriving. They are counted only
-// at its seal, because they may grow until then.
+// at its seal, because they may grow until then. There is always room for what its reserves would have let it make here.
 func (h *Host) mayAdopt(recordBytes int) bool {
 	pool := h.recordPool()
+	pool.Reserve *= recordKinds
 	for _, a := range h.arrivals {
 		pool.Used += a.recordBytes
 	}
-	return pool.Adopts(recordBytes)
+	if pool.Adopts(recordBytes) {
+		return true
+	}
+	h.limits.RecordBytes.Use()
+	return false
 }
 
 func (s *service) mayAddSession() bool {

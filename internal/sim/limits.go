@@ -110,6 +110,15 @@ func (s *simulation) overHostLimit(reason string) bool {
 	return false
 }
 
+// overRecordLimit reports whether such a limit explains why a move was aborted: the destination had no room for the
+// service's records, and those were more than the reserves of all five kinds.
+func (s *simulation) overRecordLimit(reason string) bool {
+	_, size, _ := strings.Cut(reason, "no room in memory for the service's ")
+	var bytes int
+	_, err := fmt.Sscanf(size, "%d bytes", &bytes)
+	return err == nil && bytes > 5*s.shared.Host.ReserveBytes.Get() && s.ranInto("Host.RecordBytes")
+}
+
 // overRegistryLimit reports whether such a limit explains why a command was refused.
 func (s *simulation) overRegistryLimit(err error) bool {
 	switch {

@@ -149,7 +149,8 @@ func (s *simulation) startNewWork() {
 		}
 		if m.Phase == apiv1.Phase_PHASE_DONE {
 			s.count("move done with machines lost")
-		} else if !s.ranInto("Registry.MaxIdle", "Registry.MaxFrozen", "Registry.MaxCompile", "Move.FollowTime", "Move.MirrorBytes") {
+		} else if !s.ranInto("Registry.MaxIdle", "Registry.MaxFrozen", "Registry.MaxCompile", "Move.FollowTime", "Move.MirrorBytes") &&
+			!s.overRecordLimit(m.AbortReason) {
 			s.fail("no progress: move %d was aborted, though each group had a majority: %s", m.Id, m.AbortReason)
 		}
 	}

@@ -391,3 +391,25 @@ func TestCopiesFillALongLink(t *testing.T) {
 		})
 	}
 }
+
+// Its session fills one reserve and its caller another, so together they are more than any one reserve.
+func TestAServiceWithinItsReservesMovesToAGroupWithNoMemoryForRecords(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Host.RecordBytes.Set(1)
+		l.Host.ReserveBytes.Set(512)
+	}
+	story(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 0)
+		for range 4 {
+			s.perform(s.newSession(services[0]), witness.Task{})
+		}
+		s.outcomeOf(s.ask(services[1], relayAndWait(services[0], 1)))
+		s.move(services[0], 1)
+		for _, c := range s.clients.sessions {
+			if c.service == services[0] {
+				services[0].reader = c // there is no room for another session
+			}
+		}
+	})
+}
