@@ -45,7 +45,7 @@ type handler struct {
 	grown      store.Sum
 	mirrored   int // the length of the open batch of the service's mirror, before this run
 	spent      int // toward MaxEffectBytes
-	replaced   int // bytes of the old values that it has read in order to change them
+	replaced   int // bytes of the old values that it has replaced
 	stored     int // bytes of its writes
 	calls      []stagedCall
 	sent       tally
@@ -57,8 +57,8 @@ type handler struct {
 }
 
 type undo struct {
-	key, value []byte
-	existed    bool
+	key []byte
+	old store.Old
 }
 
 type stagedCall struct {
@@ -212,11 +212,7 @@ func (t *handler) rollBack() {
 		m.open = m.open[:t.mirrored]
 	}
 	for _, u := range slices.Backward(t.undo) {
-		if u.existed {
-			s.crew.store.Set(s.space, u.key, u.value)
-		} else {
-			s.crew.store.Unset(s.space, u.key)
-		}
+		s.crew.store.Revert(s.space, u.key, u.old)
 	}
 }
 
@@ -245,19 +241,17 @@ func (t *handler) Delete(key []byte) error     { return t.change(t.dataKey(key),
 
 func (t *handler) change(key, value []byte, present bool) error {
 	s, w := t.service, t.service.crew
-	old, existed := w.store.Get(s.space, key)
+	old := w.store.Old(s.space, key)
+	existed, oldSize := old.Sum.Keys > 0, max(0, int(old.Sum.Bytes)-len(key))
 	if !existed && !present {
 		return nil
 	}
-	t.replaced += len(old)
+	t.replaced += oldSize
 	var delta store.Sum
 	if present {
 		delta = store.SumOf(key, value)
 	}
-	if existed {
-		delta = delta.Minus(store.SumOf(key, old))
-	}
-	grown := t.grown.Plus(delta)
+	grown := t.grown.Plus(delta).Minus(old.Sum)
 	switch t.spent += len(value); {
 	case w.limits.MaxEffectBytes.Exceeded(t.spent):
 		return errTooMuch
@@ -272,17 +266,20 @@ func (t *handler) change(key, value []byte, present bool) error {
 		return errReadOnly
 	}
 	t.grown, t.stored = grown, t.stored+len(key)+len(value)
-	t.undo = append(t.undo, undo{t.keep(key), t.keep(old), existed})
+	if old.Value = t.keep(old.Value); old.OnDisk {
+		t.spent += oldSize // it must make no difference what this replica's cache holds
+	}
+	t.undo = append(t.undo, undo{t.keep(key), old})
 	if m := s.mirrored(); m != nil {
 		m.record(key, value, present)
 	}
 	if t.recording {
-		w.transcript = appendWrite(w.transcript, key, value, present, existed, len(old))
+		w.transcript = appendWrite(w.transcript, key, value, present, existed, oldSize)
 	}
 	if present {
 		w.store.Set(s.space, key, value)
 	} else {
-		w.store.Remove(s.space, key, len(old))
+		w.store.Remove(s.space, key, oldSize)
 	}
 	return nil
 }

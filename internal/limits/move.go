@@ -81,8 +81,6 @@ type Transfer struct {
 	RenewInterval Duration `default:"1s" draw:"50ms.."`
 	// MaxImages is how many images a replica pins.
 	MaxImages Count `default:"16" draw:"2.."`
-	// WarmAboveBytes is the size above which a copy brings a cache of its own, which has a fixed cost of about 1 MiB.
-	WarmAboveBytes DiskBytes `default:"2MiB" draw:"1B.."`
 	// VerifySteps is in how many steps a copy is read back, if steps of one page would be more.
 	VerifySteps Count `default:"1024" draw:"1.."`
 	// LongVerifyStepBytes is the most to which a step is lengthened for that. Other work waits for a step, and the

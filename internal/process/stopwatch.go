@@ -3,8 +3,6 @@ package process
 import (
 	"runtime"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A Stopwatch measures the CPU time of short pieces of one goroutine's work. Time in which the thread was kept from
@@ -36,11 +34,4 @@ func (s *Stopwatch) Lap(allowed time.Duration) time.Duration {
 	before := s.cpu
 	s.cpu = ThreadTime()
 	return min(max(s.cpu-before, 0), lap)
-}
-
-// ThreadTime returns the CPU time that the calling thread has used.
-func ThreadTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // it fails only for an unknown clock
-	return time.Duration(t.Nano())
 }

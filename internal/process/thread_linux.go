@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // threadDelays reads how long threads have been runnable without getting a CPU. It keeps each thread's file
@@ -48,4 +50,11 @@ func (d *threadDelays) close() {
 	for _, file := range d.files {
 		file.Close()
 	}
+}
+
+// ThreadTime returns the CPU time that the calling thread has used. Like the read above, it goes past Go's scheduler.
+func ThreadTime() time.Duration {
+	var t syscall.Timespec
+	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_THREAD_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0) // the clock exists
+	return time.Duration(t.Nano())
 }

@@ -80,7 +80,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		CacheBytes:         512 << 20,
-		BlockCacheBytes:    48 << 20,
+		BlockCacheBytes:    64 << 20, // Pebble divides a smaller one into only four shards, whose locks the crews fight for
 		SegmentBytes:       4 << 20,
 		Direct:             true,
 		CheckpointBytes:    24 << 20,

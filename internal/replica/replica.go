@@ -282,8 +282,6 @@ func (r *Replica) followLeadership() {
 	if r.node.Leading() {
 		r.takeOffice()
 	}
-	leading := r.leader != nil
-	r.puller.Lane.Do(func() { r.puller.Lead(leading) })
 	r.stand()
 	r.publishHealth()
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"iter"
 	"unsafe"
 )
 
@@ -18,22 +19,23 @@ const (
 //
 //	dirty   written since the last cut    overwritten in place   never evicted
 //	frozen  in the running checkpoint     copied on write        never evicted
-//	clean   the same as the disk          overwritten in place   evicted unless it is hot
+//	clean   the same as the disk          overwritten in place   evicted unless it is hot; may leave a summary
 //
 // The checkpoint's lane reads frozen records where they lay at the cut. Only their hot and dead
 // marks, which it doesn't read, may change, and their chunks aren't reused until it has finished.
 type cache struct {
 	ring
-	index   index
-	gaps    gaps
-	tracked []Tracked
-	dirty   *generation
-	frozen  *generation // nil unless a checkpoint is running
-	spared  int64       // see Store.SparedReads
-	recount uint32      // how often Store.Recount has been called
-	sweeps  Ticket
-	fetched uint32 // keeps the compiler from dropping the reads of fetch
-	retired []int  // swept chunks that the checkpoint may still be reading
+	index        index
+	gaps         gaps
+	tracked      []Tracked
+	dirty        *generation
+	frozen       *generation // nil unless a checkpoint is running
+	summaryBytes int         // of the summaries that have not been replaced
+	spared       int64       // see Store.SparedReads
+	recount      uint32      // how often Store.Recount has been called
+	sweeps       Ticket
+	fetched      uint32 // keeps the compiler from dropping the reads of fetch
+	retired      []int  // swept chunks that the checkpoint may still be reading
 }
 
 // A generation lists the records written between two cuts.
@@ -157,10 +159,10 @@ func (c *cache) findEach(sp SpaceID, page []byte, visit func(p place, key, value
 	}
 }
 
-// fill caches what the disk holds for a key that wasn't found.
+// fill caches what the disk holds for a key whose value wasn't found.
 func (c *cache) fill(p place, sp SpaceID, key, value []byte, absent bool) {
 	p = c.replace(p, sp, key, value)
-	p.absent = absent
+	p.absent, p.kind = absent, readOnly
 	c.makeRoom(p.needed())
 }
 
@@ -169,8 +171,8 @@ func (c *cache) mustDelete(p place, sp SpaceID) bool {
 	return p.record == nil || !p.absent || tracks(c.tracked, sp)
 }
 
-// write changes a key. If it wasn't found, unborn says that the disk is known to lack it.
-func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn bool) {
+// write changes a key. If it wasn't found, isNew says that the disk is known to lack it.
+func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, isNew bool) {
 	g := c.dirty
 	var position uint32
 	cached, usedIn := p.record != nil, uint8(0)
@@ -180,14 +182,14 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	}
 	switch {
 	case cached && c.isDirty(p.record):
-		position, unborn = p.change, p.unborn
+		position, isNew = p.change, p.kind == unborn
 		g.bytes -= p.needed()
 	case cached:
-		unborn = p.absent && !c.isFrozen(p.record)
+		isNew = p.absent && !c.isFrozen(p.record)
 	}
-	unborn = unborn && !(absent && tracks(c.tracked, sp))
+	isNew = isNew && !(absent && tracks(c.tracked, sp))
 	// A key that comes back to life is listed afresh, because scans learn of keys from the list.
-	if position != 0 && (p.absent || absent && unborn) {
+	if position != 0 && (p.absent || absent && isNew) {
 		g.changes[position].address, position = 0, 0
 		if sorted := g.sorted[sp]; sorted != nil {
 			sorted.keys.Delete(key)
@@ -199,14 +201,17 @@ func (c *cache) write(p place, sp SpaceID, key, value []byte, absent, unborn boo
 	}
 
 	size := recordSize(len(key), len(value))
-	if cached && size <= int(p.size) && !c.isFrozen(p.record) {
+	if p.hasValue() && size <= int(p.size) && !c.isFrozen(p.record) {
 		p.valueLen = uint32(len(value))
 		copy(p.value(), value)
 	} else {
 		p = c.replace(p, sp, key, value)
 	}
-	p.absent, p.unborn, p.usedIn, p.epoch = absent, unborn, usedIn, 0
-	if !absent || !unborn { // otherwise it is the same as the disk again
+	p.absent, p.kind, p.usedIn, p.epoch = absent, plain, usedIn, 0
+	if isNew {
+		p.kind = unborn
+	}
+	if !absent || !isNew { // otherwise it is the same as the disk again
 		if position == 0 {
 			position = g.add(sp, p.key())
 		}
@@ -228,8 +233,12 @@ func (g *generation) add(sp SpaceID, key []byte) uint32 {
 
 // replace makes a new clean record for a key, in place of its old one if it has one.
 func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
+	return c.replaceIn(&c.values, old, sp, key, value)
+}
+
+func (c *cache) replaceIn(q *chunkQueue, old place, sp SpaceID, key, value []byte) place {
 	size := recordSize(len(key), len(value))
-	a := c.allocate(size)
+	a := c.allocate(q, size)
 	r := c.at(a)
 	*r = record{space: sp, size: uint32(size), keyLen: uint32(len(key)), valueLen: uint32(len(value))}
 	copy(r.key(), key)
@@ -237,10 +246,22 @@ func (c *cache) replace(old place, sp SpaceID, key, value []byte) place {
 	if old.record == nil {
 		c.index.of(old.hash).insert(old.hash, a)
 	} else {
-		old.dead = true
+		c.kill(old.record)
 		c.index.of(old.hash).move(old.hash, old.address, a)
 	}
 	return place{r, a, old.hash}
+}
+
+// evict forgets a clean record.
+func (c *cache) evict(p place) {
+	c.kill(p.record)
+	c.index.of(p.hash).remove(p.hash, p.address)
+}
+
+func (c *cache) kill(r *record) {
+	if r.dead = true; r.kind == summary {
+		c.summaryBytes -= int(r.size)
+	}
 }
 
 // makeRoom does a bounded share of the work of getting back within budget. It comes last in each
@@ -249,14 +270,34 @@ func (c *cache) makeRoom(added int) {
 	if c.room.free() >= 0 {
 		return
 	}
-	keep := c.mustKeep()
-	most := min(len(c.queue), sweepChunks+2*added/c.chunkBytes)
-	for swept := 0; swept < most && c.room.free() < 0 && c.bytes > keep; swept++ {
-		c.sweep(c.takeOldest(), swept < lenientChunks)
+	most := min(len(c.values.full)+len(c.summaries.full), sweepChunks+2*added/c.chunkBytes)
+	for swept := 0; swept < most && c.room.free() < 0; swept++ {
+		if q, _ := c.nextToSweep(); q != nil {
+			c.sweep(c.takeOldest(q), swept < lenientChunks)
+		}
 	}
 }
 
-// mustKeep is the size below which the ring is so full of records that must stay that sweeping it would
+// nextToSweep returns the queue whose head has the least claim to stay, and that head's age, or nil if there is
+// nothing to gain.
+func (c *cache) nextToSweep() (q *chunkQueue, age int64) {
+	if len(c.values.full) > 0 && c.values.bytes > c.mustKeep() {
+		q, age = &c.values, c.headAge(&c.values)
+	}
+	if len(c.summaries.full) == 0 {
+		return q, age
+	}
+	older := c.headAge(&c.summaries)
+	if !c.room.tooManySummaries() {
+		older /= summaryLaps
+	}
+	if q == nil || older > age {
+		return &c.summaries, older
+	}
+	return q, age
+}
+
+// mustKeep is the size below which the queue of values is so full of records that must stay that sweeping it would
 // only move them round.
 func (c *cache) mustKeep() int {
 	unwritten := c.dirty.bytes
@@ -266,7 +307,7 @@ func (c *cache) mustKeep() int {
 	return unwritten + unwritten/2 + 2*c.chunkBytes
 }
 
-// sweep empties a chunk: records that stay go to the ring's tail, and the rest are forgotten.
+// sweep empties a chunk: records that stay go to the ring's tail, and the rest are summarized or forgotten.
 func (c *cache) sweep(number int, keepHot bool) {
 	c.sweeps++
 	inCheckpoint := false
@@ -279,14 +320,17 @@ func (c *cache) sweep(number int, keepHot bool) {
 			continue
 		}
 		p := place{r, a, c.index.hash(r.space, r.key())}
-		if !c.isDirty(r) && !c.isFrozen(r) && !(r.hot() && keepHot) {
-			c.index.of(p.hash).remove(p.hash, a)
-			continue
-		}
-		moved := c.replace(p, r.space, r.key(), r.value())
-		moved.epoch, moved.change, moved.absent, moved.unborn = r.epoch, r.change, r.absent, r.unborn
-		if c.isDirty(r) {
-			c.dirty.changes[r.change].address = moved.address
+		switch {
+		case c.isDirty(r) || c.isFrozen(r) || r.hot() && keepHot:
+			moved := c.replace(p, r.space, r.key(), r.value())
+			moved.epoch, moved.change, moved.absent, moved.kind = r.epoch, r.change, r.absent, r.kind
+			if c.isDirty(r) {
+				c.dirty.changes[r.change].address = moved.address
+			}
+		case r.kind != readOnly && worthSummary(r.key(), r.value()):
+			c.summarize(p, r.space, r.key(), r.value())
+		default:
+			c.evict(p)
 		}
 	}
 	if inCheckpoint {
@@ -309,4 +353,17 @@ func (c *cache) thaw() {
 		c.free(number)
 	}
 	c.frozen, c.retired = nil, c.retired[:0]
+}
+
+// recordsOf yields the records of a chunk that have not been replaced.
+func (c *cache) recordsOf(number int) iter.Seq[place] {
+	return func(yield func(place) bool) {
+		for offset, used := 0, c.chunks[number].used; offset < used; {
+			a := c.address(number, offset)
+			r := c.at(a)
+			if offset += int(r.size); !r.dead && !yield(place{r, a, c.index.hash(r.space, r.key())}) {
+				return
+			}
+		}
+	}
 }

@@ -35,8 +35,8 @@ func TestCacheUnderConcurrentCheckpoints(t *testing.T) {
 			values[n] = bytes.Repeat([]byte{byte(step)}, rng.IntN(1000))
 			s.Put(1, key, values[n])
 		}
-		if c.step(t); s.parts[0].cache.bytes > budget+budget/8 {
-			t.Fatalf("the cache holds %d bytes", s.parts[0].cache.bytes)
+		if c.step(t); -s.room.free() > budget/8 {
+			t.Fatalf("the cache holds %d bytes", s.room.bytes.Load())
 		}
 	}
 	if misses > 0 {
@@ -54,8 +54,8 @@ func TestAnIdlePartGivesItsShareOfTheCacheToABusyOne(t *testing.T) {
 	for n := range budget / 1000 {
 		page = AppendPair(page, benchKey(nil, n), make([]byte, 1000))
 	}
-	if s.Warm(idle, page); s.parts[1].cache.bytes < budget*3/4 || s.parts[1].cache.bytes > budget {
-		t.Fatalf("warming has taken %d bytes", s.parts[1].cache.bytes)
+	if s.Warm(idle, page); s.parts[1].cache.values.bytes < budget*3/4 || s.parts[1].cache.values.bytes > budget {
+		t.Fatalf("warming has taken %d bytes", s.parts[1].cache.values.bytes)
 	}
 	for n := range budget / 20 {
 		if s.WantsMemory() {
@@ -64,8 +64,8 @@ func TestAnIdlePartGivesItsShareOfTheCacheToABusyOne(t *testing.T) {
 		s.Get(busy, benchKey(nil, n))
 		s.Trim()
 	}
-	if s.parts[1].cache.bytes > budget/8 || s.parts[2].cache.bytes < budget*3/4 {
-		t.Fatalf("the idle part has %d bytes, and the busy one %d", s.parts[1].cache.bytes, s.parts[2].cache.bytes)
+	if s.parts[1].cache.values.bytes > budget/8 || s.parts[2].cache.values.bytes < budget*3/4 {
+		t.Fatalf("the idle part has %d bytes, and the busy one %d", s.parts[1].cache.values.bytes, s.parts[2].cache.values.bytes)
 	}
 }
 
@@ -130,9 +130,49 @@ func TestTheIndexOfTinyRecordsStaysWithinTheBudget(t *testing.T) {
 	}
 	held := s.IndexBytes()
 	for _, in := range s.parts {
-		held += in.cache.bytes
+		held += in.cache.values.bytes
 	}
 	if held > budget+budget/16 {
 		t.Fatalf("a cache of %d bytes holds %d", budget, held)
+	}
+}
+
+func TestAStateManyTimesTheCacheIsRewrittenWithoutReadingTheDisk(t *testing.T) {
+	const budget, keys = 4 << 20, 20_000
+	s, err := Open(vfs.NewMem(), "store", Options{CacheBytes: budget})
+	must(t, err)
+	defer s.Close()
+	c := checkpointer{store: s, every: budget / 16}
+	defer c.wait(t)
+	value := func(n, round int) []byte { return bytes.Repeat([]byte{byte(n + round)}, 1000+n%7) }
+	for n := range keys {
+		s.Insert(1, benchKey(nil, n), value(n, 0))
+		s.Trim()
+		c.step(t)
+		c.wait(t)
+	}
+	onDisk := 0
+	for _, n := range rand.New(rand.NewPCG(1, 1)).Perm(keys) {
+		key := benchKey(nil, n)
+		if s.parts[0].cache.find(1, key).record == nil {
+			t.Fatalf("nothing is cached of key %d", n)
+		}
+		old := s.Old(1, key)
+		if old.Sum != SumOf(key, value(n, 0)) {
+			t.Fatalf("key %d has the wrong sum", n)
+		}
+		if s.Set(1, key, value(n, 1)); old.OnDisk && n%10 == 0 {
+			onDisk++
+			s.Revert(1, key, old)
+			if got, _ := s.Get(1, key); !bytes.Equal(got, value(n, 0)) {
+				t.Fatalf("key %d did not get its value back", n)
+			}
+		}
+		s.Trim()
+		c.step(t)
+		c.wait(t)
+	}
+	if onDisk == 0 {
+		t.Fatal("no write met a summary")
 	}
 }

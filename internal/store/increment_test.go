@@ -65,7 +65,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 		const last = 100
 		in, err := destination.Intake(9)
 		must(t, err)
-		for in.Warm(); !in.Progress().Done; in.Warm() {
+		for in.Warm(true); !in.Progress().Done; in.Warm(true) {
 			if index < last {
 				write()
 			}

@@ -55,6 +55,13 @@ func newIndex(shared *room) index {
 
 func (x *index) of(hash uint32) *shard { return &x.shards[int(hash)&(len(x.shards)-1)] }
 
+func (x *index) len() (records int) {
+	for i := range x.shards {
+		records += x.shards[i].count
+	}
+	return records
+}
+
 func (x *index) hash(sp SpaceID, key []byte) uint32 {
 	return uint32((maphash.Bytes(x.seed, key) ^ uint64(sp)) * 0x9e3779b97f4a7c15 >> 32)
 }

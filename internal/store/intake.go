@@ -56,19 +56,20 @@ type ImageID struct {
 
 // An Intake writes a bulk copy straight into tables, past the cache. One lane at a time may use it.
 type Intake struct {
-	store    *Store
-	era      uint64
-	whole    bool // a restore, not one space
-	id       ImageID
-	space    SpaceID
-	progress Progress
-	table    *table
-	filled   []*table // of a restore, before table and not yet ingested
-	tableEnd []byte   // of a restore, the key at which the next table must start, if any
-	room     *room
-	cache    *cache // nil unless it is warming one
-	key      []byte
-	err      error
+	store        *Store
+	era          uint64
+	whole        bool // a restore, not one space
+	id           ImageID
+	space        SpaceID
+	progress     Progress
+	table        *table
+	filled       []*table // of a restore, before table and not yet ingested
+	tableEnd     []byte   // of a restore, the key at which the next table must start, if any
+	room         *room
+	cache        *cache // nil unless it is warming one
+	cachesValues bool
+	key          []byte
+	err          error
 }
 
 // Intake starts or resumes a bulk copy into a space that the machine lane hasn't touched.

@@ -64,13 +64,17 @@ func (s *Store) partOf(sp SpaceID) *part {
 func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
 	in := s.partOf(sp)
 	p := in.cache.find(sp, key)
-	if p.record != nil {
-		in.cache.use(p.record)
-		if p.absent {
-			return nil, false
-		}
-		return p.value(), true
+	if !p.hasValue() {
+		return in.fetch(p, sp, key)
 	}
+	if in.cache.use(p.record); p.absent {
+		return nil, false
+	}
+	return p.value(), true
+}
+
+// fetch reads a key from the disk into the cache.
+func (in *part) fetch(p place, sp SpaceID, key []byte) ([]byte, bool) {
 	value, found := in.readDisk(sp, key)
 	in.cache.fill(p, sp, key, value, !found)
 	if !found {
@@ -79,25 +83,6 @@ func (s *Store) Get(sp SpaceID, key []byte) ([]byte, bool) {
 	// The copy survives the next call's own seek, so that it can be that call's argument.
 	in.value = append(in.value[:0], value...)
 	return in.value, true
-}
-
-// Put gives a key a value, and returns the change in its space's sum.
-func (s *Store) Put(sp SpaceID, key, value []byte) (delta Sum) {
-	in := s.partOf(sp)
-	p, old := in.findWithSum(sp, key)
-	delta = SumOf(key, value).Minus(old)
-	in.cache.write(p, sp, key, value, false, old.Keys == 0)
-	return delta
-}
-
-// Delete removes a key, and returns the change in its space's sum.
-func (s *Store) Delete(sp SpaceID, key []byte) (delta Sum) {
-	in := s.partOf(sp)
-	p, old := in.findWithSum(sp, key)
-	if in.cache.mustDelete(p, sp) {
-		in.cache.write(p, sp, key, nil, true, old.Keys == 0)
-	}
-	return Sum{}.Minus(old)
 }
 
 // Set is Put for a caller that keeps no sum. It never reads the disk.
@@ -130,7 +115,7 @@ const deletionBytes = 512
 func (s *Store) Remove(sp SpaceID, key []byte, size int) {
 	c := s.partOf(sp).cache
 	p := c.find(sp, key)
-	if p.record == nil || !p.absent && !(c.isDirty(p.record) && p.unborn) {
+	if p.record == nil || !p.absent && !(c.isDirty(p.record) && p.kind == unborn) {
 		c.dirty.hidden += deletionBytes + size
 	}
 	if c.mustDelete(p, sp) {
@@ -143,7 +128,7 @@ func (s *Store) Remove(sp SpaceID, key []byte, size int) {
 func (s *Store) Warm(sp SpaceID, page []byte) {
 	c := s.partOf(sp).cache
 	c.findEach(sp, page, func(p place, key, value []byte) {
-		if p.record == nil && s.hasSpareRoom() {
+		if !p.hasValue() && s.hasSpareRoom() {
 			c.fill(p, sp, key, value, false)
 		}
 	})
@@ -198,17 +183,22 @@ func (s *Store) Recount() {
 // finds the cache full can only evict its own, so without this an idle one would keep its share for ever.
 func (s *Store) Trim() {
 	shared := s.room
+	for _, in := range s.parts {
+		in.cache.compactSummaries()
+	}
 	for swept := 0; swept < sweepChunks && shared.free() < shared.budget/64; swept++ {
 		var oldest *cache
+		var queue *chunkQueue
+		var oldestAge int64
 		for _, in := range s.parts {
-			if c := in.cache; len(c.queue) > 0 && c.bytes > c.mustKeep() && (oldest == nil || c.headAge() > oldest.headAge()) {
-				oldest = c
+			if q, age := in.cache.nextToSweep(); q != nil && (oldest == nil || age > oldestAge) {
+				oldest, queue, oldestAge = in.cache, q, age
 			}
 		}
 		if oldest == nil {
 			return
 		}
-		oldest.sweep(oldest.takeOldest(), swept < lenientChunks)
+		oldest.sweep(oldest.takeOldest(queue), swept < lenientChunks)
 	}
 }
 
@@ -232,18 +222,6 @@ func (s *Store) Fetch(keys []Key) {
 		in.cache.fetch(keys[:n])
 		keys = keys[n:]
 	}
-}
-
-func (in *part) findWithSum(sp SpaceID, key []byte) (place, Sum) {
-	p := in.cache.find(sp, key)
-	if p.record == nil {
-		if value, found := in.readDisk(sp, key); found {
-			return p, SumOf(key, value)
-		}
-	} else if !p.absent {
-		return p, SumOf(key, p.value())
-	}
-	return p, Sum{}
 }
 
 func (in *part) readDisk(sp SpaceID, key []byte) (value []byte, found bool) {

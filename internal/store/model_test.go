@@ -101,7 +101,7 @@ func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {
 	if had {
 		before = SumOf(key, []byte(old))
 	}
-	switch r.IntN(10) {
+	switch r.IntN(11) {
 	case 0, 1:
 		if got, ok := s.Get(sp, key); ok != had || string(got) != old {
 			t.Fatalf("Get(%q) = %q, %v; want %q, %v", key, got, ok, old, had)
@@ -124,6 +124,14 @@ func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {
 		delete(pairs, string(key))
 	case 8:
 		m.scan(t, sp, key, randomKey(r, keys), 1+r.IntN(5))
+	case 10: // as a handler does that fails
+		previous := s.Old(sp, key)
+		if previous.Sum != before || !previous.OnDisk && string(previous.Value) != old {
+			t.Fatalf("Old(%q) = %+v; want %q", key, previous, old)
+		}
+		previous.Value = bytes.Clone(previous.Value)
+		s.Set(sp, key, value)
+		s.Revert(sp, key, previous)
 	case 9: // take from the front, as a queue does
 		if first := m.scan(t, sp, nil, nil, 1); len(first) > 0 && r.IntN(2) == 0 {
 			s.Delete(sp, []byte(first[0]))
@@ -279,4 +287,34 @@ func pump(in *Intake, pages int, read pageSource) error {
 		}
 	}
 	return nil
+}
+
+// Put gives a key a value, and returns the change in its space's sum.
+func (s *Store) Put(sp SpaceID, key, value []byte) (delta Sum) {
+	in := s.partOf(sp)
+	p, old := in.findWithSum(sp, key)
+	delta = SumOf(key, value).Minus(old)
+	in.cache.write(p, sp, key, value, false, old.Keys == 0)
+	return delta
+}
+
+// Delete removes a key, and returns the change in its space's sum.
+func (s *Store) Delete(sp SpaceID, key []byte) (delta Sum) {
+	in := s.partOf(sp)
+	p, old := in.findWithSum(sp, key)
+	if in.cache.mustDelete(p, sp) {
+		in.cache.write(p, sp, key, nil, true, old.Keys == 0)
+	}
+	return Sum{}.Minus(old)
+}
+
+func (in *part) findWithSum(sp SpaceID, key []byte) (place, Sum) {
+	p := in.cache.find(sp, key)
+	if p.record != nil {
+		return p, p.sum()
+	}
+	if value, found := in.readDisk(sp, key); found {
+		return p, SumOf(key, value)
+	}
+	return p, Sum{}
 }

@@ -59,8 +59,8 @@ func TestAPrefetchedPageDoesNotBringBackAValueThatWasEvicted(t *testing.T) {
 	ticket, pairs := p.Ticket(), p.Read(1000)
 	s.Put(1, key, []byte("new"))
 	checkpointNow(t, s)
-	for c := s.partOf(1).cache; len(c.queue) > 0; {
-		c.sweep(c.takeOldest(), false)
+	for c := s.partOf(1).cache; len(c.values.full) > 0; {
+		c.sweep(c.takeOldest(&c.values), false)
 	}
 	p.Add(pairs, ticket)
 	if value, _ := s.Get(1, key); string(value) != "new" {

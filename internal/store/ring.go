@@ -16,8 +16,6 @@ const (
 	maxChunkBytes = 256 << 10
 	// Smaller chunks than this come from the Go heap: they aren't worth a system call.
 	mappedChunkBytes = 64 << 10
-	// idleChunks is how many empty chunks are kept for reuse.
-	idleChunks = 8
 )
 
 // A record is the header of a cached pair; the key and the value follow it in memory.
@@ -29,10 +27,19 @@ type record struct {
 	epoch    uint32 // the generation that last wrote it, or 0 if it only repeats the disk
 	change   uint32 // its position among that generation's changes
 	absent   bool   // the key has no value
-	unborn   bool   // the disk has no value, so deleting this one needs no write
-	usedIn   uint8  // the tag of the generation in which it was last used, or 0 if not since it was at the ring's head
-	dead     bool   // replaced by another record
+	kind     recordKind
+	usedIn   uint8 // the tag of the generation in which it was last used, or 0 if not since it was at the ring's head
+	dead     bool  // replaced by another record
 }
+
+type recordKind uint8
+
+const (
+	plain    recordKind = iota
+	unborn              // it is dirty and the disk has no value, so deleting it needs no write
+	readOnly            // it was fetched from the disk and has not been written since, so it isn't worth a summary
+	summary             // it has the pair's sum in place of the value: see summary.go
+)
 
 func (r *record) hot() bool { return r.usedIn != 0 }
 
@@ -81,19 +88,22 @@ func (t *chunkTable) address(number, offset int) address {
 	return address(number<<t.offsetBits | offset/recordAlignment)
 }
 
-// A ring is a queue of chunks of records. Records are added at the tail, and memory is reclaimed a
-// chunk at a time from the head. It is made of chunks, not one array, so that it can take memory
+// A ring holds records in two queues of chunks, one of which is for summaries. Records are added at a queue's tail, and
+// memory is reclaimed a chunk at a time from its head. It is made of chunks, not one array, so that it can take memory
 // as it is needed and can exceed any budget when the records that must stay do.
 type ring struct {
 	chunkTable
-	room       *room
-	warming    bool // it belongs to an intake
-	chunkBytes int
-	bytes      int   // in the queue and the tail
-	queue      []int // full chunks, oldest first
-	tail       int   // the chunk being filled, or 0
-	idle       []int // empty chunks
-	vacant     []int // numbers with no memory
+	room              *room
+	warming           bool // it belongs to an intake
+	chunkBytes        int
+	values, summaries chunkQueue
+	vacant            []int // numbers with no memory
+}
+
+type chunkQueue struct {
+	full  []int // oldest first
+	tail  int   // the chunk being filled, or 0
+	bytes int   // in all of those
 }
 
 func newRing(shared *room) ring {
@@ -102,22 +112,25 @@ func newRing(shared *room) ring {
 	return ring{chunkTable: chunkTable{make([]chunk, 1), offsetBits}, room: shared, chunkBytes: size}
 }
 
-func (g *ring) count(bytes int) {
-	g.bytes += bytes
-	if g.room.bytes.Add(int64(bytes)); g.warming {
+func (g *ring) count(q *chunkQueue, bytes int) {
+	q.bytes += bytes
+	g.room.bytes.Add(int64(bytes))
+	if q == &g.summaries {
+		g.room.summaries.Add(int64(bytes))
+	} else if g.warming {
 		g.room.warming.Add(int64(bytes))
 	}
 }
 
-func (g *ring) enqueue(number int) {
-	g.queue, g.chunks[number].serial = append(g.queue, number), g.room.serial.Add(1)
+func (g *ring) enqueue(q *chunkQueue, number int) {
+	q.full, g.chunks[number].serial = append(q.full, number), g.room.serial.Add(1)
 }
 
-// headAge is the number of chunks, of all rings, that have been queued since this one's oldest.
-func (g *ring) headAge() int64 { return g.room.serial.Load() - g.chunks[g.queue[0]].serial }
+// headAge is the number of chunks, of all rings, that have been queued since a queue's oldest.
+func (g *ring) headAge(q *chunkQueue) int64 { return g.room.serial.Load() - g.chunks[q.full[0]].serial }
 
 // allocate returns a place for a record. It never moves or frees another.
-func (g *ring) allocate(size int) address {
+func (g *ring) allocate(q *chunkQueue, size int) address {
 	if size > g.chunkBytes/4 {
 		c := chunk{used: size}
 		if size >= mappedChunkBytes { // in Go's heap, the collector would let as much garbage gather again
@@ -127,35 +140,24 @@ func (g *ring) allocate(size int) address {
 			c.memory = make([]byte, size)
 		}
 		number := g.add(c)
-		g.enqueue(number)
-		g.count(size)
+		g.enqueue(q, number)
+		g.count(q, size)
 		return g.address(number, 0)
 	}
-	if g.tail == 0 || g.chunks[g.tail].used+size > g.chunkBytes {
-		g.startChunk()
+	if q.tail == 0 || g.chunks[q.tail].used+size > g.chunkBytes {
+		g.startChunk(q)
 	}
-	c := &g.chunks[g.tail]
+	c := &g.chunks[q.tail]
 	c.used += size
-	return g.address(g.tail, c.used-size)
+	return g.address(q.tail, c.used-size)
 }
 
-func (g *ring) startChunk() {
-	if g.tail != 0 {
-		g.enqueue(g.tail)
+func (g *ring) startChunk(q *chunkQueue) {
+	if q.tail != 0 {
+		g.enqueue(q, q.tail)
 	}
-	g.count(g.chunkBytes)
-	if n := len(g.idle); n > 0 {
-		g.tail, g.idle = g.idle[n-1], g.idle[:n-1]
-		return
-	}
-	var c chunk
-	if g.chunkBytes >= mappedChunkBytes {
-		c.memory = g.room.mapChunk()
-	}
-	if c.mapped = c.memory != nil; !c.mapped {
-		c.memory = make([]byte, g.chunkBytes)
-	}
-	g.tail = g.add(c)
+	g.count(q, g.chunkBytes)
+	q.tail = g.add(g.room.takeChunk())
 }
 
 func (g *ring) add(c chunk) (number int) {
@@ -171,33 +173,23 @@ func (g *ring) add(c chunk) (number int) {
 	return len(g.chunks) - 1
 }
 
-// takeOldest removes the head chunk from the queue. Its records stay readable until it is freed.
-func (g *ring) takeOldest() (number int) {
-	number, g.queue = g.queue[0], g.queue[1:]
-	g.count(-len(g.chunks[number].memory))
+// takeOldest removes the head chunk from a queue. Its records stay readable until it is freed.
+func (g *ring) takeOldest(q *chunkQueue) (number int) {
+	number, q.full = q.full[0], q.full[1:]
+	g.count(q, -len(g.chunks[number].memory))
 	return number
 }
 
 func (g *ring) free(number int) {
-	c := &g.chunks[number]
-	if len(c.memory) == g.chunkBytes && len(g.idle) < idleChunks {
-		c.used = 0
-		g.idle = append(g.idle, number)
-		return
-	}
-	if c.mapped {
-		unmapMemory(c.memory)
-	}
-	*c = chunk{}
-	g.vacant = append(g.vacant, number)
+	g.room.giveBack(g.chunks[number])
+	g.chunks[number], g.vacant = chunk{}, append(g.vacant, number)
 }
 
 func (g *ring) close() {
+	g.count(&g.values, -g.values.bytes)
+	g.count(&g.summaries, -g.summaries.bytes)
 	for _, c := range g.chunks {
-		if c.mapped {
-			unmapMemory(c.memory)
-		}
+		g.room.giveBack(c)
 	}
 	g.chunks = nil
-	g.count(-g.bytes)
 }

@@ -7,46 +7,50 @@ import (
 
 // A miss costs more than the rest of a call, so a busy service that arrived with a cold cache would fall behind at
 // once. Filling the cache on the machine lane would hold up calls for a time that grows with the state. So the
-// intake of a large copy fills a cache of its own, on its own lane, from the pages that it writes to the disk. When
+// intake of a copy fills a cache of its own, on its own lane, from the pages that it writes to the disk. When
 // the copy is done the machine lane adopts that cache, in one step, as an additional part that serves only this space.
 //
 // Such a cache is always a subset of the disk: the machine lane touches neither before it adopts it. It takes its
 // memory from the common budget, and competes for it as any part does.
 
-// Warm has the intake fill a cache for its space from now on. [Store.Adopt] puts that to use.
-func (in *Intake) Warm() {
+// Warm has the intake fill a cache for its space from now on, with values as far as there is room or only with
+// summaries. [Store.Adopt] puts that to use.
+func (in *Intake) Warm(values bool) {
 	if in.cache == nil && !in.whole {
-		in.cache = newCache(in.room)
+		in.cache, in.cachesValues = newCache(in.room), values
 		in.cache.warming = true
 	}
 }
 
 // cachePage keeps the intake's cache in step with a page that it is writing to the disk.
 func (in *Intake) cachePage(pairs []byte) {
-	if in.progress.Since == 0 && !in.mayGrowCache() {
+	if in.progress.Since == 0 && !in.mayCacheValues() && !in.mayCacheSummaries() {
 		return // in the first round no key comes twice, so there is nothing to correct either
 	}
 	in.cache.findEach(in.space, pairs, func(p place, key, value []byte) { in.cacheChange(p, key, value, value != nil) })
 }
 
-// mayGrowCache goes beyond the little room that Trim keeps free, at the cost of records that are not in use. All
+// mayCacheValues goes beyond the little room that Trim keeps free, at the cost of records that are not in use. All
 // intakes together may win up to half of the cache so.
-func (in *Intake) mayGrowCache() bool {
+func (in *Intake) mayCacheValues() bool {
 	room := in.room
-	return room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2
+	return in.cachesValues && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
 }
+
+func (in *Intake) mayCacheSummaries() bool { return in.room.free() > 0 && !in.room.tooManySummaries() }
 
 func (in *Intake) cacheChange(p place, key, value []byte, present bool) {
 	c := in.cache
 	switch {
-	case p.record != nil && recordSize(len(key), len(value)) <= int(p.size):
+	case p.hasValue() && recordSize(len(key), len(value)) <= int(p.size):
 		p.valueLen, p.absent = uint32(len(value)), !present
 		copy(p.value(), value)
-	case present && in.mayGrowCache():
+	case present && in.mayCacheValues():
 		c.replace(p, in.space, key, value)
+	case worthSummary(key, value) && in.mayCacheSummaries():
+		c.summarize(p, in.space, key, value)
 	case p.record != nil:
-		p.dead = true
-		c.index.of(p.hash).remove(p.hash, p.address)
+		c.evict(p)
 	}
 }
 
@@ -106,10 +110,35 @@ func (s *Store) Adopt(sp SpaceID) {
 	if c == nil {
 		return
 	}
+	if c.index.len() <= mergedKeys && c.values.bytes <= s.room.budget/mergedShare {
+		s.partOf(sp).cache.merge(c)
+		return
+	}
 	c.tracked, c.warming = s.tracked, false
-	s.room.warming.Add(-int64(c.bytes))
+	s.room.warming.Add(-int64(c.values.bytes))
 	s.adopted[sp] = &part{store: s, cache: c, only: sp}
 	s.parts = append(s.parts, s.adopted[sp])
+}
+
+// A part has a fixed cost in memory, and in each entry. So a cache with at most so many keys, and at most this share of
+// the budget, is copied into the common part instead. That takes about a millisecond.
+const (
+	mergedKeys  = 8 << 10
+	mergedShare = 128
+)
+
+// merge takes the records of a cache that has none of this one's spaces, and closes it.
+func (c *cache) merge(other *cache) {
+	for number := range other.chunks {
+		for p := range other.recordsOf(number) {
+			if vacant := (place{hash: c.index.hash(p.space, p.key())}); p.kind == summary {
+				c.addSummary(vacant, p.space, p.key(), p.value())
+			} else {
+				c.replace(vacant, p.space, p.key(), p.value()).absent = p.absent
+			}
+		}
+	}
+	other.close()
 }
 
 // releaseAdopted ends a checkpoint. It frees the adopted parts whose spaces that has dropped, and those that
@@ -117,7 +146,7 @@ func (s *Store) Adopt(sp SpaceID) {
 func (s *Store) releaseAdopted(dropped []SpaceID) {
 	kept := slices.DeleteFunc(s.parts[Parts:], func(in *part) bool {
 		c := in.cache
-		if !slices.Contains(dropped, in.only) && (len(c.dirty.latest) > 0 || c.bytes > c.mustKeep()) {
+		if q, _ := c.nextToSweep(); !slices.Contains(dropped, in.only) && (len(c.dirty.latest) > 0 || q != nil) {
 			return false
 		}
 		delete(s.adopted, in.only)

@@ -109,7 +109,7 @@ func (l *pull) contestedRelief() float64 {
 	return grid.Relief(l.Load, l.Copy.Bytes)
 }
 
-// worthCaching reports whether the service is busy for its size, or may be. Filling a cache costs a third of a copy's
+// worthCaching reports whether the service is busy for its size, or may be. Caching its values costs a third of a copy's
 // CPU time, and one that spends under 1% of a core on 100 MiB would not earn that back.
 func (l *pull) worthCaching() bool {
 	return l.Load == 0 || grid.Relief(l.Load, l.Copy.Bytes) >= grid.Relief(0.01, 100<<20)

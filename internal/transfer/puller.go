@@ -47,7 +47,6 @@ type Puller struct {
 	Failed    func(error)
 	Event     func(name string)
 
-	leading    bool
 	pulls      []*pull
 	caughtUp   catchUpMeter
 	sharedPace time.Duration                  // when the copies that name no rate may fetch again
@@ -96,9 +95,6 @@ func (p *Puller) Want(copies []host.Copy) {
 	p.report()
 	p.run()
 }
-
-// Lead says whether this replica leads. Only a leader fills a cache as it copies, since calls wait for no other's misses.
-func (p *Puller) Lead(leading bool) { p.leading = leading }
 
 // Need says that the state machine is waiting for a copy, which is then fetched at once, even if it is paused.
 func (p *Puller) Need(move grid.MoveID) {
@@ -346,8 +342,8 @@ func (p *Puller) openIntake(l *pull) bool {
 		l.intake, err = p.Store.Intake(l.Space)
 		if err != nil {
 			p.abandon(l, err)
-		} else if p.leading && p.Limits.WarmAboveBytes.Exceeded(l.Copy.Bytes) && l.worthCaching() {
-			l.intake.Warm()
+		} else {
+			l.intake.Warm(l.worthCaching())
 		}
 	}
 	return l.intake != nil
