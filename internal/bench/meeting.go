@@ -150,7 +150,13 @@ func (s *boardServer) serveHeartbeat(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.mu.Lock()
-	switch known := s.others[h.Host]; {
+	known := s.others[h.Host]
+	if known != nil && known.left && known.process != h.Process { // it was done early, and has come for the next play
+		s.mu.Unlock()
+		http.Error(w, "the last play has yet to end", http.StatusServiceUnavailable)
+		return
+	}
+	switch {
 	case h.Program != s.program:
 		s.failAll(fmt.Errorf("host %s has another build of meridian, or another --run, than host %s", h.Host, s.self))
 	case known != nil && known.process != h.Process:

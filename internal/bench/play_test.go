@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -227,6 +229,42 @@ func TestASilentHostEndsTheMeeting(t *testing.T) {
 	_, err = place.read(ctx, "never written")
 	if place.leave(err); !strings.Contains(context.Cause(ctx).Error(), "host quiet has been silent") {
 		t.Errorf("got %v", context.Cause(ctx))
+	}
+}
+
+func TestAHostThatIsDoneEarlyWaitsForTheNextPlay(t *testing.T) {
+	t.Parallel()
+	ctx, fail := context.WithCancelCause(t.Context())
+	defer fail(nil)
+	first := meeting{self: "127.0.0.1", hosts: []string{"127.0.0.1", "early"}, port: freePorts(t), secret: "test", wait: time.Minute, fail: fail}
+	other := first
+	other.self, other.fail = "early", func(error) {}
+	var joining sync.WaitGroup
+	defer joining.Wait()
+	joining.Go(func() {
+		for range 2 {
+			if place, err := other.join(ctx); err == nil {
+				place.leave(nil)
+			}
+		}
+	})
+	for range 2 {
+		place, err := first.join(ctx)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := place.(*boardServer)
+		s.await(ctx, first.wait, func(p *presence) bool { return p.left })
+		again := &boardClient{meeting: other, client: http.DefaultClient}
+		body, _ := json.Marshal(heartbeat{Host: other.self, Process: "next"})
+		if status, _, err := again.send(ctx, time.Minute, http.MethodPost, "/heartbeat", body); status != http.StatusServiceUnavailable {
+			t.Errorf("a host that came for the next play got status %d, and error %v", status, err)
+		}
+		again.client.CloseIdleConnections()
+		place.leave(nil)
+	}
+	if err := context.Cause(ctx); err != nil {
+		t.Error(err)
 	}
 }
 
