@@ -61,7 +61,7 @@ type Registry struct {
 	SmallMoves Count `default:"64" draw:"1.."`
 	// SmallMovesBytes is their size together. A small service's writes are mirrored for as long as it is copied, so
 	// more would only make each wait for the others at its source's cost.
-	SmallMovesBytes DiskBytes `default:"24MiB" draw:"1B.."`
+	SmallMovesBytes DiskBytes `default:"64MiB" draw:"1B.."`
 	// MediumMoveBytes is the size up to which any other move is of medium size.
 	MediumMoveBytes DiskBytes `default:"256MiB" draw:"1B.."`
 	// MediumMoves is how many of those run at once.

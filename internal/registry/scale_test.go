@@ -57,16 +57,16 @@ func TestWaves(t *testing.T) {
 		order *request.Order
 		waves int
 	}{
-		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 4},
-		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 11},
-		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 12},
-		// The first group needs 42 waves by itself, and its queue must not keep the others from moving meanwhile.
+		{"40 off one group", shape(40, func(i uint32) (uint32, uint32) { return 8*i + 1, 1 + i%7 }), 2},
+		{"500 in a cycle", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1) % 8 }), 4},
+		{"500 at random", shape(500, func(i uint32) (uint32, uint32) { return i + 1, (i + 1 + random.Uint32N(7)) % 8 }), 5},
+		// The first group needs 16 waves by itself, and its queue must not keep the others from moving meanwhile.
 		{"500 off one group, then 1,000 among the rest", shape(1500, func(i uint32) (uint32, uint32) {
 			if i < 500 {
 				return 8*i + 1, 1 + i%7
 			}
 			return 8*((i-500)/7) + 2 + i%7, 1 + (i+1)%7
-		}), 42},
+		}), 16},
 	} {
 		h := newHarness(t, false)
 		h.found(8, 4000)
