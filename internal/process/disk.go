@@ -117,6 +117,9 @@ func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if err != nil || !isTable(name) {
 		return f, err
 	}
+	if category == store.CategoryCompaction {
+		runInBackground() // Pebble starts a goroutine for each compaction
+	}
 	out := &trickle{file: f, yield: func() time.Duration { return d.yield(category) }}
 	return &table{File: f, disk: d, category: category, buffer: bufio.NewWriterSize(out, tableBufferBytes), restedAt: time.Now()}, nil
 }

@@ -81,7 +81,12 @@ func (w *World) NewLane(_ string, work world.Work) world.Lane {
 	defer w.mu.Unlock()
 	w.lanes = append(w.lanes, l)
 	if !l.inline {
-		go l.serve()
+		go func() {
+			if work == world.Background {
+				runInBackground()
+			}
+			l.serve()
+		}()
 	}
 	return l
 }

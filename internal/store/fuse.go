@@ -66,7 +66,7 @@ func (f fuse) create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 	if err := f.store.Err(); err != nil {
 		return nil, err
 	}
-	if category == categoryCompaction {
+	if category == CategoryCompaction {
 		return f.wrap(f.store.compactions.create(f.FS, name))
 	}
 	return f.wrap(f.FS.Create(name, category))

@@ -14,9 +14,6 @@ import (
 // ErrNoSpace reports a checkpoint or an intake for which the disk has no room now. The store is unharmed.
 var ErrNoSpace = diskspace.ErrNoSpace
 
-// categoryCompaction is Pebble's name for a compaction's output.
-const categoryCompaction vfs.DiskWriteCategory = "pebble-compaction"
-
 // useSpace holds the store's files to their ranks.
 func (s *Store) useSpace(o Options) {
 	if s.pebbleFS = s.fs; o.Space == nil {
@@ -32,7 +29,7 @@ func (s *Store) rankOf(category vfs.DiskWriteCategory) diskspace.Rank {
 	switch {
 	case category == CategoryCheckpoint:
 		return diskspace.Checkpoint
-	case category == categoryCompaction:
+	case category == CategoryCompaction:
 		return s.compactions.rank()
 	case category == CategoryIntake && restoring:
 		return diskspace.CatchUp
@@ -192,7 +189,7 @@ func (g *compactionGate) wrote(bytes int, err error) error {
 
 // create makes one of a compaction's tables.
 func (g *compactionGate) create(fs vfs.FS, name string) (vfs.File, error) {
-	file, err := fs.Create(name, categoryCompaction)
+	file, err := fs.Create(name, CategoryCompaction)
 	if err != nil {
 		return nil, g.wrote(0, err)
 	}

@@ -16,6 +16,7 @@ const stagedSuffix = ".staged"
 const (
 	CategoryCheckpoint vfs.DiskWriteCategory = "checkpoint"
 	CategoryIntake     vfs.DiskWriteCategory = "intake"
+	CategoryCompaction vfs.DiskWriteCategory = "pebble-compaction" // Pebble's own name for that
 )
 
 // A table is an SST being built for ingestion. Its file is created by the first write, and its
