@@ -21,7 +21,7 @@ type Move struct {
 	HeldCopyBytes Bytes `default:"128KiB" draw:"1B.."`
 	// CreditWindows is how many of those a service's writes may run ahead of what is sent, before it is slowed.
 	CreditWindows Count `default:"16" draw:"1.."`
-	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs, beyond keeping up with new writes.
+	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs, beyond keeping up with new writes, once a service is slowed.
 	// A move takes its backlog divided by this, so with less the backlog of a few seconds would take minutes.
 	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"64B.."`
 	// DrainBurst is how much time's worth of that one entry may send.
@@ -48,7 +48,7 @@ type Transfer struct {
 	// MaxPulls is how many copies a replica fetches at a time.
 	MaxPulls Count `default:"4" draw:"1.."`
 	// PagesAhead is how many pages those copies may have in flight together, beyond one each. With pages of 1 MiB and a round
-	// trip of 80 ms, it allows about 150 MiB a second.
+	// trip of 80 ms, it allows about 100 MiB a second. A copy with a second sender may have as many from that.
 	PagesAhead Count `default:"12" draw:"1.."`
 	// GiveWayTime is the pause between the pages of a copy whose source is also serving one that brings more relief.
 	GiveWayTime Duration `default:"200ms" draw:"1ms.."`

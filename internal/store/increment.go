@@ -205,9 +205,9 @@ func (s *Store) ChangedBytes(sp SpaceID, since uint64) (bytes int64) {
 	return bytes
 }
 
-// ReadChanges is [Store.ReadPage] for only the keys of a tracked space that have been written or deleted since
+// ReadChanges is [Store.ReadStripe] for only the keys of a tracked space that have been written or deleted since
 // an index. It may also give some that were written a little earlier.
-func (s *Store) ReadChanges(sp SpaceID, since uint64, from []byte, maxBytes int) (Page, error) {
+func (s *Store) ReadChanges(sp SpaceID, since uint64, from, end []byte, maxBytes int) (Page, error) {
 	if err := s.enter(); err != nil {
 		return Page{}, err
 	}
@@ -226,7 +226,8 @@ func (s *Store) ReadChanges(sp SpaceID, since uint64, from []byte, maxBytes int)
 	}
 	page := Page{Index: last}
 	err := s.merge(s.fs, runs, dataRange(sp, from), func(key, value []byte, present bool) bool {
-		return page.add(key[dataPrefixBytes:], value, present, maxBytes)
+		key = key[dataPrefixBytes:]
+		return !page.endsBefore(key, end) && page.add(key, value, present, maxBytes)
 	})
 	if err != nil { // an increment can be had from any other replica, so this is no reason to fail the store
 		return Page{}, fmt.Errorf("%w: %w", ErrForgotten, err)

@@ -77,7 +77,7 @@ func TestRoundsFromSeveralReplicasAddUpToTheSource(t *testing.T) {
 			}
 			page, err := r.ReadPage(trackedSpace, at.Next, 3000)
 			if at.Since != 0 {
-				page, err = r.ReadChanges(trackedSpace, at.Since, at.Next, 3000)
+				page, err = r.ReadChanges(trackedSpace, at.Since, at.Next, nil, 3000)
 			}
 			must(t, err)
 			must(t, in.Add(page, last))
@@ -117,7 +117,7 @@ func TestChangesThatAreNotKeptAreNotPassedOffAsComplete(t *testing.T) {
 		checkpoint(t, s, index)
 	}
 	for since, kept := range map[uint64]bool{1: false, 3: false, 4: true, 6: true, 7: false} {
-		if _, err := s.ReadChanges(1, since, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
+		if _, err := s.ReadChanges(1, since, nil, nil, 1<<20); errors.Is(err, ErrForgotten) == kept {
 			t.Errorf("the changes since %d: %v", since, err)
 		}
 	}

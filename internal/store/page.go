@@ -50,6 +50,14 @@ func (p *Page) add(key, value []byte, present bool, maxBytes int) bool {
 	return true
 }
 
+// endsBefore ends the page at the key end, unless that is nil or a key is still below it.
+func (p *Page) endsBefore(key, end []byte) bool {
+	if end != nil && bytes.Compare(key, end) >= 0 {
+		p.Next = end
+	}
+	return p.Next != nil
+}
+
 // deletion stands for the length of the value of a key that has been deleted.
 const deletion = math.MaxUint32
 

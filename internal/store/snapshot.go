@@ -14,12 +14,7 @@ import (
 // ReadPage returns a space's pairs from a key on, as of the last checkpoint or intake: about
 // maxBytes of them, and at least one.
 func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
-	snapshot, err := s.pin(dataRange(sp, from), false)
-	if err != nil {
-		return Page{}, err
-	}
-	defer snapshot.Close()
-	return snapshot.ReadSpace(sp, from, maxBytes)
+	return s.ReadStripe(sp, from, nil, maxBytes)
 }
 
 // A Snapshot is the whole store as of one checkpoint, with the intakes that had landed when it was

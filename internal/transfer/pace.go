@@ -38,14 +38,18 @@ func timeFor(bytes, bytesPerSecond int64) time.Duration {
 }
 
 // pageSize is how much to ask for. A window's first page is small, so that it comes in time on a new connection. The others
-// are larger, since each has a fixed cost at both ends. A slow copy takes four pages a second, so that it is seen to get on.
-func (p *Puller) pageSize(l *pull) int {
-	size := p.PageBytes
-	if l.taken > 0 {
-		size *= 16
+// are larger, since each has a fixed cost at both ends.
+func (p *Puller) pageSize(l *pull, w *window) int {
+	if w.taken == 0 {
+		return min(p.PageBytes, p.fullPageBytes(l))
 	}
+	return p.fullPageBytes(l)
+}
+
+// fullPageBytes lets a slow copy take four pages a second, so that it is seen to get on.
+func (p *Puller) fullPageBytes(l *pull) int {
 	_, rate := p.paceOf(l)
-	return int(min(int64(size), maxPageBytes, rate/4+1))
+	return int(min(16*int64(p.PageBytes), maxPageBytes, rate/4+1))
 }
 
 // A bestCopy is the copy with the most relief for each byte that a sender has lately served. A source may be copied

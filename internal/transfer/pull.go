@@ -27,6 +27,8 @@ type pull struct {
 
 	catchUp // of the whole store
 	window
+	ahead   *nextStripe // or nil
+	partner int         // the replica to ask for the next such stripe
 
 	replica     int // of the source
 	turns       int // to another replica, since the last page

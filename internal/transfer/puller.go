@@ -61,7 +61,7 @@ func (p *Puller) newPull(c host.Copy) *pull {
 		p.latencies = map[grid.GroupID]time.Duration{}
 	}
 	// Each replica starts with its own counterpart, so the load is spread over the source.
-	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), heardAt: now, turnedAt: now}
+	return &pull{Copy: c, Status: Status{Move: c.Move}, replica: int(p.Self.Index), partner: int(p.Self.Index) + 1, heardAt: now, turnedAt: now}
 }
 
 // Want sets the copies to fetch.
@@ -141,7 +141,7 @@ func (p *Puller) run() {
 		if l.inFlight > 0 {
 			wakeAt(p.timeoutAt(l))
 		}
-		if l.active() && p.hasRoom(l) {
+		if l.active() && (p.hasRoom(l) || p.mayAskAhead(l)) {
 			wakeAt(p.nextFetchAt(l))
 		}
 		if l.refusals < p.Replicas && l.BytesPerSecond == 0 && !l.outranked { // one that is stuck or held back keeps no other waiting
@@ -161,37 +161,52 @@ func (p *Puller) run() {
 
 // fetch asks for as many more pages as a copy may have now, if any.
 func (p *Puller) fetch(l *pull) {
-	now, size, before := p.World.Elapsed(), p.pageSize(l), l.inFlight
-	for now >= p.nextFetchAt(l) && p.hasRoom(l) {
-		if l.lost && !p.startOver(l) {
-			return
-		}
+	due := func() bool { return p.World.Elapsed() >= p.nextFetchAt(l) }
+	if l.lost && due() && !p.startOver(l) {
+		return
+	}
+	if s := l.ahead; s != nil && s.nonce == 0 && due() { // its first page says where a third stripe can start
+		p.ask(l, &s.window, s.sender, s.next, func() bool { return p.mayAskAhead(l) })
+	}
+	p.ask(l, &l.window, l.replica, l.at.Next, func() bool { return due() && p.hasRoom(l) })
+	if s := l.ahead; s != nil {
+		p.ask(l, &s.window, s.sender, s.next, func() bool { return due() && p.mayAskAhead(l) })
+	}
+}
+
+// ask adds pages to a window for as long as it may, and tells the sender. The next page to come starts at the key from.
+func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() bool) {
+	now, size, before := p.World.Elapsed(), p.pageSize(l, w), w.inFlight
+	for may() {
 		// A page is charged when it is asked for, so that copies side by side can't overshoot together.
 		expected := int64(size)
-		if l.at.Since == 0 && l.taken == 0 {
+		if l.at.Since == 0 && w.taken == 0 {
 			expected = min(expected, l.left()+1)
 		}
 		p.charge(l, expected)
-		l.inFlight, l.charged = l.inFlight+1, l.charged+expected
+		w.inFlight, w.charged = w.inFlight+1, w.charged+expected
 	}
-	if l.inFlight == before {
+	if w.inFlight == before {
 		return
 	}
 	if before == 0 {
-		l.silentSince = now
+		w.silentSince = now
 	}
-	if l.nonce == 0 {
-		l.nonce = p.World.Random() | 1
+	if w.nonce == 0 {
+		w.nonce = p.World.Random() | 1
 	}
 	if l.Copy.Move == 0 && l.image.Pin == 0 {
 		p.requestImage(l)
 	}
 	f := fetch{
-		nonce: l.nonce, first: l.taken, pages: uint64(l.inFlight), askedAt: now,
+		nonce: w.nonce, first: w.taken, pages: uint64(w.inFlight), askedAt: now,
 		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
-		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: l.at.Next,
+		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: from, end: w.end,
 	}
-	p.World.Send(grid.NodeID{Group: l.Source, Index: uint16(l.replica)}, grid.Bulk, f.frame())
+	if w.taken == 0 && p.mayStripe(l) {
+		f.stripeBytes = p.stripeBytes(l)
+	}
+	p.World.Send(l.node(sender), grid.Bulk, f.frame())
 }
 
 // startOver begins a copy again. The mirror has started by now, so one round will do.
@@ -270,13 +285,17 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 	if got.verdict == served && p.latencies != nil { // a page that is too late to be taken shows best what the link is like
 		p.latencies[from.Group] = p.World.Elapsed() - got.askedAt
 	}
-	i := slices.IndexFunc(p.pulls, func(l *pull) bool { return l.inFlight > 0 && l.nonce == got.nonce && l.Source == from.Group })
+	i := slices.IndexFunc(p.pulls, func(l *pull) bool {
+		return l.Source == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))
+	})
 	if i < 0 {
 		return
 	}
 	switch l := p.pulls[i]; {
+	case !l.expects(got):
+		p.receiveAhead(l, got)
 	case got.number < l.taken: // a repeat
-	case !l.isNext(got):
+	case !l.isNext(got, l.at.Next):
 		p.Event("page missing")
 		p.closeWindow(l)
 	case got.verdict == served:
@@ -290,9 +309,16 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 }
 
 func (p *Puller) take(l *pull, got page) {
-	now, expected := p.World.Elapsed(), l.charged/int64(l.inFlight)
-	p.charge(l, int64(len(got.Pairs))-expected)
-	l.taken, l.inFlight, l.charged, l.silentSince = l.taken+1, l.inFlight-1, l.charged-expected, now
+	p.count(l, &l.window, got)
+	if got.number == 0 {
+		p.openStripe(l)
+	}
+	p.write(l, got)
+}
+
+// write gives the intake the page that comes next.
+func (p *Puller) write(l *pull, got page) {
+	now := p.World.Elapsed()
 	l.heardAt, l.unknownTo, l.forgottenBy, l.turns = now, 0, 0, 0
 	if l.refusals >= p.Replicas {
 		l.refusals = p.Replicas - 1 // it goes on insisting, since nobody else has served it
@@ -325,6 +351,9 @@ func (p *Puller) take(l *pull, got page) {
 		l.restored()
 	case l.Done || l.Near != before.Near || before.Unavailable || p.Limits.StatusInterval.Exceeded(now-p.reportedAt):
 		p.report()
+	}
+	if l.end != nil && l.endsAt(got.Next) {
+		p.endStripe(l)
 	}
 }
 

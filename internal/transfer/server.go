@@ -97,10 +97,14 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 
 func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	var err error
-	if f.since == 0 {
-		p.Page, err = s.Store.ReadPage(offer.Space, f.from, f.maxBytes)
+	p.changedBytes = s.Store.ChangedBytes(offer.Space, cmp.Or(f.since, offer.Since))
+	if f.end == nil && f.stripeBytes > 0 {
+		f.end = s.stripeEnd(f, offer, p.changedBytes)
+	}
+	if p.end = f.end; f.since == 0 {
+		p.Page, err = s.Store.ReadStripe(offer.Space, f.from, f.end, f.maxBytes)
 	} else {
-		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.from, f.maxBytes)
+		p.Page, err = s.Store.ReadChanges(offer.Space, f.since, f.from, f.end, f.maxBytes)
 	}
 	switch _, still := s.stocked().Offers[f.move]; {
 	case still && errors.Is(err, store.ErrForgotten):
@@ -109,6 +113,20 @@ func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 		return page{verdict: unknown}
 	}
 	p.outranked = s.best.outranks(f.relief, s.World.Elapsed(), s.Limits.GiveWayTime.Get())
-	p.changedBytes = s.Store.ChangedBytes(offer.Space, cmp.Or(f.since, offer.Since))
 	return p
+}
+
+// stripeEnd returns where a new stripe ends, or nil if its round is too short to divide. It takes a later round's
+// changes to be spread evenly over the space.
+func (s *Server) stripeEnd(f *fetch, offer host.Offer, changedBytes int64) []byte {
+	roundBytes := offer.Bytes
+	if f.since != 0 {
+		roundBytes = min(roundBytes, changedBytes)
+	}
+	stripes := roundBytes / int64(f.stripeBytes)
+	if stripes < 2 {
+		return nil
+	}
+	end, _ := s.Store.SplitKey(offer.Space, f.from, int(offer.Bytes/stripes)) // reading the page meets any error again
+	return end
 }

@@ -17,11 +17,12 @@ import (
 // takes a page only if it starts at the key where the last one ended.
 //
 // A window has one page in flight until that has come, since most copies have only one, and the first fetch is the one
-// that is likely to be refused. It ends with its round, with a refusal, or when a page is missing.
+// that is likely to be refused. It ends with its round or its stripe (stripe.go), with a refusal, or when a page is missing.
 //
 // journal/pages-in-flight.md compares this with the designs that were rejected.
 type window struct {
 	nonce       uint64        // or 0 if no window is open
+	end         []byte        // the key at which its stripe ends, or nil if it goes to the end of the round
 	taken       uint64        // pages
 	inFlight    int           // pages that have been asked for after those
 	charged     int64         // bytes, for the pages in flight
@@ -32,10 +33,9 @@ type window struct {
 type cursor struct {
 	nonce uint64
 	sent  uint64 // pages
-	next  []byte // the key at which the next starts, or nil at the start and at the end of the round
+	next  []byte // the key at which the next starts
+	ended bool
 }
-
-func (c cursor) ended() bool { return c.sent > 0 && c.next == nil }
 
 // A reader is one copy of one receiver. It has one window at a time.
 type reader struct {
@@ -50,7 +50,7 @@ func (s *Server) sendPages(to grid.NodeID, f fetch, serve func(*fetch, Shelf) pa
 	if c.nonce != f.nonce || c.sent < f.first {
 		c = cursor{nonce: f.nonce, sent: f.first, next: f.from}
 	}
-	for c.sent < end && !c.ended() {
+	for c.sent < end && !c.ended {
 		f.from = c.next
 		p := serve(&f, s.stocked())
 		p.nonce, p.number, p.askedAt, p.from = f.nonce, c.sent, f.askedAt, f.from
@@ -58,8 +58,8 @@ func (s *Server) sendPages(to grid.NodeID, f fetch, serve func(*fetch, Shelf) pa
 		if p.Release(); p.verdict != served {
 			return
 		}
-		c.sent, c.next = c.sent+1, p.Next
-		if c.sent == 1 && c.ended() {
+		c.sent, c.next, c.ended = c.sent+1, p.Next, p.Next == nil || bytes.Equal(p.Next, f.end)
+		if c.sent == 1 && c.ended {
 			return // no further fetch will come
 		}
 		if !known {
@@ -81,9 +81,22 @@ func (s *Server) forgetEndedMoves() {
 	})
 }
 
-// isNext reports whether a page is the one that a copy needs next.
-func (l *pull) isNext(got page) bool {
-	return got.number == l.taken && bytes.Equal(got.from, l.at.Next)
+// expects reports whether a page is an answer to this window, which is waiting for one.
+func (w *window) expects(got page) bool { return w.inFlight > 0 && w.nonce == got.nonce }
+
+// isNext reports whether a page is the one that comes next, which starts at a key.
+func (w *window) isNext(got page, from []byte) bool {
+	return got.number == w.taken && bytes.Equal(got.from, from)
+}
+
+// count notes that a window's next page has come.
+func (p *Puller) count(l *pull, w *window, got page) {
+	expected := w.charged / int64(w.inFlight)
+	p.charge(l, int64(len(got.Pairs))-expected)
+	w.taken, w.inFlight, w.charged, w.silentSince = w.taken+1, w.inFlight-1, w.charged-expected, p.World.Elapsed()
+	if got.number == 0 {
+		w.end = got.end
+	}
 }
 
 // hasRoom reports whether a copy may ask for another page. Each may have one in flight, and they share the room for more.
@@ -103,6 +116,7 @@ func (p *Puller) hasRoom(l *pull) bool {
 // closeWindow gives up the pages in flight.
 func (p *Puller) closeWindow(l *pull) {
 	p.charge(l, -l.charged)
+	p.dropAhead(l)
 	l.window = window{}
 }
 

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestStripesCoverASpaceInPiecesOfAboutTheirSize(t *testing.T) {
+	const keys, valueBytes = 8_000, 4 << 10
+	for name, keyOf := range map[string]func(n int) []byte{
+		"binary":           func(n int) []byte { return benchKey(nil, n) },
+		"decimal":          func(n int) []byte { return fmt.Appendf(nil, "accounts/by-number/%d", n) },
+		"in two far parts": func(n int) []byte { return fmt.Appendf(nil, "%c%07d", "Az"[n%2], n) },
+	} {
+		s, err := Open(vfs.NewMem(), "store", Options{})
+		must(t, err)
+		defer s.Close()
+		for n := range keys {
+			s.Set(1, keyOf(n), make([]byte, valueBytes))
+		}
+		s.Set(2, []byte("a neighbour's"), make([]byte, valueBytes))
+		checkpoint(t, s, 1)
+		for _, size := range []int{estimateAbove / 4, estimateAbove + 1} {
+			read := 0
+			for from, more := []byte(nil), true; more; {
+				end, err := s.SplitKey(1, from, size)
+				must(t, err)
+				page, err := s.ReadStripe(1, from, end, 1<<30)
+				must(t, err)
+				if got := len(page.Pairs); got > size*3/2 || end != nil && got < size/2 || !bytes.Equal(page.Next, end) {
+					t.Fatalf("%s keys: the stripe from %q to %q has %d bytes, not about %d, and is followed by %q", name, from, end, got, size, page.Next)
+				}
+				must(t, EachPair(page.Pairs, func(_, _ []byte) error { read++; return nil }))
+				from, more = end, end != nil
+			}
+			if read != keys {
+				t.Errorf("%s keys: stripes of %d bytes have %d keys, not %d", name, size, read, keys)
+			}
+		}
+	}
+}
