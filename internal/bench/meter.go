@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
+	"meridian/internal/process"
 	"meridian/internal/topology"
 )
 
@@ -117,16 +116,14 @@ func (m *meter) followNode(ctx context.Context, c clock, i int, n *localgrid.Nod
 }
 
 func (m *meter) followHost(ctx context.Context, c clock) {
-	proc, err := procfs.NewDefaultFS()
-	var last procfs.CPUStat
-	busy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
-	for at := time.Duration(0); err == nil && c.sleep(ctx, at); at += time.Second { // only Linux tells
-		var stat procfs.Stat
-		if stat, err = proc.Stat(); err == nil && at > 0 {
-			m.host.Cores = append(m.host.Cores, rounded(busy(stat.CPUTotal)-busy(last)))
-			m.host.Stolen = append(m.host.Stolen, rounded(stat.CPUTotal.Steal-last.Steal))
+	var lastUsed, lastStolen float64
+	for at := time.Duration(0); c.sleep(ctx, at); at += time.Second {
+		used, stolen := process.CPUTimes()
+		if at > 0 && used > 0 { // only Linux tells
+			m.host.Cores = append(m.host.Cores, rounded(used-lastUsed))
+			m.host.Stolen = append(m.host.Stolen, rounded(stolen-lastStolen))
 		}
-		last = stat.CPUTotal
+		lastUsed, lastStolen = used, stolen
 	}
 }
 

@@ -35,6 +35,9 @@ type Replica struct {
 	StuckAfter Duration `default:"2s" draw:"100ms.."`
 	// SlowFlush is the flush time from which a replica's disk is compared with its peers'.
 	SlowFlush Duration `default:"100ms" draw:"1us.."`
+	// StolenTime is how much CPU time a leader's machine may be denied in each second before it looks for a successor.
+	// A handover makes calls wait too, so it must be enough to matter.
+	StolenTime Duration `default:"750ms" draw:"10ms.."`
 	// HandOverInterval is the least time between a leader's attempts to hand over.
 	HandOverInterval Duration `default:"300ms" draw:"1ms.."`
 	// HandOverWait is how long a planned stop waits for a successor.

@@ -42,7 +42,7 @@ func (r *Replica) stand() {
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: min(r.state.applied, r.log.Flushed()),
-		Starved: r.disk.starvedLong,
+		Starved: r.disk.starvedLong, StolenPercent: r.steal.percent(),
 	}
 	for _, c := range r.state.copies {
 		if c.Near {
@@ -426,9 +426,13 @@ func (f *facts) copyHolder() (holder int, ok bool) {
 
 func (f *facts) furthest(able func(*control.Standing) bool) (best int, ok bool) {
 	for i, s := range f.standings {
-		if i != int(f.r.cfg.Self.Index) && able(s) && f.r.node.Live(i) && !f.slow(i) && (!ok || s.Applied > f.standings[best].Applied) {
+		if f.maySucceed(i, able) && (!ok || s.Applied > f.standings[best].Applied) {
 			best, ok = i, true
 		}
 	}
 	return best, ok
+}
+
+func (f *facts) maySucceed(index int, able func(*control.Standing) bool) bool {
+	return index != int(f.r.cfg.Self.Index) && able(f.standings[index]) && f.r.node.Live(index) && !f.slow(index)
 }

@@ -336,6 +336,9 @@ func (l *leader) tick() {
 		l.handOver()
 	} else if holder, ok := l.facts.copyHolder(); ok {
 		l.handOverTo(holder)
+	} else if successor, ok := l.facts.leastStolen(); ok && r.limits.LeastTenure.Reached(r.world.Elapsed()-l.since) {
+		r.cfg.Log.Warn("this leader's machine is denied CPU time", "stolen_percent", r.steal.percent(), "follower", successor)
+		l.handOverTo(successor)
 	}
 }
 

@@ -60,6 +60,7 @@ type Replica struct {
 	stoodAt    time.Duration // when it last told the leader its standing
 	preparing  bool
 	disk       diskState
+	steal      stealMeter
 	lastRepair string
 	restoredAt time.Duration
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
@@ -466,6 +467,7 @@ func (r *Replica) tick() {
 	r.lastAtTick = r.log.Last()
 	if r.ticks%r.ticksPerSecond() == 0 {
 		r.measureDisk()
+		r.measureSteal()
 		r.applier.lane.Do(r.applier.everySecond)
 	} else if r.space.Usage().Low() {
 		r.measureDisk()

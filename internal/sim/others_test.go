@@ -220,15 +220,16 @@ func TestACancelWorksInEveryPhaseBeforeTheCommit(t *testing.T) {
 
 				// The destination can't tell the registry that it is prepared, so the cancel isn't too late.
 				// An early cancel may come before Expect, and then the trap must not catch the second attempt.
-				mend := func() {}
+				mend, aborted := func() {}, false
 				s.when(phaseExpect, func(m *sighting) {
-					if m.move == 1 {
+					if m.move == 1 && !aborted { // the destination may hear of a move after its abort
 						mend = s.cutLinks(1, grid.Registry)
 					}
 				})
 				s.when(phase, func(m *sighting) { s.cancelMove(m.move) })
 				m := s.expectAborted(s.startMove(mover, 1))
 				s.expect(strings.Contains(m.AbortReason, "cancel"), "the reason is %q", m.AbortReason)
+				aborted = true
 				mend()
 
 				s.move(mover, 1) // nothing of the first attempt is in the way

@@ -30,6 +30,7 @@ type setup struct {
 	// deadlines is the chance that a client gives a call a deadline, and that a task gives its own calls one.
 	deadlines float64
 	hitches   float64 // the chance that a step takes a leader far longer than it is charged
+	steal     bool    // machines say that they are denied CPU time, now and then
 
 	faults   []fault
 	ambushes int
@@ -75,6 +76,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.deadlines = pick(r, 0, 0, 0.1, 0.5)
 	s.hitches = pick(r, 0, 0, 0.002, 0.02)
 	s.misled = u.Chance(0.1)
+	s.steal = u.Chance(0.1)
 	return s
 }
 

@@ -2290,8 +2290,9 @@ type Standing struct {
 	// From the leader instead: a majority has another trace than the receiver had at this index.
 	Diverged bool `protobuf:"varint,9,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// It missed a move's copy while it was catching up, and must be waited for or it may never finish.
-	Chasing    bool  `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
-	FlushNanos int64 `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"` // that its log's flushes have lately taken
+	Chasing       bool   `protobuf:"varint,10,opt,name=chasing,proto3" json:"chasing,omitempty"`
+	FlushNanos    int64  `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"`          // that its log's flushes have lately taken
+	StolenPercent uint32 `protobuf:"varint,19,opt,name=stolen_percent,json=stolenPercent,proto3" json:"stolen_percent,omitempty"` // of the CPU time that its machine has lately wanted, and was denied by a hypervisor
 	// From the leader instead: see whether this group answers. To the leader: it has been heard from.
 	Reach    *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
 	Answered bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"` // and that was an answer, so the link works both ways
@@ -2471,6 +2472,13 @@ func (x *Standing) GetChasing() bool {
 func (x *Standing) GetFlushNanos() int64 {
 	if x != nil {
 		return x.FlushNanos
+	}
+	return 0
+}
+
+func (x *Standing) GetStolenPercent() uint32 {
+	if x != nil {
+		return x.StolenPercent
 	}
 	return 0
 }
@@ -4315,7 +4323,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xae\x06\n" +
+	"compaction\"\xd5\x06\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4342,7 +4350,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\achasing\x18\n" +
 	" \x01(\bR\achasing\x12\x1f\n" +
 	"\vflush_nanos\x18\v \x01(\x03R\n" +
-	"flushNanos\x12\x19\n" +
+	"flushNanos\x12%\n" +
+	"\x0estolen_percent\x18\x13 \x01(\rR\rstolenPercent\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
 	"\banswered\x18\r \x01(\bR\banswered\x12#\n" +
 	"\rimage_request\x18< \x01(\x06R\fimageRequest\x12\x18\n" +
