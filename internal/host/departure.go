@@ -225,7 +225,7 @@ func (h *Host) sendBatch(d *departure, batch []byte) {
 // advanceDepartures ends an entry for each move, and returns when it wants the next entry.
 func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 	wake, started := grid.Never, 0
-	spare := h.moves.DrainBytesPerMs.Use() * h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds() / 1000
+	spare := h.drainRate()*h.moves.DrainBurst.Clamp(h.env.Now.Sub(h.pumpedAt)).Microseconds()/1000 - h.overdrawn
 	h.shareCredit(h.env.Now.Sub(h.pumpedAt))
 	h.pumpedAt = h.env.Now
 	moves := inOrder(h.departures)
@@ -251,20 +251,36 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		// Records are otherwise written back at moments of each replica's choosing, which a mirror must not see.
 		d.service.save()
 		if d.sending() {
-			// What this entry wrote is always sent. Older writes share what the group can spare.
-			spare -= max(0, h.sendChanges(d, d.mirror.written+max(spare, 1), ready, mayFreeze)-d.mirror.written)
+			// Each move may send half as much again as this entry wrote. Beyond that they share what the group can spare.
+			spare += d.mirror.written * 3 / 2
+			spare -= h.sendChanges(d, spare, ready, mayFreeze)
 			wake = min(wake, h.supervise(d))
 		}
 		d.mirror.written = 0
 		d.mirror.storeFull(h.env.Store)
 		h.giveUpIfHopeless(d)
 	}
+	h.overdrawn = max(0, -spare)
 	for _, move := range moves { // behind all of this entry's seals
 		if d := h.departures[move]; d.stage == frozen {
 			h.copyHeld(d)
 		}
 	}
 	return wake
+}
+
+// gentleShare is how many times slower than they could be backlogs are sent, while no service is slowed for its own.
+const gentleShare = 8
+
+// drainRate returns the bytes for each millisecond that the group spares for its mirrors' backlogs. The destination's leader
+// sends each byte on to all its followers, and its calls wait behind that. So there is no hurry unless someone waits already.
+func (h *Host) drainRate() int64 {
+	for _, d := range h.departures {
+		if d.slowed {
+			return h.moves.DrainBytesPerMs.Use()
+		}
+	}
+	return h.moves.DrainBytesPerMs.Get() / gentleShare
 }
 
 // mayFreeze is given the groups that have lately been heard. A freeze ends only when the registry and the
@@ -440,7 +456,7 @@ func (h *Host) depart(s *service) {
 func (h *Host) onRelease(m *control.Release) {
 	if old := h.oldCopies[grid.MoveID(m.Move)]; old != nil {
 		old.freeAt = h.env.Now
-		if !m.AtOnce && old.offer.Mirrored != 0 {
+		if !m.AtOnce {
 			old.freeAt = h.env.Now.Add(h.moves.LingerTime.Use())
 		}
 	}

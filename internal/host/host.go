@@ -78,6 +78,7 @@ type Host struct {
 	heldCopies map[grid.MoveID]*heldCopies
 	settling   map[grid.MoveID]uint64 // the index of the commit
 	pumpedAt   grid.Time
+	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
 	residences residences
 	compiling  map[moduleHash]struct{}

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 14
+const savedFormat = 15
 
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
@@ -34,7 +34,7 @@ func (h *Host) Tidy() (done bool) {
 // Save implements machine.Logic. It returns all that is in no service's space.
 func (h *Host) Save() (parts [][]byte) {
 	b := append(make([]byte, 0, savedPartBytes), savedFormat)
-	b = h.disk.append(wire.Uint(wire.Uint(b, h.version), h.pumpedAt))
+	b = h.disk.append(wire.Uint(wire.Uint(wire.Uint(b, h.version), h.pumpedAt), h.overdrawn))
 	for s := range h.services {
 		s.save()
 		b = s.appendState(wire.Uint(b, s.id))
@@ -127,7 +127,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	if r.Uint() != savedFormat {
 		return nil, machine.ErrFormat
 	}
-	h.version, h.pumpedAt, h.disk = r.Uint(), grid.Time(r.Uint()), readDiskCredit(&r)
+	h.version, h.pumpedAt, h.overdrawn, h.disk = r.Uint(), grid.Time(r.Uint()), int64(r.Uint()), readDiskCredit(&r)
 	h.loadRows()
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
