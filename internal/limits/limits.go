@@ -13,6 +13,7 @@
 package limits
 
 import (
+	"meridian/internal/trial"
 	"sync/atomic"
 	"time"
 )
@@ -45,7 +46,9 @@ type Local struct {
 func Default() *Set {
 	s := new(Set)
 	for f := range fields(s) {
-		f.limit.init(f.Default, nil)
+		if f.limit.init(f.Default, nil); trial.Has(f.Name) {
+			f.limit.init(parse(f.Name, trial.Text(f.Name)), nil)
+		}
 	}
 	return s
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"meridian/internal/trial"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -36,7 +37,7 @@ func tuneRuntime(ctx context.Context, config *topology.Config) {
 	shortenTimeSlices()
 	slack := gatewayHeapSlack
 	if config.ID().Group != grid.Gateways {
-		slack = replicaHeapSlack
+		slack = int(trial.Number("slack", replicaHeapSlack>>20)) << 20
 		if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > replicaProcessors {
 			runtime.GOMAXPROCS(replicaProcessors)
 		}
