@@ -9,7 +9,6 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
-	switches "meridian/internal/trial"
 )
 
 // A departure is the source's side of a move.
@@ -253,7 +252,7 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 		d.service.save()
 		if d.sending() {
 			// Each move may send half as much again as this entry wrote. Beyond that they share what the group can spare.
-			spare += d.mirror.written * switches.Number("own", 150) / 100
+			spare += d.mirror.written * 3 / 2
 			spare -= h.sendChanges(d, spare, ready, mayFreeze)
 			wake = min(wake, h.supervise(d))
 		}
@@ -281,7 +280,7 @@ func (h *Host) drainRate() int64 {
 			return h.moves.DrainBytesPerMs.Use()
 		}
 	}
-	return h.moves.DrainBytesPerMs.Get() / switches.Number("gentle", gentleShare)
+	return h.moves.DrainBytesPerMs.Get() / gentleShare
 }
 
 // mayFreeze is given the groups that have lately been heard. A freeze ends only when the registry and the

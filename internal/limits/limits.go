@@ -13,7 +13,6 @@
 package limits
 
 import (
-	"meridian/internal/trial"
 	"sync/atomic"
 	"time"
 )
@@ -46,9 +45,7 @@ type Local struct {
 func Default() *Set {
 	s := new(Set)
 	for f := range fields(s) {
-		if f.limit.init(f.Default, nil); trial.Has(f.Name) {
-			f.limit.init(parse(f.Name, trial.Text(f.Name)), nil)
-		}
+		f.limit.init(f.Default, nil)
 	}
 	return s
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"meridian/internal/trial"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -37,7 +36,7 @@ func tuneRuntime(ctx context.Context, config *topology.Config) {
 	shortenTimeSlices()
 	slack := gatewayHeapSlack
 	if config.ID().Group != grid.Gateways {
-		slack = int(trial.Number("slack", replicaHeapSlack>>20)) << 20
+		slack = replicaHeapSlack
 		if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > replicaProcessors {
 			runtime.GOMAXPROCS(replicaProcessors)
 		}

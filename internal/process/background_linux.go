@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"meridian/internal/trial"
 )
 
 // backgroundSlice is far longer than the time slices of a node's other threads.
@@ -17,7 +15,7 @@ const backgroundSlice = 20 * time.Millisecond
 // at once. It keeps its full share of a busy CPU: a copy is needed most when the machine is full, and a starved thread
 // would hold up the garbage collector, and with that all others. See journal/background-threads.md.
 func runInBackground() {
-	if runtime.GOMAXPROCS(0) == 1 || trial.Has("nobg") {
+	if runtime.GOMAXPROCS(0) == 1 {
 		return // only one thread runs at a time, and changing between threads has a cost
 	}
 	runtime.LockOSThread()

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"math"
-	"meridian/internal/trial"
 	"slices"
 	"strings"
 	"sync"
@@ -45,7 +44,7 @@ func (d *disk) yield(category vfs.DiskWriteCategory) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
-	case category == store.CategoryCheckpoint || trial.Has("yield"):
+	case category == store.CategoryCheckpoint:
 		return 0
 	case category == store.CategoryIntake || time.Now().Before(d.unpacedTo):
 		return 2
@@ -93,7 +92,7 @@ func (d *disk) pace(category vfs.DiskWriteCategory, bytes int, now time.Time) ti
 		d.inflow += float64(bytes) / inflowMemory.Seconds()
 		rate = checkpointFloor + checkpointFactor*d.inflow
 	}
-	if now.Before(d.unpacedTo) || trial.Has("inflow") {
+	if now.Before(d.unpacedTo) {
 		return 0
 	}
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
@@ -142,7 +141,7 @@ func (t *table) Write(p []byte) (int, error) {
 	}
 	// A copy is paced by its sender, and rests between pages.
 	if worked := now.Sub(t.restedAt); t.category != store.CategoryIntake && (worked > tableStint || t.unpaced >= tableBufferBytes) {
-		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint && !trial.Has("rests") {
+		if rest := t.disk.pace(t.category, t.unpaced, now) - worked; rest > 0 || worked > tableStint {
 			time.Sleep(max(rest, tableRest))
 		}
 		t.restedAt, t.unpaced = time.Now(), 0
@@ -177,9 +176,6 @@ type trickle struct {
 }
 
 func (t *trickle) Write(p []byte) (n int, err error) {
-	if trial.Has("trickle") {
-		return t.file.Write(p)
-	}
 	for chunk := range slices.Chunk(p, tableBufferBytes) {
 		began := time.Now()
 		if t.written > 0 { // a length of 0 would mean the whole file

@@ -5,7 +5,6 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/registry/record"
-	"meridian/internal/trial"
 )
 
 // Admission keeps moves from swamping a group. Each group has a lane for each size of move, so
@@ -89,7 +88,7 @@ func (ls lanes) empty(size moveSize) *lane {
 
 func (l *lane) fits(m *record.Move) bool {
 	full := l.maxMoves.Reached(l.moves) || l.moves > 0 && l.maxBytes != nil && l.maxBytes.Exceeded(l.bytes+m.View.Bytes)
-	return !full || !trial.Has("passing") && m.Load > 0 && l.relief > 0 && reliefOf(m) > passingRelief*l.relief
+	return !full || m.Load > 0 && l.relief > 0 && reliefOf(m) > passingRelief*l.relief
 }
 
 func (l *lane) run(m *record.Move) {

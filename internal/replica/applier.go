@@ -3,7 +3,6 @@ package replica
 import (
 	"crypto/sha256"
 	"errors"
-	"meridian/internal/trial"
 	"slices"
 	"time"
 
@@ -400,9 +399,6 @@ func (a *applier) everySecond() {
 	now := a.r.world.Elapsed()
 	if period := now - a.sampledAt; a.host != nil && period > time.Second/2 {
 		a.host.Sample(period, min(1, float64(a.busy-a.sampledBusy)/float64(period)))
-		if trial.Has("log") {
-			a.r.cfg.Log.Info("TRIAL", "lead", a.leader != nil, "busy", (a.busy - a.sampledBusy).Milliseconds(), "index", a.machine.Index(), "saved", a.saved, "copies", len(a.chores.Copies), "checks", len(a.chores.Checks), "offers", len(a.chores.Offers), "verified", a.r.verifier.BytesRead()>>20)
-		}
 		a.loaded = a.busy-a.sampledBusy > period/2
 		a.sampledBusy, a.sampledAt = a.busy, now
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"log/slog"
-	"meridian/internal/trial"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -92,6 +91,6 @@ func DefaultTuning() Tuning {
 		ScribeAbove:        0.01,
 		SpreadAbove:        400 * time.Microsecond,
 		PageBytes:          256 << 10,
-		CopyBytesPerSecond: trial.Number("ceiling", 160) << 20,
+		CopyBytesPerSecond: 160 << 20,
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"meridian/internal/trial"
 	"time"
 
 	"meridian/internal/grid"
@@ -260,9 +259,6 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 	// Commits are also slow when the leader's one core is busy, and longer entries would only add to that. A slow
 	// flush on every replica is a crowded disk, which fewer entries relieve.
 	slow := max(l.commitTime*5/4, l.facts.quickestFlush*7/4, (l.commitWait-l.r.limits.UsualWait.Use())*3/2)
-	if trial.Has("gap") {
-		slow = l.commitTime * 5 / 4
-	}
 	return l.r.limits.MaxGap.Clamp(max(slow, l.courier.pause/2, l.r.limits.MinGap.Get()))
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"meridian/internal/trial"
 	"sync"
 	"sync/atomic"
 
@@ -100,7 +99,7 @@ const maxPostponedSublevels = 24
 // mayPostponeCompactions reports whether nearly all of the store belongs to services that are leaving. Compacting
 // those would take a third of the disk's bandwidth from their copies, to tidy what is about to be dropped.
 func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
-	if len(leaving) == 0 || trial.Has("postpone") {
+	if len(leaving) == 0 {
 		return false
 	}
 	var bytes uint64

@@ -1,6 +1,5 @@
 package transfer
 
-import "meridian/internal/trial"
 import "time"
 
 // BytesPerSecond is only a ceiling, which the moves that name no rate share. Below it, a copy is slowed only
@@ -64,7 +63,7 @@ type bestCopy struct {
 
 // outranks notes that a page of a copy is being served, and reports whether that copy should give way.
 func (b *bestCopy) outranks(relief float64, now, memory time.Duration) bool {
-	if relief == 0 || trial.Has("giveway") {
+	if relief == 0 {
 		return false
 	}
 	if relief < b.relief && now-b.servedAt < memory {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
-	"meridian/internal/trial"
 	"slices"
 	"time"
 
@@ -344,7 +343,7 @@ func (p *Puller) write(l *pull, got page) {
 	p.Cached()
 	if l.Done = l.at.Done; l.Done {
 		l.close()
-		p.charge(l, trial.Number("endcharge", int64(p.PageBytes))) // ending a copy takes several syncs, whatever its size
+		p.charge(l, int64(p.PageBytes)) // ending a copy takes several syncs, whatever its size
 	}
 	switch {
 	case l.Done && l.Copy.Move == 0:
