@@ -28,7 +28,7 @@ import (
 )
 
 // protocol is the version of all that is sent on a connection. TLS negotiates it.
-const protocol = "meridian/5"
+const protocol = "meridian/6"
 
 const (
 	inlineBytes = 64 << 10  // the largest frame that its sender writes itself
