@@ -114,6 +114,15 @@ groups:
           summary: "Group {{ $labels.group }} is nearly always busy"
           description: "Calls to it wait. Use `meridian rebalance`."
 
+      # Waits rise and fall while a backlog stands, so this takes more than half of the samples, not all in a row.
+      - alert: MeridianCallsSlow
+        expr: max by (group) (avg_over_time(meridian_grid_group_problem{problem="calls_slow"}[2m])) > 0.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Calls to group {{ $labels.group }} wait for 5 s or more"
+          description: "`meridian status {{ $labels.group }}` names the services, and where their calls wait."
+
       - alert: MeridianCallsFailing
         expr: sum(rate(meridian_gateway_calls_total{kind="outcome_unknown"}[5m])) / sum(rate(meridian_gateway_calls_total[5m])) > 0.01
         for: 5m

@@ -46,7 +46,7 @@ been tried on a grid of full size.
 
 ## Showing who is refused
 
-An overloaded group now refuses calls, and is healthy. So refusals are a list of their own in the status, and no problem.
+An overloaded group now refuses calls, which by itself leaves it healthy. So refusals are a list of their own in the status, and no problem.
 
 A refusal often happens far from its cause: in a caller's handler on another group, or at a gateway. Counting it where it happens is
 simplest, but in `noisy-neighbour` that would name 600 blameless callers and none of the 20 flooded services. So each is counted against
@@ -55,3 +55,38 @@ every group, even about one, and waits 0.7 s for a group that is down.
 
 The rates are those of the last second. Smoothed like the CPU figures, they would go on naming a service for some 15 s after a flood.
 Only services that were refused have counters, so a calm call costs nothing more.
+
+## Calls that wait long
+
+**The problem.** In runs 61017 and 61018 of the [check from outside](../docs/promises.md), `status` listed nothing for 10 and 21 s while
+calls waited. That followed from the rule above: the services answered 5 to 180 calls a second throughout, so nothing was stalled. The 153
+`healthy` readings with a wait of 46 s were the same fault, and we had counted them as a success.
+
+The clients' records show where the calls waited. In 61018, about 300 to 960 requests to `bulk-2` were open for all of those 21 s, the oldest always
+for over 5 s. Of those that used up their 8 s, most ended as `busy`, which a gateway says of a call that it has held and that can't have run. So
+the backlog was at the gateways, where admission puts it. The call named in 61017 waited 22 s to run, and 4 s more for its reply. The one in
+61018 waited 14 s to run and 17 s more; the record can't split those between its callee's queues and its resends' wait at a gateway.
+
+| option | |
+|---|---|
+| The group's `longest_wait`, which was reported already | Not enough. Admission keeps it near 0.1 s: the group had 9 calls waiting while clients waited 9 s. |
+| The backlogs of the gateway that is asked | It misses the other gateways' clients. |
+| Asking every gateway | Gateways answer no questions, and a dead one would delay every status. |
+| A time of arrival on each message in a mailbox | Exact, but it costs every call, and changes the checkpoints' format. |
+| **Each gateway's longest waits in its probes**, with the mailboxes' estimates and the streams' ages | Chosen. The probes go to every group each second, and the other two were known already. |
+
+A wait of 5 s in any of the three is the problem `calls_slow`, at the group of the service that is called. It is `degraded` and opens a ticket,
+so overload still pages nobody as a stall. A gateway looks at the first call of each service that has calls, once a second, and a call does no more work than before.
+
+A gateway counts only calls that have not had their turn, so a long poll is no wait. A client that times out and resends makes its call look young.
+So the call's stamp is used too, but only for the time in which the service has been overloaded, since a client's clock may be wrong.
+
+With 600 callers of one slow service at the second of two gateways, the first said `healthy` before the change. Now it says `degraded`, and
+`slow has 530 calls waiting at gateway 1, the first for 8s`. Two seconds after the last call it was `healthy` again.
+
+The check's `restart-loaded` and `restart-two` were run before and after, starved on purpose, once on 2 cores (seed 74101) and once on 4 (seed 74102).
+All four runs missed `progress`, with calls of 82 to 108 s. The longest that a call waited through consecutive healthy readings was 5.7 and 11.2 s before,
+and there were no such two readings after. But `honest-status` held in all four, since most readings came over a second apart, and the check then doesn't join them.
+
+**Not covered.** A call that passes through several queues, each under 5 s, is not reported. Nor is one whose service has put its reply off, unless the
+calls that it waits for are slow themselves.

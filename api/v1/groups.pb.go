@@ -29,7 +29,7 @@ type Condition int32
 const (
 	Condition_CONDITION_UNSPECIFIED Condition = 0
 	Condition_CONDITION_HEALTHY     Condition = 1  // it has no problem
-	Condition_CONDITION_DEGRADED    Condition = 2  // it serves, but lacks replicas or waits for a group that is down
+	Condition_CONDITION_DEGRADED    Condition = 2  // it serves, but slowly, or lacks replicas, or waits for a group that is down
 	Condition_CONDITION_DOWN        Condition = 3  // it has no leader with a majority, as far as this gateway can tell
 	Condition_CONDITION_STALLED     Condition = 40 // it has a leader, but some of its calls, streams or moves don't advance
 )
@@ -90,6 +90,7 @@ const (
 	Problem_PROBLEM_MOVE_STALLED     Problem = 4  // stalled: a move between it and another live group makes no progress
 	Problem_PROBLEM_REPLICAS_MISSING Problem = 5  // degraded: some of its replicas are not ready, or don't answer
 	Problem_PROBLEM_PEER_DOWN        Problem = 6  // degraded: a stream or a move of its waits for a group that is down
+	Problem_PROBLEM_CALLS_SLOW       Problem = 7  // degraded: calls to its services wait long at a gateway, in a mailbox or in a stream
 	Problem_PROBLEM_WRONG_CLOCK      Problem = 30 // degraded: its time, a service's, or a replica's clock is wrong; for the registry, also a gateway's
 )
 
@@ -103,6 +104,7 @@ var (
 		4:  "PROBLEM_MOVE_STALLED",
 		5:  "PROBLEM_REPLICAS_MISSING",
 		6:  "PROBLEM_PEER_DOWN",
+		7:  "PROBLEM_CALLS_SLOW",
 		30: "PROBLEM_WRONG_CLOCK",
 	}
 	Problem_value = map[string]int32{
@@ -113,6 +115,7 @@ var (
 		"PROBLEM_MOVE_STALLED":     4,
 		"PROBLEM_REPLICAS_MISSING": 5,
 		"PROBLEM_PEER_DOWN":        6,
+		"PROBLEM_CALLS_SLOW":       7,
 		"PROBLEM_WRONG_CLOCK":      30,
 	}
 )
@@ -2061,7 +2064,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +
 	"\x12CONDITION_DEGRADED\x10\x02\x12\x12\n" +
 	"\x0eCONDITION_DOWN\x10\x03\x12\x15\n" +
-	"\x11CONDITION_STALLED\x10(*\xd8\x01\n" +
+	"\x11CONDITION_STALLED\x10(*\xf0\x01\n" +
 	"\aProblem\x12\x17\n" +
 	"\x13PROBLEM_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PROBLEM_NO_QUORUM\x10\x01\x12\x19\n" +
@@ -2069,7 +2072,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x16PROBLEM_STREAM_STALLED\x10\x03\x12\x18\n" +
 	"\x14PROBLEM_MOVE_STALLED\x10\x04\x12\x1c\n" +
 	"\x18PROBLEM_REPLICAS_MISSING\x10\x05\x12\x15\n" +
-	"\x11PROBLEM_PEER_DOWN\x10\x06\x12\x17\n" +
+	"\x11PROBLEM_PEER_DOWN\x10\x06\x12\x16\n" +
+	"\x12PROBLEM_CALLS_SLOW\x10\a\x12\x17\n" +
 	"\x13PROBLEM_WRONG_CLOCK\x10\x1eB\x17Z\x15meridian/api/v1;apiv1b\x06proto3"
 
 var (

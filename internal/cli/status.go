@@ -24,8 +24,9 @@ func statusCommand() *cobra.Command {
 		Long: `Status shows every group, or the replicas and streams of one.
 
 A group is "down" without a leader and a majority, "stalled" if some of its calls, streams
-or moves don't advance, and "degraded" if it lacks replicas, waits for a group that is
-down, or has a clock that is more than 10 s from this machine's.
+or moves don't advance, and "degraded" if calls to it wait for 5 s or more, or if it lacks
+replicas, waits for a group that is down, or has a clock that is more than 10 s from
+this machine's.
 Status exits with 0 whenever it has an answer; with --check, only if all is healthy.
 
 CPU is the share of its time that a group spends running calls: near 100%, calls queue.

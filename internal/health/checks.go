@@ -20,6 +20,8 @@ var checks = []func(*view, *group){
 	checkServices,
 	checkStreams,
 	checkMoves,
+	checkSlowServices,
+	checkSlowStreams,
 	checkClocks,
 	checkCalendars,
 	checkWaits,

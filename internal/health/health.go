@@ -6,7 +6,7 @@
 //   - Silence is evidence. The groups come from the registry's list, so one that answers nothing is down, not absent.
 //     A stream is judged by its sender and a move by the registry, so neither needs the word of the end that is stuck.
 //   - A stall is work that waits and makes no progress. The length or the age of a queue is never enough, so a
-//     group that is overloaded is healthy, and so is one that is idle.
+//     group that is overloaded is not stalled, nor is one that is idle. It is degraded once its calls wait long.
 //   - A fault is reported where it is. Groups that only wait for one that is down are degraded, and not stalled.
 //
 // To add a check, write it in checks.go and list it there. If it finds a new kind of problem, add that to
@@ -43,6 +43,7 @@ var problems = map[apiv1.Problem]apiv1.Condition{
 	apiv1.Problem_PROBLEM_REPLICAS_MISSING: degraded,
 	apiv1.Problem_PROBLEM_WRONG_CLOCK:      degraded,
 	apiv1.Problem_PROBLEM_PEER_DOWN:        degraded,
+	apiv1.Problem_PROBLEM_CALLS_SLOW:       degraded,
 }
 
 // Problems lists every kind of problem.

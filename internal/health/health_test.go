@@ -47,6 +47,14 @@ func (p *pair) freeze(nanos int64) {
 	p.groups[0].Load.Blocked = []*control.BlockedService{{Address: "cart", Cause: control.BlockedService_FROZEN, Nanos: nanos}}
 }
 
+func (p *pair) waitInMailbox() {
+	p.groups[0].Load.LongWaits = []*control.LongWait{{Address: "cart", Calls: 9, Nanos: minute}}
+}
+
+func (p *pair) waitAtGateway() {
+	p.groups[0].Replicas[0].GatewayWaits = []*control.LongWait{{Address: "cart", Calls: 7, Nanos: minute, Gateway: new(uint32(2))}}
+}
+
 func TestJudge(t *testing.T) {
 	for _, c := range []struct {
 		name      string
@@ -58,7 +66,17 @@ func TestJudge(t *testing.T) {
 		{"overloaded, with a stream that is far behind and advances", func(p *pair) {
 			p.groups[1].Load = &control.Load{Busy: 1, Waiting: 1 << 20}
 			p.backlog(minute, 1000)
+		}, "degraded: healthy, degraded calls_slow", "group 1: 8388608 bytes from group 0 have waited up to 1m0s"},
+		{"overloaded, with short waits", func(p *pair) {
+			p.groups[1].Load = &control.Load{Busy: 1, Waiting: 1 << 20, LongWaits: []*control.LongWait{{Address: "cart", Nanos: int64(time.Second)}}}
+			p.backlog(int64(time.Second), 1000)
 		}, "healthy: healthy, healthy", ""},
+		{"a long wait in a mailbox", func(p *pair) { p.waitInMailbox() }, "degraded: degraded calls_slow, healthy", "cart has 9 calls waiting in the group"},
+		{"a long wait at a gateway", func(p *pair) { p.waitAtGateway() }, "degraded: degraded calls_slow, healthy", "cart has 7 calls waiting at gateway 2"},
+		{"long waits for a frozen service", func(p *pair) { p.waitInMailbox(); p.waitAtGateway(); p.freeze(minute) },
+			"stalled: stalled calls_stalled, healthy", "cart has been blocked"},
+		{"a long wait for a group that is down", func(p *pair) { p.waitAtGateway(); p.groups[0].Replicas[1], p.groups[0].Replicas[2] = nil, nil },
+			"down: down no_quorum, healthy", "1 of 3"},
 		{"a short freeze", func(p *pair) { p.freeze(int64(time.Second)) }, "healthy: healthy, healthy", ""},
 		{"a paused move", func(p *pair) { p.move(false) }, "healthy: healthy, healthy", "group 0: move 7 waits"},
 		{"a leader that doesn't answer this gateway", func(p *pair) { p.groups[0].Replicas[0] = nil },

@@ -11,7 +11,7 @@ import (
 	"meridian/internal/grid/control"
 )
 
-// Refusing calls is how an overloaded group stays healthy, so it is no problem and changes no condition. But whoever
+// Refusing calls is how an overloaded group keeps its waits short, so it is no problem and changes no condition. But whoever
 // sees refusals must be able to find their cause. They are reported at the group of the service whose limit was reached,
 // wherever the calls were turned away.
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/wire"
@@ -222,5 +223,14 @@ func TestForwardedMessagesDoNotDelayANeighboursCalls(t *testing.T) {
 		return m.From == b && m.Number == 2 && m.To == far && m.Kind == grid.KindOutcome
 	}); i > 4 || g.sent[i].Status != grid.Replied {
 		t.Errorf("its reply came after %d messages, as %v", i, g.sent[i].Status)
+	}
+}
+
+func TestTheLoadNamesAServiceThatHoldsItsClients(t *testing.T) {
+	g := withTwoClientsHeld(t)
+	g.wait(500 * time.Millisecond)
+	waits := g.host.describeLoad(new(control.LoadQuestion)).LongWaits
+	if len(waits) != 1 || waits[0].Address != g.host.rows[a].address || waits[0].Calls != 2 || waits[0].Nanos < int64(500*time.Millisecond) {
+		t.Errorf("the long waits are %v", waits)
 	}
 }

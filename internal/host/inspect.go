@@ -118,7 +118,11 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	var listed []*service
 	for s := range h.services {
 		load.Waiting += s.waiting()
-		load.LongestWaitNanos = max(load.LongestWaitNanos, int64(s.expectedWait()))
+		wait := s.expectedWait()
+		load.LongestWaitNanos = max(load.LongestWaitNanos, int64(wait))
+		if wait > h.limits.LongWait.Get() {
+			load.LongWaits = append(load.LongWaits, &control.LongWait{Address: h.rows[s.id].address, Calls: s.waiting(), Nanos: int64(wait)})
+		}
 		if !s.deleted {
 			load.Services++
 			load.Bytes += s.data.Bytes
@@ -128,6 +132,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 			}
 		}
 	}
+	load.LongWaits = control.Longest(load.LongWaits)
 	if len(listed) == 0 {
 		for _, id := range q.Services {
 			if h.knows(grid.ServiceID(id)) && h.rows[id].service != nil {

@@ -23,7 +23,7 @@ type gateway struct {
 	answerFrames uint64
 	callFrames   timeline.CallFrames
 
-	clock   *control.Clock // its wall clock, as it last told of it
+	clock   *control.Clock // its wall clock and its long waits, as it last told of them
 	clockAt time.Duration
 }
 
@@ -93,6 +93,16 @@ func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 		}
 	}
 	return clocks
+}
+
+// gatewayWaits returns the long waits that gateways have lately told of.
+func (r *Replica) gatewayWaits() (waits []*control.LongWait) {
+	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {
+		if g := r.gateways[index]; r.world.Elapsed()-g.clockAt <= r.cfg.Limits.Clock.ReadingLife.Get() {
+			waits = append(waits, g.clock.GetLongWaits()...)
+		}
+	}
+	return waits
 }
 
 // announceToGateways tells them of a new leader.

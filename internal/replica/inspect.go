@@ -93,6 +93,7 @@ func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 		h.Clock, h.GatewayClocks = &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now())}, r.gatewayClocks()
 		if r.leader != nil {
 			h.Streams, h.GroupTime = r.leader.courier.backlogs(), int64(r.leader.wallTime())
+			h.GatewayWaits = r.gatewayWaits()
 		}
 		done(&control.Report{Health: h})
 	case q.GetTimeline() != nil:

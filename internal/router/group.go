@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/timeline"
 )
 
@@ -33,6 +34,8 @@ type group struct {
 	answerFrames map[uint16]uint64 // by replica: how many it has sent us, if none has been lost since it last said
 
 	large largeCalls
+
+	longWaits []*control.LongWait // at the last survey
 
 	frame  []byte // the FrameCalls being filled
 	filled bool   // listed in Router.filled

@@ -8,6 +8,7 @@ import (
 
 	"meridian/internal/admission"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/outcome"
 )
 
@@ -210,6 +211,43 @@ func (r *Router) leaveHole(id flowID, number uint64) {
 		r.holes.recent = map[flowID]uint64{}
 	}
 	r.holes.recent[id] = number
+}
+
+// findLongWaits notes, for each group, the services whose calls have waited longest for their turn.
+func (r *Router) findLongWaits() {
+	for _, g := range r.ordered {
+		g.longWaits = nil
+	}
+	for _, s := range r.active {
+		if wait := r.waitSoFar(s); s.group != nil && wait >= r.limits.StandingWait.Get() {
+			s.group.longWaits = append(s.group.longWaits, &control.LongWait{
+				Address: s.address, Calls: int64(s.backlog()), Nanos: int64(wait), Gateway: new(uint32(r.cfg.Gateway)),
+			})
+		}
+	}
+	for _, g := range r.ordered {
+		g.longWaits = control.Longest(g.longWaits)
+	}
+}
+
+// waitSoFar returns how long the first of a service's calls that has not had its turn has waited, here or in the group.
+// A call that has been taken doesn't count, since a service may put its reply off for as long as it likes.
+func (r *Router) waitSoFar(s *service) time.Duration {
+	if s.backlog() == 0 {
+		return 0
+	}
+	for c := s.calls.first; c != nil; c = c.links[byArrival].next {
+		switch {
+		case c.wasTaken || c.state == closing:
+		case s.window.Limited():
+			// It may have timed out and been resent. Only its stamp shows that, and the client's clock may be wrong,
+			// so the stamp is believed only for the time in which the service has been overloaded.
+			return max(r.now-c.arrived, min(r.wall.Now().Sub(c.firstSent), r.now-s.queue.Since))
+		default:
+			return r.now - c.arrived
+		}
+	}
+	return 0
 }
 
 // A Backlog describes a service whose calls one gateway holds back, or has refused.

@@ -40,9 +40,12 @@ func (r *Router) takeRelay(sender grid.NodeID, frame []byte) {
 	}
 }
 
-// probeFrame carries this gateway's clock, against which a group checks its own: see replica/wall.go.
-func (r *Router) probeFrame() []byte {
-	clock := &control.Clock{Shown: int64(r.world.Now()), Followed: int64(r.wall.Now()), Gateways: uint32(r.cfg.Gateways)}
+// probeFrame carries this gateway's clock, against which a group checks its own: see replica/wall.go. It also
+// carries the long waits for the group's services, so that any gateway's status can show them.
+func (r *Router) probeFrame(g *group) []byte {
+	clock := &control.Clock{
+		Shown: int64(r.world.Now()), Followed: int64(r.wall.Now()), Gateways: uint32(r.cfg.Gateways), LongWaits: g.longWaits,
+	}
 	return control.Append([]byte{byte(grid.FrameProbe)}, clock)
 }
 
@@ -65,14 +68,14 @@ func (r *Router) probe(g *group) {
 
 func (r *Router) probeBy(p grid.Path, g *group) {
 	for i := range r.cfg.Replicas {
-		r.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, r.probeFrame())
+		r.sendBy(p, grid.NodeID{Group: g.id, Index: uint16(i)}, r.probeFrame(g))
 	}
 }
 
 // checkPath probes the leader alone. Its outcomes don't show that it still hears us: they may be for old calls.
 func (r *Router) checkPath(g *group) {
 	r.noteProbe(g)
-	r.sendBy(g.path.Path, g.leaderNode(), r.probeFrame())
+	r.sendBy(g.path.Path, g.leaderNode(), r.probeFrame(g))
 }
 
 func (r *Router) noteProbe(g *group) {
@@ -94,7 +97,7 @@ func (r *Router) broken(g *group) bool { return r.limits.RelayAfter.Reached(r.un
 // tryRelay takes the word of a follower that has just been heard from directly.
 func (r *Router) tryRelay(g *group, follower, leader uint16) {
 	if r.broken(g) {
-		r.sendBy(grid.Through(grid.NodeID{Group: g.id, Index: follower}), grid.NodeID{Group: g.id, Index: leader}, r.probeFrame())
+		r.sendBy(grid.Through(grid.NodeID{Group: g.id, Index: follower}), grid.NodeID{Group: g.id, Index: leader}, r.probeFrame(g))
 	}
 }
 

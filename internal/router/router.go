@@ -223,10 +223,11 @@ func (r *Router) tick() {
 	}
 }
 
-// survey probes every group, so that each replica has a recent reading of this gateway's clock.
+// survey probes every group, so that each replica has a recent reading of this gateway's clock, and knows of its long waits.
 func (r *Router) survey() {
 	r.holes.age()
 	r.balance.fade()
+	r.findLongWaits()
 	for _, g := range r.ordered {
 		r.probe(g)
 	}

@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -3150,6 +3150,7 @@ type Health struct {
 	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
 	Clock         *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
 	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately probed it
+	GatewayWaits  []*LongWait            `protobuf:"bytes,33,rep,name=gateway_waits,json=gatewayWaits,proto3" json:"gateway_waits,omitempty"`       // that those gateways have told of, if it leads
 	GroupTime     int64                  `protobuf:"varint,32,opt,name=group_time,json=groupTime,proto3" json:"group_time,omitempty"`               // the group's wall time, if it leads and knows that
 	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how long it has had inputs or entries to apply, and has applied none
 	CatchUpBytes  int64                  `protobuf:"varint,60,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`    // of peers' states, that it has received since it was opened
@@ -3286,6 +3287,13 @@ func (x *Health) GetGatewayClocks() []*GatewayClock {
 	return nil
 }
 
+func (x *Health) GetGatewayWaits() []*LongWait {
+	if x != nil {
+		return x.GatewayWaits
+	}
+	return nil
+}
+
 func (x *Health) GetGroupTime() int64 {
 	if x != nil {
 		return x.GroupTime
@@ -3317,9 +3325,10 @@ func (x *Health) GetCatchUpSender() uint32 {
 // A Clock is a reading of a node's wall clock. The two times differ for a while after a step.
 type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shown         int64                  `protobuf:"varint,1,opt,name=shown,proto3" json:"shown,omitempty"`       // by its machine
-	Followed      int64                  `protobuf:"varint,2,opt,name=followed,proto3" json:"followed,omitempty"` // by the node
-	Gateways      uint32                 `protobuf:"varint,3,opt,name=gateways,proto3" json:"gateways,omitempty"` // in a gateway's probe, how many gateways the grid has
+	Shown         int64                  `protobuf:"varint,1,opt,name=shown,proto3" json:"shown,omitempty"`                         // by its machine
+	Followed      int64                  `protobuf:"varint,2,opt,name=followed,proto3" json:"followed,omitempty"`                   // by the node
+	Gateways      uint32                 `protobuf:"varint,3,opt,name=gateways,proto3" json:"gateways,omitempty"`                   // in a gateway's probe, how many gateways the grid has
+	LongWaits     []*LongWait            `protobuf:"bytes,4,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"` // in a gateway's probe, those of its clients' calls to the group's services
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3373,6 +3382,13 @@ func (x *Clock) GetGateways() uint32 {
 		return x.Gateways
 	}
 	return 0
+}
+
+func (x *Clock) GetLongWaits() []*LongWait {
+	if x != nil {
+		return x.LongWaits
+	}
+	return nil
 }
 
 type GatewayClock struct {
@@ -3521,6 +3537,7 @@ type Load struct {
 	LongestWaitNanos int64             `protobuf:"varint,73,opt,name=longest_wait_nanos,json=longestWaitNanos,proto3" json:"longest_wait_nanos,omitempty"` // that any of its services expects
 	Refused          []*Refused        `protobuf:"bytes,74,rep,name=refused,proto3" json:"refused,omitempty"`                                              // in the last second, most first
 	Refusals         uint64            `protobuf:"varint,75,opt,name=refusals,proto3" json:"refusals,omitempty"`                                           // since this replica started
+	LongWaits        []*LongWait       `protobuf:"bytes,76,rep,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`                         // that its services expect in their mailboxes
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3709,6 +3726,82 @@ func (x *Load) GetRefusals() uint64 {
 	return 0
 }
 
+func (x *Load) GetLongWaits() []*LongWait {
+	if x != nil {
+		return x.LongWaits
+	}
+	return nil
+}
+
+// A LongWait names a service whose calls wait long for their turn. A list of them has the few longest, longest first.
+type LongWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Calls         int64                  `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	Nanos         int64                  `protobuf:"varint,3,opt,name=nanos,proto3" json:"nanos,omitempty"`           // at a gateway, the wait of the first call so far; in a group, what a further call may expect
+	Gateway       *uint32                `protobuf:"varint,4,opt,name=gateway,proto3,oneof" json:"gateway,omitempty"` // that has the calls; unset if they are in the group's mailboxes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongWait) Reset() {
+	*x = LongWait{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongWait) ProtoMessage() {}
+
+func (x *LongWait) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
+func (*LongWait) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *LongWait) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *LongWait) GetCalls() int64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *LongWait) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
+func (x *LongWait) GetGateway() uint32 {
+	if x != nil && x.Gateway != nil {
+		return *x.Gateway
+	}
+	return 0
+}
+
 // A Pool is an admission.Pool.
 type Pool struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3721,7 +3814,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3826,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3839,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3783,7 +3876,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3888,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3901,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3851,7 +3944,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3956,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3969,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -3914,7 +4007,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4019,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4032,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -3994,7 +4087,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4099,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4112,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4098,7 +4191,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4203,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4216,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4402,7 +4495,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
-	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xe7\x04\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xa8\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -4423,16 +4516,19 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"lastRepair\x12\x12\n" +
 	"\x04live\x18\f \x03(\rR\x04live\x12-\n" +
 	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clock\x12E\n" +
-	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12\x1d\n" +
+	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12?\n" +
+	"\rgateway_waits\x18! \x03(\v2\x1a.meridian.control.LongWaitR\fgatewayWaits\x12\x1d\n" +
 	"\n" +
 	"group_time\x18  \x01(\x03R\tgroupTime\x12#\n" +
 	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12$\n" +
 	"\x0ecatch_up_bytes\x18< \x01(\x03R\fcatchUpBytes\x12&\n" +
-	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"U\n" +
+	"\x0fcatch_up_sender\x18= \x01(\rR\rcatchUpSender\"\x90\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05shown\x18\x01 \x01(\x03R\x05shown\x12\x1a\n" +
 	"\bfollowed\x18\x02 \x01(\x03R\bfollowed\x12\x1a\n" +
-	"\bgateways\x18\x03 \x01(\rR\bgateways\"S\n" +
+	"\bgateways\x18\x03 \x01(\rR\bgateways\x129\n" +
+	"\n" +
+	"long_waits\x18\x04 \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"w\n" +
@@ -4440,7 +4536,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\xd3\x06\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\x8e\a\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
@@ -4465,7 +4561,16 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x10unanswered_calls\x18H \x01(\v2\x16.meridian.control.PoolR\x0funansweredCalls\x12,\n" +
 	"\x12longest_wait_nanos\x18I \x01(\x03R\x10longestWaitNanos\x123\n" +
 	"\arefused\x18J \x03(\v2\x19.meridian.control.RefusedR\arefused\x12\x1a\n" +
-	"\brefusals\x18K \x01(\x04R\brefusals\"D\n" +
+	"\brefusals\x18K \x01(\x04R\brefusals\x129\n" +
+	"\n" +
+	"long_waits\x18L \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\"{\n" +
+	"\bLongWait\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\x03R\x05calls\x12\x14\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\x12\x1d\n" +
+	"\agateway\x18\x04 \x01(\rH\x00R\agateway\x88\x01\x01B\n" +
+	"\n" +
+	"\b_gateway\"D\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\x03R\x04used\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
@@ -4532,7 +4637,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4577,12 +4682,13 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*GatewayClock)(nil),      // 40: meridian.control.GatewayClock
 	(*Backlog)(nil),           // 41: meridian.control.Backlog
 	(*Load)(nil),              // 42: meridian.control.Load
-	(*Pool)(nil),              // 43: meridian.control.Pool
-	(*Refused)(nil),           // 44: meridian.control.Refused
-	(*CalendarLead)(nil),      // 45: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 46: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 47: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 48: meridian.control.ExportPage
+	(*LongWait)(nil),          // 43: meridian.control.LongWait
+	(*Pool)(nil),              // 44: meridian.control.Pool
+	(*Refused)(nil),           // 45: meridian.control.Refused
+	(*CalendarLead)(nil),      // 46: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 47: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 48: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 49: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4623,26 +4729,29 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
 	38, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
 	42, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
-	48, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	49, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
 	33, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
 	41, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
 	39, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
 	40, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	39, // 43: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	47, // 44: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	46, // 45: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	45, // 46: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	43, // 47: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	43, // 48: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	43, // 49: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	44, // 50: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	2,  // 51: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 52: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	43, // 43: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	43, // 44: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	39, // 45: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	48, // 46: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	47, // 47: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	46, // 48: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	44, // 49: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	44, // 50: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	44, // 51: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	45, // 52: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	43, // 53: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 54: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 55: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4682,13 +4791,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
+	file_internal_grid_control_control_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
