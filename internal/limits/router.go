@@ -31,7 +31,9 @@ type Router struct {
 	// FrameBytes is the size at which a frame of calls is closed.
 	FrameBytes Bytes `default:"256KiB" draw:"1B.."`
 	// LargeCallsBytes is how many bytes of calls above Replica.SmallCallBytes may be on their way to one group.
-	LargeCallsBytes Bytes `default:"512KiB" draw:"1B.."`
+	LargeCallsBytes Bytes `default:"4MiB" draw:"1B.."`
+	// FirstLargeCallsBytes is how many may be, beyond as many as that group has lately answered.
+	FirstLargeCallsBytes Bytes `default:"256KiB" draw:"1B.."`
 	// MaxOpen is how many attempts are remembered for a call that is kept going by one resend after another.
 	MaxOpen Count `default:"64" draw:"1.."`
 	// ClosingSlack is how much longer than Client.MaxGapWait a refused call waits for its other attempts to be turned

@@ -91,7 +91,7 @@ type call struct {
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
 
-	countedIn *int // see largeCalls
+	countedIn *largeBytes // see largeCalls
 
 	place uint64 // in its service's queue
 	due   time.Duration
@@ -279,6 +279,7 @@ func (r *Router) acknowledged(c *call) {
 	// between look overtaken, and each of those resends would do the same in its turn.
 	s.answeredAt, s.reached = r.now, max(s.reached, c.opened)
 	s.pause = 0
+	c.countAnswer()
 }
 
 func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {

@@ -5,15 +5,20 @@ import "time"
 // All calls to a group share one connection and the leader's queue, and both are in order. So a gateway has only about
 // LargeCallsBytes of large calls on their way to a group, and services that have more take turns. Small calls don't count.
 //
+// The window begins at FirstLargeCallsBytes, and grows by what has lately been answered in time. So a sudden flood gets
+// little into the leader's queue, and a group that keeps up has the whole window after a few round trips.
+//
 // Nothing says when a call has reached the log, and its answer may be long in coming, if its service is slow or frozen.
 // So a call stops counting when it is answered, or after one to two QueueTargets.
 
 // largeCalls is the window for the large calls to one group.
 type largeCalls struct {
-	recent, older *int          // bytes, of the calls that were sent in this period and in the last; nil for none
+	recent, older *largeBytes   // of the calls that were sent in this period and in the last; nil for none
 	since         time.Duration // the start of this period
 	waiting       []*service    // in the order of their turns; some may have left the group since
 }
+
+type largeBytes struct{ out, answered int }
 
 func (r *Router) isLarge(c *call) bool {
 	return r.cfg.Limits.Replica.SmallCallBytes.Exceeded(len(c.payload))
@@ -26,27 +31,34 @@ func (r *Router) hasRoom(w *largeCalls) bool {
 			w.older = nil
 		}
 	}
-	out := 0
-	for _, bytes := range [...]*int{w.recent, w.older} {
+	var sum largeBytes
+	for _, bytes := range [...]*largeBytes{w.recent, w.older} {
 		if bytes != nil {
-			out += *bytes
+			sum.out, sum.answered = sum.out+bytes.out, sum.answered+bytes.answered
 		}
 	}
-	return !r.limits.LargeCallsBytes.Reached(out)
+	return !r.limits.LargeCallsBytes.Reached(sum.out) && !r.limits.FirstLargeCallsBytes.Reached(sum.out-sum.answered)
 }
 
 // count counts a call that is being sent, until uncount.
 func (w *largeCalls) count(c *call) {
 	if w.recent == nil {
-		w.recent = new(int)
+		w.recent = new(largeBytes)
 	}
 	c.countedIn = w.recent
-	*c.countedIn += len(c.payload)
+	c.countedIn.out += len(c.payload)
+}
+
+// countAnswer is called when a call's service has acknowledged it.
+func (c *call) countAnswer() {
+	if c.countedIn != nil {
+		c.countedIn.answered += len(c.payload)
+	}
 }
 
 func (c *call) uncount() {
 	if c.countedIn != nil {
-		*c.countedIn -= len(c.payload)
+		c.countedIn.out -= len(c.payload)
 		c.countedIn = nil
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func roomForFourLargeCalls(cfg *Config) {
 	cfg.Limits = limits.Default()
-	cfg.Limits.Router.LargeCallsBytes.Set(4 << 20)
+	cfg.Limits.Router.FirstLargeCallsBytes.Set(4 << 20)
 }
 
 func (s *script) callLarge(address string, numbers ...uint64) {
@@ -42,4 +42,20 @@ func TestAServiceThatDoesNotAnswerCannotKeepTheWindowForLargeCalls(t *testing.T)
 	s.wantAttempts("")
 	s.passLed(3 * defaults.Router.QueueTarget.Get())
 	s.wantAttempts("0/0@1[21]")
+}
+
+func TestTheWindowForLargeCallsGrowsWithAnswersAndShrinksWithoutThem(t *testing.T) {
+	s := newScript(t)
+	s.callLarge("a", 2, 3, 4, 5, 6, 7, 8, 9)
+	s.wantAttempts("0/0@1[2]")
+	s.answer(0, grid.Replied, home, 2)
+	s.wantAttempts("0/0@1[3] 0/0@1[4]")
+	s.answer(0, grid.Replied, home, 3, 4)
+	s.wantAttempts("0/0@1[5] 0/0@1[6] 0/0@1[7] 0/0@1[8]")
+	s.answer(0, grid.Replied, home, 5, 6, 7, 8)
+	s.answer(0, grid.Replied, home, 9)
+	s.attempts()
+	s.passLed(3 * defaults.Router.QueueTarget.Get())
+	s.callLarge("a", 10, 11)
+	s.wantAttempts("0/0@1[10]")
 }
