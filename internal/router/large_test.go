@@ -59,3 +59,16 @@ func TestTheWindowForLargeCallsGrowsWithAnswersAndShrinksWithoutThem(t *testing.
 	s.callLarge("a", 10, 11)
 	s.wantAttempts("0/0@1[10]")
 }
+
+// By default one such call is larger than the first window.
+func TestLargeCallsTakeTurnsWhileTheWindowGrows(t *testing.T) {
+	s := newScript(t)
+	s.callLarge("a", 2, 3, 4)
+	s.wantAttempts("0/0@1[2]")
+	s.callLarge("b", 21)
+	s.call("c", 31)
+	s.resolved(row("b", 0, 1), row("c", 0, 1))
+	s.wantAttempts("0/0@1[31]")
+	s.answer(0, grid.Replied, home, 2)
+	s.wantAttempts("0/0@1[3] 0/0@1[21]")
+}

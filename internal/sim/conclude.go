@@ -45,6 +45,7 @@ func (s *simulation) conclude() {
 // settle waits for all replicas that are not lost to be ready, and for all commands, moves and calls to end.
 func (s *simulation) settle() {
 	s.await(patience, s.unreadyReplicas)
+	s.readyAt = s.Now()
 	s.await(patience, s.operator.pending)
 	s.resumeMoves()
 	s.awaitMoves(patience)
@@ -255,13 +256,14 @@ func (s *simulation) readPage(c *service, done func(fresh, open int)) {
 	})
 }
 
-// stillCountsAsFull reports whether a read was rejected for full disks, within measuredWithin of the first such read.
+// stillCountsAsFull reports whether a read was rejected for full disks, within measuredWithin both of the first such read
+// and of when the healed grid was ready.
 func (s *simulation) stillCountsAsFull(c *service, o *outcome) bool {
 	if o.status != grid.Rejected || !s.diskFull(string(o.body)) {
 		return false
 	}
 	c.firstRefused = cmp.Or(c.firstRefused, s.Now())
-	return s.Now()-c.firstRefused < measuredWithin
+	return s.Now()-min(c.firstRefused, cmp.Or(s.readyAt, c.firstRefused)) < measuredWithin
 }
 
 func (s *simulation) undrainedStreams() string {

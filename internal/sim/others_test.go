@@ -254,12 +254,19 @@ func TestHeldCallsRunAsSoonAsAFreezeIsAborted(t *testing.T) {
 }
 
 // akka 30957.
-func TestNoCallIsDroppedToKeepOrder(t *testing.T) {
-	story(t, copyingHeld(1, calm(3, 3)), func(s *simulation) {
+func TestNoCallIsDroppedToKeepOrder(t *testing.T) { passHeldCalls(t, copyingHeld(1, calm(3, 3)), 1) }
+
+// The held calls are more than the default bound lets the source copy.
+func TestNoCallIsDroppedToKeepOrderBehindCopies(t *testing.T) { passHeldCalls(t, calm(3, 3), 4) }
+
+func passHeldCalls(t *testing.T, shape setup, thousands int) {
+	story(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 2)
 		mover, caller := services[0], services[1]
 		id, thaw := s.freeze(mover, 1)
-		s.outcomeOf(s.ask(caller, relay(mover, 1000)))
+		for range thousands {
+			s.outcomeOf(s.ask(caller, relay(mover, 1000)))
+		}
 		s.expectEvent("held")
 
 		mend := s.cutLinks(0, 1) // the held calls can't follow, so later ones pass them
@@ -292,7 +299,13 @@ func TestAMoveDoesNotWaitForACrashedReplica(t *testing.T) {
 
 // orleans 7637.
 func TestAStaleCallIsNotForwardedInACircle(t *testing.T) {
-	story(t, copyingHeld(1, calm(3, 3)), func(s *simulation) {
+	sendStaleCall(t, copyingHeld(1, calm(3, 3)), "forwarded")
+}
+
+func TestAStaleCallIsNotCopiedInACircle(t *testing.T) { sendStaleCall(t, calm(3, 3), "copy delivered") }
+
+func sendStaleCall(t *testing.T, shape setup, event string) {
+	story(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 2)
 		mover, caller := services[0], services[1]
 
@@ -310,7 +323,8 @@ func TestAStaleCallIsNotForwardedInACircle(t *testing.T) {
 
 		s.outcomeOf(call)
 		s.pass(time.Second)
-		s.expect(s.reached["event: forwarded"] == 3, "one call was forwarded %d times by 3 replicas", s.reached["event: forwarded"])
+		hops := s.reached["event: forwarded"] + s.reached["event: copy delivered"]
+		s.expect(hops == 3 && s.reached["event: "+event] == 3, "one call was passed on %d times by 3 replicas", hops)
 	})
 }
 

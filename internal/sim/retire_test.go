@@ -58,13 +58,23 @@ func (s *simulation) heard(c *service, status grid.Status, reason string) (n int
 
 // The source of a move dies with calls to the frozen service, and outcomes for it, in its custody. None has been copied.
 func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
-	story(t, copyingHeld(1, calm(3, 3)), func(s *simulation) {
+	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, true)
+}
+
+// The freeze lasts until the source holds more than the default bound lets it copy. The outcomes come first, so they
+// are among the copies.
+func TestCallsThatADeadGroupHeldBehindCopiesEndWhenItIsRetired(t *testing.T) {
+	retireSourceOfHeldCalls(t, calm(3, 3), 2*time.Second, false)
+}
+
+func retireSourceOfHeldCalls(t *testing.T, shape setup, frozen time.Duration, losesOutcomes bool) {
+	story(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 2)
 		peer, mover := services[0], services[1]
 		stopIn, stopOut := s.keepCalling(peer, 2*time.Millisecond, relay(mover, 2)), s.keepCalling(mover, 2*time.Millisecond, relay(peer, 2))
 		s.pass(200 * time.Millisecond)
 		id, thaw := s.freeze(mover, 1)
-		s.pass(200 * time.Millisecond)
+		s.pass(frozen)
 		s.killGroup(s.groups[2])
 		thaw()
 		s.expectDone(id)
@@ -80,7 +90,8 @@ func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
 		s.comeBackAndGo(g)
 		s.readDiaries()
 		s.expect(s.heard(peer, grid.Rejected, "retired") > 0, "no call was rejected")
-		s.expect(s.heard(mover, grid.Lost, "retired") > 0, "no outcome was lost")
+		lost := s.heard(mover, grid.Lost, "retired")
+		s.expect((lost > 0) == losesOutcomes, "%d outcomes were lost", lost)
 	})
 }
 

@@ -99,6 +99,7 @@ type simulation struct {
 	mayLead   time.Duration // how far ahead of the true time the steps so far may have put a handler's
 	lastLead  time.Duration // how far ahead the last handler's time was
 	diskShort bool          // a disk has been nearly full
+	readyAt   time.Duration // when settle last found the replicas ready, or 0
 
 	deadlines deadlines
 	lines     map[lineID]authorship

@@ -64,8 +64,9 @@ func TestAnIdlePartGivesItsShareOfTheCacheToABusyOne(t *testing.T) {
 		s.Get(busy, benchKey(nil, n))
 		s.Trim()
 	}
-	if s.parts[1].cache.values.bytes > budget/8 || s.parts[2].cache.values.bytes < budget*3/4 {
-		t.Fatalf("the idle part has %d bytes, and the busy one %d", s.parts[1].cache.values.bytes, s.parts[2].cache.values.bytes)
+	kept := s.parts[1].cache.values.bytes + s.parts[1].cache.summaries.bytes
+	if kept > budget/8 || s.parts[2].cache.values.bytes < budget*3/4 {
+		t.Fatalf("the idle part has %d bytes, and the busy one %d", kept, s.parts[2].cache.values.bytes)
 	}
 }
 
@@ -130,7 +131,7 @@ func TestTheIndexOfTinyRecordsStaysWithinTheBudget(t *testing.T) {
 	}
 	held := s.IndexBytes()
 	for _, in := range s.parts {
-		held += in.cache.values.bytes
+		held += in.cache.values.bytes + in.cache.summaries.bytes
 	}
 	if held > budget+budget/16 {
 		t.Fatalf("a cache of %d bytes holds %d", budget, held)

@@ -101,7 +101,7 @@ func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {
 	if had {
 		before = SumOf(key, []byte(old))
 	}
-	switch r.IntN(11) {
+	switch r.IntN(12) {
 	case 0, 1:
 		if got, ok := s.Get(sp, key); ok != had || string(got) != old {
 			t.Fatalf("Get(%q) = %q, %v; want %q, %v", key, got, ok, old, had)
@@ -124,14 +124,26 @@ func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {
 		delete(pairs, string(key))
 	case 8:
 		m.scan(t, sp, key, randomKey(r, keys), 1+r.IntN(5))
-	case 10: // as a handler does that fails
+	case 10, 11: // as a handler does, which may then fail
 		previous := s.Old(sp, key)
 		if previous.Sum != before || !previous.OnDisk && string(previous.Value) != old {
 			t.Fatalf("Old(%q) = %+v; want %q", key, previous, old)
 		}
 		previous.Value = bytes.Clone(previous.Value)
-		s.Set(sp, key, value)
-		s.Revert(sp, key, previous)
+		removes := had && r.IntN(2) == 0
+		if removes {
+			s.Remove(sp, key, len(old))
+		} else {
+			s.Set(sp, key, value)
+		}
+		switch {
+		case r.IntN(2) == 0:
+			s.Revert(sp, key, previous)
+		case removes:
+			delete(pairs, string(key))
+		default:
+			pairs[string(key)] = string(value)
+		}
 	case 9: // take from the front, as a queue does
 		if first := m.scan(t, sp, nil, nil, 1); len(first) > 0 && r.IntN(2) == 0 {
 			s.Delete(sp, []byte(first[0]))
