@@ -87,3 +87,32 @@ Someone who wrote none of the code read each change to an existing test, fault i
 | `13221e5`: each host injects its part of a benchmark's fault | Yes. It makes the same draws in the same order, so a seed picks the same victims. |
 
 None of them hid a bug in the system.
+
+## A fifth reading
+
+Someone who wrote none of the code read each change to an existing test, fault injector or checker from `dfbf7ae` to `d75623b`. Five had become less strict, and are tightened.
+
+| change | is it as strict as before? |
+|---|---|
+| `9634aa0`: a read may be refused for 2 s after disks have space again | **No.** The 2 s began at each service's first refusal, however long after the faults that came. They now also end 2 s after the healed grid is ready. The allowance itself is new, and the guarantees state it. |
+| `a37bb4d`: four stories of forwarding set the bound on copies to one byte | Yes for forwarding, which they demand as before. **But three no longer ran with the defaults.** Each now has a twin that does, and two of those hold more calls than the bound. In the twin of the retired source, no outcome may be lost. |
+| `e6c6067`: the store's `Put` and `Delete` move into the model's test | **No.** Four operations in eleven then tested code that only tests have. A handler's own sequence was tried only with `Set`, and always reverted. It is now tried with `Remove` too, and kept half of the time. |
+| `e6c6067`: three tests of the cache's budget | One counts all the cache, and is stricter. **Two counted values and left out summaries.** They count both now. |
+| `6fba95c`, `d75623b`: two tests of large calls set the window to 4 MiB | Yes for that window. **But no test had services take turns in the default one.** One does now. |
+| `67411d1`: a seed excuses a move that is aborted for its records | Weaker by design. It needs a seed that lowered that limit, and records beyond all five reserves. The size is the destination's own word, and a new story holds the other side. |
+| `486e4f1`: compactions are held while a story damages a copy | Stricter, since a compaction can no longer replace the damaged table unread. Damage in the middle of a compaction is left to the `flip` scenarios of the check from outside. |
+| `3c59d21`: the trap of `TestACancelWorksInEveryPhaseBeforeTheCommit` | Yes. It only keeps a cut that nothing would mend from the second attempt. The abort, its reason and the second move are demanded as before. |
+| `3c59d21`: one seed in ten draws stolen CPU time | Stricter: it adds changes of leader and excuses nothing. The draw shifts all later ones, so a seed's number no longer gives the run that it gave. No test pins a drawn seed. |
+| `22a1a65`: `TestWaves` has fewer waves | Yes. The counts are still exact, and follow from the larger default. The last case still takes only its first group's waves. |
+| `7d75039`: `TestJudge` calls a stream that is a minute behind `degraded` | Yes. The old answer was the fault that the check from outside had found. A new case demands `healthy` for short waits. |
+| `82e1a7f`: 24 services with restless timers are in the ordinary tests again | Stricter, and it settles the debt of the second reading. `c6d518d` and `9330b66` only add cases. |
+| `c3a555f`: two floods must be refused steadily from 6 s, where it was 12 | Stricter. |
+| `cdd64bd`: slowed writers take 2 s to earn what took half a second | Yes. The rate is a quarter by design, and is still bounded on both sides within 20%. |
+| `a37bb4d`, `a297e5d`: a grid at rest expects no copies, in seeds and in the model | Stricter. Copying and the death of a destination are optional steps, so every old order is still searched. |
+| `dfbf7ae`: the check from outside gains deadlines, the API's `Call` and two scenarios | Yes. Only a call with a deadline is excused that reject. An error of the API with no `Meridian-Kind` counts as unknown, as `http.md` says. Once a clock has been stepped, the time of such a reject is not judged, and the list of promises says so. |
+| `d9c2ee4`: a replica that is opened again must count | Stricter. Its mutant is now caught by seed 5. |
+| `e6c6067`, `1d53295`, `ead48d1`, `c805041`: new arguments and fields, and a further measure | Yes. No demand has changed. |
+| constants that seeds don't draw | Yes. They are units, buffers and weights. |
+
+None of them hid a bug in the system: the tightened tests pass, as do 1,800 new seeds at `7d75039` with the narrower allowance. The eight mutants of `a37bb4d` are each caught within 98 seeds.
+Those seeds never reached `Host.ModuleIdle`, so they don't test the unloading of an idle module.
