@@ -23,6 +23,9 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [damaged-copies](damaged-copies.md): erasing one damaged copy, and not the whole state.
 - [reading-past-the-block-cache](reading-past-the-block-cache.md): why serving a copy made followers fall behind.
 - [pages-in-flight](pages-in-flight.md): filling a long link, though only the sender knows where each page starts.
+- [two-senders](two-senders.md): filling two links with one copy, which is still written in order.
+- [background-threads](background-threads.md): why a copy slowed a leader that had idle cores.
+- [pacing-on-separate-machines](pacing-on-separate-machines.md): switching each mechanism off, and how fast a mirror is sent.
 - [pacing-copies](pacing-copies.md): sharing CPUs and disks between copies and calls, and what is still missed.
 - [warming-the-destination](warming-the-destination.md): giving a service its cache without holding up calls.
 - [changes-through-the-log](changes-through-the-log.md): the first design for putting a copy right, which has been replaced.
@@ -53,6 +56,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 
 - [log-format](log-format.md): the log on disk, and what a flush costs.
 - [store-cache](store-cache.md): the write-back cache above Pebble.
+- [cold-writes](cold-writes.md): writing a key that is not in the cache, without reading it.
 - [store-tuning](store-tuning.md): Pebble's settings for ingests and cache misses.
 - [store-failures](store-failures.md): keeping Pebble from ending the process.
 - [restarting](restarting.md): serving again within seconds of a restart, at any size.
@@ -61,6 +65,7 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [catch-up](catch-up.md): going on with another peer when the sender of a whole state dies.
 - [disputed-states](disputed-states.md): keeping a copy of a diverged state from becoming its second vote.
 - [a-stranded-leader](a-stranded-leader.md): giving way when a follower can reach a group that the leader can't.
+- [stolen-time](stolen-time.md): handing over the lead from a machine that is denied CPU time.
 - [a-cut-from-a-gateway](a-cut-from-a-gateway.md): reaching a leader through a follower or another gateway.
 - [wrong-clocks](wrong-clocks.md): two times for each group, running no call twice whatever they show, and taking no jump on the replicas' word alone.
 - [deadlines](deadlines.md): rejecting a call in its turn, by which clock, and how the simulation judges that exactly.
