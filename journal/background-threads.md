@@ -32,3 +32,12 @@ An earlier series had run each entry's crews on one core, so that there would be
 - I expected more processors to help, because a background thread that waits for a CPU holds one of Go's. They made it worse.
 - On replicas with one core, `draw squeeze` stalled for 4.5 and 2.1 s with such threads, and 2.8 and 1.0 s without. Go then runs one thread at a time, so there is nothing to
   interrupt, and each change of thread costs. They are not used there.
+
+## What is left
+
+On slower machines the destination of the hottest service still falls behind. In a profile of that leader, at the worst moment of a shortened `eight-groups`, the machine lane was 91% busy and the process used 1.8 cores:
+0.45 for handlers and the rest of their calls, 0.3 to read copies back, 0.1 to write others, and under 0.1 to apply the mirror. No one part stands out. In a full run the same moment put the group
+[2.8 s behind](../docs/performance.md#on-separate-machines).
+
+Nothing yet slows a leader's copies when its own calls begin to wait. That is the next thing to try: a rest for the puller and the verifier that follows the lane's load, at the destination only.
+The rests that were [removed](overload.md#copies-no-longer-rest) followed the whole host's idle time, and also slowed the source.

@@ -41,3 +41,6 @@ One run each, good for choosing.
 - A stripe was dropped if none of its pages had come when its turn came, to get rid of a dead second sender. On a long link a stripe lasts one round trip, so half were dropped,
   and `TestCopiesFillALongLink` failed. A dead sender is now noticed by the usual timeout.
 - The stripe's size was a limit of its own. A seed that drew one byte copied one key in each round trip. It now follows from the pages that may be in flight.
+- On a second set of machines, on which a call took a third more CPU time, 520 MiB took 11 to 20 s even with two senders. I blamed the disk's limit of one buffer in flight.
+  With buffers of 512 KiB and 1 MiB it took 16.4 and 11.6 s, and with the usual ones 11.0, so that was wrong. The replicas of one group got 40 to 100 MiB/s, and the slowest sets the time.
+  Whether its links or its senders limited it was not found.
