@@ -97,15 +97,33 @@ beside honest work that is overcharged.
 
 They were limited by number, and 96 could take 12 GiB. They now have 384 MiB, with their code, and the largest module loses
 an instance first. Crews wait for each other while half of that is on loan. A running handler may add about 80 MiB, on each of four threads.
+The log now decides [which modules are loaded](loaded-modules.md), so this rule is left for instances that are far larger than their code.
+
+## Dependent loads
+
+A load costs 3 fuel, and takes 150 to 200 ns if it misses the processor's cache and the next one needs its result. No static price tells that from
+honest code that follows pointers. Overtime makes the share fair, and after a step that is 100 ms over, the service rests for up to a minute. But
+that one step holds up its group. Two cures were built, in which the rewritten module keeps a model of a direct-mapped cache and pays for its misses.
+The figures are from `KnownAttacks` and `BenchmarkGoGuest`, two to four runs each on a shared machine.
+
+| | the longest step, in 1 MiB; in 32 MiB | time over charge, in 32 MiB | a typical Go handler, µs | sorting and hashing, ms | a Go module, MiB |
+|---|---|---|---|---|---|
+| **no model** | 0.3 s; 5 s | 238 | 0.7 to 1.0 | 0.5 to 0.8 | 26 |
+| a model of 256 lines, at every load (not kept) | 7 ms; 67 ms | 3.3 | 1.0 to 1.3 | 1.4 to 1.6 | not measured |
+| 1,024 lines, only after 250,000 fuel (`c8eff43`) | 19 ms; 64 ms | 3.1 | 0.7 to 0.8 | 1.3 to 1.9 | 34 |
+
+Both stop the attack, and the second costs a short handler nothing that could be measured. But it makes an honest handler that works on its memory for over
+20 µs nearly three times as slow, compiling half as long again, and each module a third larger. Calm calls must not become dearer, so it was taken back.
+A later start of the model only trades one for the other: each million of fuel before it adds about 50 ms to the step. A grid that is open to the public may
+well prefer `c8eff43`. Running long handlers beside the log, with their results put into it, was only reasoned about.
 
 ## What is left
 
-- **Dependent loads.** A load costs 3 fuel, and takes 200 ns if it misses the processor's cache and the next one needs its result. No
-  static price tells that from honest code that follows pointers. Overtime makes the share fair, and after a step that is 100 ms over, the service
-  rests for up to a minute. But that one step holds up its group. Two cures were only reasoned about: a model of the cache at each
-  load, which every calm call would pay for; and running long handlers beside the log, with their results put into it.
+- **[Dependent loads](#dependent-loads)** can hold up a group for seconds, once a minute for each service.
+- **Single phases that were paid ahead.** With overtime, a later search of 167 trials (seed 707) found at worst 1.5 times the charge over a whole attack, 3.7 times the counted memory,
+  and a step of 103 ms, for deep recursion. It also looked for the worst single phase. Two are far over 5: the first scan over keys deleted in the cache (22 ms, 41 times), and the deletion of
+  a service whose 130,000 sessions have just expired (52 to 82 ms, about 2,000 times). Both step over deleted keys, whose deletion was charged for that. Finding outcomes by their sessions
+  took the second from 245 ms. Letting a service save up only 5 ms against overtime changed neither ratio much (44 and 1,280), and was not kept.
 - **The first walk over deleted values** that no compaction has dropped yet took up to 0.36 s. It is paid once by each replica, and again after a restart.
 - **Offenders that are not yet known** can each run one long handler, up to seven in one entry.
-- **A Go module takes about 25 MiB**, so a group that keeps more than 14 different ones busy loads them again and again, at 0.17 s
-  each. Hostile modules can cause that for themselves, with up to 500 million of fuel for each initialisation. Loading again is charged as overtime.
 - **Waiting for the disk** is not CPU time, so only the prices cover it.

@@ -36,7 +36,7 @@ Someone else then read each change to the tests of `sim`, `e2e`, `promises` and 
 | change | is it as strict as before? |
 |---|---|
 | the hostile case of late replies, with 32 KiB for 1 MiB | **It was not.** Three seconds of those are 38 MiB, far below the limit that the case is about. Both sizes are now in the ordinary tests. The larger takes 30 s. |
-| the hostile case of timers that never rest, with 1 service for 24 | **No.** The original is in `TestMore`, which is skipped unless it is asked for, and it still fails: a move was aborted after it had waited 30 s for its source. It stays there until the system passes it. |
+| the hostile case of timers that never rest, with 1 service for 24 | **No.** The original is in `TestMore`, which is skipped unless it is asked for, and it still fails: a move was aborted after it had waited 30 s for its source. It stayed there until the system passed it, and has been back in the ordinary tests since `82e1a7f`. |
 | `536818b`: the three stories in the first table | Stricter. The story of a long step still gives the second group 2 s that it didn't have at `f5dafe7`, and the guarantees allow those. |
 | `536818b`: seeds that begin with a wrong copy, and the key that each call copies | Yes for the faults. But any divergence excuses every wrong digest of its run, and that is now 102 seeds in 1,000. |
 | `c93b384`: each mutant is built | Stricter. The mended one is caught by seed 1. |

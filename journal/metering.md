@@ -17,7 +17,7 @@ of `BenchmarkHostile` and `BenchmarkGoGuest`, on a busy machine:
 | an empty loop | 253 ms |
 | a cache miss at each turn | 358 ms |
 
-So a hostile guest gets about four times its share, and chains of dependent misses get [far more](charges.md#what-is-left). Go can't
+So a hostile guest gets about four times its share, and chains of dependent misses get [far more](charges.md#dependent-loads). Go can't
 preempt a guest between imports: a collection that starts then stops the whole process until the handler ends.
 
 **Depth** is counted in bytes of an upper bound of each frame. A count of calls would let huge frames reach wazero's

@@ -28,7 +28,7 @@ import (
 
 var (
 	replicas = flag.Int("replicas", 3, "replicas in each group")
-	more     = flag.Bool("more", false, "also run the cases that take long, or are known to fail")
+	more     = flag.Bool("more", false, "also run the cases that take long")
 	attack   = flag.Duration("attack", 3*time.Second, "how long each attack runs before its services are moved")
 )
 

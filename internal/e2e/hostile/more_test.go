@@ -11,7 +11,7 @@ import (
 )
 
 // These cases come from reading the mechanism for its weak spots. They take many minutes, and some of them
-// still fail: journal/hostile-services.md says which, and why.
+// still miss the aims for waits and moves: journal/hostile-services.md says which, and why.
 func TestMore(t *testing.T) {
 	if !*more {
 		t.Skip("run it with -more")
