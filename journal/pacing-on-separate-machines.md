@@ -52,3 +52,6 @@ The first column has runs with various of the disk's mechanisms off. The middle 
 
 I had expected it to cure `haul`. It doesn't, because **the steady writes alone double the waits** on these machines, whose links carry about 70 MiB/s each and cost a core in all.
 Verifying a copy before its mirror starts would shorten that time, but not lower the waits within it. What would is a mirror that bypasses the destination's log. Neither was built.
+
+**The fixed gentle rate was a mistake** (`88a7a96`). On machines with slower links the last round took so long that hundreds of MiB gathered, and a mirror then lasted up to 34 s, much of it at
+6 KiB/ms after the traffic had ended. `haul` 8401, 8403, 8404 and 8407 took 45 to 60 s. The rate now follows the backlog, so that only a short one is sent gently.

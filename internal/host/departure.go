@@ -269,18 +269,22 @@ func (h *Host) advanceDepartures(facts *control.Facts) grid.Time {
 	return wake
 }
 
-// gentleShare is how many times slower than they could be backlogs are sent, while no service is slowed for its own.
+// gentleShare is how many times slower than they could be short backlogs are sent.
 const gentleShare = 8
 
 // drainRate returns the bytes for each millisecond that the group spares for its mirrors' backlogs. The destination's leader
-// sends each byte on to all its followers, and its calls wait behind that. So there is no hurry unless someone waits already.
+// sends each byte on to all its followers, and its calls wait behind that. So there is no hurry, unless a service has been
+// slowed, or the backlogs are so long that they would hold up their moves.
 func (h *Host) drainRate() int64 {
+	fastest, backlog := h.moves.DrainBytesPerMs.Get(), int64(0)
 	for _, d := range h.departures {
 		if d.slowed {
 			return h.moves.DrainBytesPerMs.Use()
+		} else if d.sending() {
+			backlog += d.mirror.backlog()
 		}
 	}
-	return h.moves.DrainBytesPerMs.Get() / gentleShare
+	return min(max(backlog/h.moves.DrainTime.Use().Milliseconds(), fastest/gentleShare), fastest)
 }
 
 // mayFreeze is given the groups that have lately been heard. A freeze ends only when the registry and the

@@ -49,6 +49,20 @@ func TestHeavyWritersShareOneCreditBeforeTheirWritesCanBeSent(t *testing.T) {
 	}
 }
 
+func TestOnlyAShortBacklogIsSentGently(t *testing.T) {
+	gentle := defaults.Move.DrainBytesPerMs.Get() / gentleShare
+	for mebibytes, hurried := range map[uint64]bool{4: false, 28: true} {
+		g := withWritersLeaving(t, a)
+		for n := range mebibytes {
+			g.clientOf(a, 1, n+2, nil)
+		}
+		g.ready(a, control.Ready_COPIED)
+		if rate := g.host.drainRate(); rate < gentle || (rate > gentle) != hurried || g.host.departures[1].slowed {
+			t.Errorf("a backlog of %d MiB is sent at %d bytes in each millisecond", mebibytes, rate)
+		}
+	}
+}
+
 // The destination has nothing more to report once it has verified its copies.
 func TestAVerifiedMoveReportsItsProgressAndFreezesAServiceThatNeverRests(t *testing.T) {
 	g := withWritersLeaving(t, a)

@@ -21,10 +21,12 @@ type Move struct {
 	HeldCopyBytes Bytes `default:"128KiB" draw:"1B.."`
 	// CreditWindows is how many of those a service's writes may run ahead of what is sent, before it is slowed.
 	CreditWindows Count `default:"16" draw:"1.."`
-	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs, beyond keeping up with new writes, once a service is slowed.
+	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs at most, beyond keeping up with new writes.
 	// A move takes its backlog divided by this, so with less the backlog of a few seconds would take minutes.
 	DrainBytesPerMs DiskBytes `default:"48KiB" draw:"64B.."`
-	// DrainBurst is how much time's worth of that one entry may send.
+	// DrainTime is over how long a backlog is spread, if that is slower.
+	DrainTime Duration `default:"2s" draw:"1ms.."`
+	// DrainBurst is how much time's worth of that rate one entry may send.
 	// Much less than the time between entries would lower the rate.
 	DrainBurst Duration `default:"8ms" draw:"2ms.."`
 	// DrainInterval is the longest time between entries while there is such a backlog, and room to send it.
