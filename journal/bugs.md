@@ -113,3 +113,4 @@ because what a seed does changes with the code.
 | a story that failed 12 runs of 60 on busy cores | The story's own fault: it damaged tables that a compaction had read already, so one replica went on with a sound copy. A compaction was running in all 12. | The fault waits for Pebble's compactions, and holds them meanwhile. None of 60 runs fails. | `sim`: `TestACopyThatIsDamagedOnAllReplicasCostsNothingElse` |
 | seed 7320263 | A service has a reserve for each kind of record, but a destination with no room allowed for only one. It refused a move for "0 KiB" of records. | It allows for all five, and gives the size in bytes. A seed excuses the refusal only beyond them, and with a lowered limit. | `sim`: `TestAServiceWithinItsReservesMovesToAGroupWithNoMemoryForRecords` |
 | the check from outside, seeds 61017 and 61018 | `status` called the grid healthy while an overloaded service's calls waited 10 and 21 s at the gateways. | Waits of 5 s at any gateway, in a mailbox or in a stream make the group `degraded`: see [health](health.md#calls-that-wait-long). | `client`: `TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway`; `router`: `TestProbesTellOfCallsThatWaitLong`; `health`: `TestJudge` |
+| seed 9013806 | A leader that was denied CPU time handed over to a replica that lacked a copy, which handed back. Each new leader reported progress, so a move that could not be verified was never aborted. | A successor must have the copies. `TestALeaderThatIsDeniedCPUTimeDoesNotHandOverToOneThatLacksACopy` |

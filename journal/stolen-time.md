@@ -35,3 +35,6 @@ Nearly all handovers came while the services were being loaded, before the traff
   So the threshold is now an amount, three quarters of a core, which only a busy leader can lose.
 
 For the same reason, a leader doesn't hand over to be spared the work of a copy.
+
+Seed 9013806 on `4117dfe` found that this rule and the one that gives the lead to a holder of a copy could pass the lead back and forth. Each new leader reported progress, so a move that could not be
+verified was not aborted. A successor must now have the copies.

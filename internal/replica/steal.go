@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/grid/control"
@@ -62,7 +63,12 @@ func (f *facts) leastStolen() (successor int, ok bool) {
 	return successor, ok
 }
 
-// keepsUp reports whether a replica could serve at once, if it were to lead.
+// keepsUp reports whether a replica could serve at once if it were to lead, and would not hand over for lack of a copy.
 func (f *facts) keepsUp(s *control.Standing) bool {
+	for _, c := range f.r.state.chores.Checks {
+		if !slices.Contains(s.GetVerified(), uint64(c.Move)) {
+			return false
+		}
+	}
 	return s.GetSound() && !f.r.limits.ScribeMaxLag.Exceeded(f.r.state.applied-min(f.r.state.applied, s.Applied))
 }
