@@ -468,10 +468,12 @@ func (h *Host) onRelease(m *control.Release) {
 
 // freeOldCopies returns when the next is due. The store frees a space only with the checkpoint that
 // records this, so a restart never replays calls against nothing.
+//
+// A copy that has been released only spares a late replica a catch-up, so it gives way before services run out of space.
 func (h *Host) freeOldCopies() grid.Time {
 	next := grid.Never
 	for move, old := range h.oldCopies {
-		if old.freeAt > h.env.Now {
+		if old.freeAt == grid.Never || old.freeAt > h.env.Now && !h.disk.usage().Low() {
 			next = min(next, old.freeAt)
 			continue
 		}

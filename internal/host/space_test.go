@@ -168,3 +168,20 @@ func TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes(t *testing.T) {
 	g.expect(g.client(1, g.now, "set"), "1 replied")
 	g.expect(g.client(2, g.now, "large"), "2 expired")
 }
+
+func TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn(t *testing.T) {
+	const unstable, released = 1, 2
+	g := newBench(t)
+	for _, move := range []grid.MoveID{unstable, released} {
+		g.host.oldCopies[move] = &oldCopy{space: arrivedSpace(move), freeAt: grid.Never}
+	}
+	g.host.onRelease(&control.Release{Move: released})
+	g.grant(diskspace.KeptLog, 1<<20)
+	if g.wait(time.Second); len(g.host.oldCopies) != 2 {
+		t.Fatal("with space to spare, a copy was not kept for the replicas that missed it")
+	}
+	g.grant(diskspace.KeptLog, -1)
+	if g.wait(time.Millisecond); g.host.oldCopies[unstable] == nil || g.host.oldCopies[released] != nil {
+		t.Errorf("on a low disk it keeps %v", g.host.oldCopies)
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // entryFormat is the first byte of an entry. A replica refuses one that it doesn't know.
-const entryFormat = 19
+const entryFormat = 20
 
 // An entry is its format, the time, the leader's facts, and then any number of these inputs.
 const (
