@@ -135,6 +135,8 @@ The margin now stays near the reserve's 64 MiB because that is where a disk coun
 deleted slowly may take the space: about 100 to 140 MiB in these runs. Below it they are freed at once. I also thought of counting the kept log as
 available in the credit. But a log that has just been cut is for a moment neither kept nor free, and calls would be rejected in that moment.
 
+On `4117dfe` all nine tests passed 272 times of 272, with two suites at a time on each of 136 machines of 4 cores.
+
 ## What is left
 
 - Space is free for some microseconds between leaving the reserve and being allocated. A program that spins on ENOSPC can win that, and in
