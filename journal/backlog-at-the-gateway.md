@@ -37,6 +37,10 @@ Calls are refused at the tail, as they come. To drop them at the head, as CoDel 
   once the oldest held call has waited 5 s, the length has a ceiling, an eighth above its peak. It sinks by one for every 16 calls served, until
   the wait is under 5 s. It is not lifted then: for the next 5 s the oldest call would say nothing of what had been let in, and refusals would come in waves.
   At twice the capacity they begin after 11 s, and then vary by 6%.
+- **The ceiling now comes after 1 s,** and still sinks only from 5 s, so a client that keeps a fixed number of calls in flight is refused no sooner than before.
+  With 1 s alone, the script with a pause of 10 s had about 450 refusals, while resent calls were being answered. So for 5 s after any group's return the old
+  limit holds. And on real processes a service gets 2 calls a second, too few to tell growth from chance. So no ceiling refuses while the gateway as a whole
+  ends more calls than it gets. Judged by the last second alone (`c3a555f`), one slow second had 8,192 calls refused. The balance now fades over a few seconds.
 
 **Holes.** A session's next numbers are on their way when one is refused. The router refuses those too, each as `overloaded` if that is true of
 it and otherwise as `gap`, so that a patient call is not lost to the deadline of the one before it. The client takes the numbers back when none

@@ -3,9 +3,69 @@
 [The rules as they are](../docs/overload.md). The gateway's part, the charges for time and the attacks have
 [their](backlog-at-the-gateway.md) [own](charges.md) [pages](hostile-services.md).
 
-Unless a row says otherwise, figures are single runs on a quiet 32-core EPYC, with workloads cut to about 24 s. Those machines differ: the highest rate at which
+Unless a row says otherwise, the older figures are single runs on a quiet 32-core EPYC, with workloads cut to about 24 s. Those machines differ: the highest rate at which
 `throughput` keeps a p99 under 100 ms was just under 250,000 calls/s on one, and under 235,000 on another. *Small* is a machine of 8 cores with 3 replicas in each group, on which
 the same build varied by a third from one run to the next.
+
+## The figures
+
+These are of `4117dfe`, with new seeds, on one quiet EPYC of 32 cores. The sections after the next have older ones. Each run is
+`meridian bench FILE --seed S --report r.json`, with a copy of the workload in which the duration and the named rate or time are changed.
+The *best rate* was 230,000 calls/s: runs of `throughput` for 10 s had a p99 of 54 ms there, and of 123 ms at 250,000.
+
+| workload, seeds | target | result | |
+|---|---|---|---|
+| `blip` at 184,000, 17 s, a pause of 2 s; 46357, 46384, 46410 | what is offered in each second; calm in 10 s | that, to within 1%; calm after 3, 2 and 2 s; no refusal | met |
+| the same for 42 s, a pause of 10 s; 46436, 46488, 46540 | the same, in 50 s | at least 228,000, 255,000 and 201,000 a second until it had drained; calm after 13, 13 and 15 s; no refusal | met |
+| `throughput` at 460,000, 22 s; 46593 | 184,000 in each second, the rest refused | 230,000 to 328,000; refusals from the third second; p99 7.5 s | met |
+| `stall --scale 1.5 --control`; 47001 | calm 5 s after each order | a p99 under 100 ms after 0.3, 1 and 3 s. The worst stall was 2.5 s, and 472 calls were refused | met, but the control's p99 was 58 ms, not 100 |
+| `draw squeeze 8302`, 706 MiB, ordered at 5 s, with the surge at 3 s or at 23; 46872, 46801 | 1.25 times the calm time | 16.6 s against 9.7; 13.2 s in a second run | **missed** |
+| `noisy-neighbour`, 26 s, at 2, 4 and 10 times; 46629, 46663, 46698 | quiet: no refusal, p99 under 50 ms | none; 24, 36 and 31 ms from clients, and 28, 47 and 36 from services | met over a run. 1, 3 and 1 of the flood's 20 seconds had 51 to 125 ms |
+| | greedy: 80% of what is left; calm in 2 s | 3,230, 3,130 and 3,140 calls/s, which is 63 to 65% of the core. The quiet ones alone leave 36 to 55%. Calm in 2 s | met |
+| `one-down`, 37 s; 46756 | served as before | p99 20 to 22 ms before, 16 to 22 with a group down, 18 to 20 with the registry down; 41 to 58 for 4 s while the group caught up | met |
+| `throughput` at 175,000, 8 s, alternately with `f5dafe7` | no dearer | 102.5, 103.3 and 104.7 µs against 108.1, 108.6 and 109.3 | met |
+| `noisy-neighbour` without its flood, 7 s, likewise | no dearer | 842, 905 and 875 µs against 863, 871 and 855 | the ranges overlap; the leaders' part is 10% dearer |
+
+A call now gets cheaper as the backlog grows. Most of that gain is probably from `80266fb`, by which a busy replica writes a third as many checkpoints.
+
+| offered, calls/s | calls that wait, about | µs a call |
+|---|---|---|
+| 175,000 | 4,000 | 103 |
+| 230,000 | 5,000 | 90 |
+| 250,000 | 7,000 | 90 |
+| 460,000, the first 3 s | up to 540,000 | 86 |
+| 460,000, later | 700,000 to 1,000,000 | 83 |
+
+**The copy.** In a profile of the overloaded source, its followers at first spent 28 to 51% of their time on pages, and five of six next to none on handlers. Five seconds
+later all six ran handlers, for 36 to 70% of their time, and pages got 11 to 29%. So the followers that serve the copy stop reading transcripts, and their one core is shared.
+No cure has been tried. On `ead48d1`, `draw squeeze 7202` took 8.9 s against 7.6.
+
+**`stall` at 1.3 times its rate** fell behind because group 0's state outgrew the cache of 512 MiB, and one service's reads from the disk can't be spread over cores.
+At 1.4 times, those took 14% of its leader's time, and answers fell to 102,000 a second. With a cache of 1 GiB they took 5%, and it kept up. Since `e6c6067` a write needs no read, and it carries 1.5 times.
+
+**Leaders with one core, at a low rate,** were 28% dearer than on `f5dafe7`. Asking for a thread's CPU time went through Go's scheduler, and a raw system call removed over half of that.
+
+## A flood with deadlines
+
+At ten times the capacity, quiet calls through the services that also call the greedy ones waited for up to 3 s. A callee's notice is a round trip old, so the callers sent
+in waves, each of over a second's work. Those calls expired, and each reject then waited for one client's call, because the two mailboxes took turns. With so many calls unanswered,
+the callers held their own clients. These are single floods of 7 or 8 s, of builds with switches that were not kept; like runs differed by up to a half.
+
+| | quiet p99 from services: in the first second | later |
+|---|---|---|
+| before | 268, 365 ms | 34 ms to 3 s |
+| the two mailboxes get equal time | 322 | 72 to 180 |
+| and a mailbox's rate is trusted sooner | 303 | 56 to 143 |
+| and callers add up what they have sent | 315 | 36 to 89 |
+| the last two without equal time | 255 | 35 ms to 1.5 s |
+| all three, a window of 512 KiB for large calls, and the network let in every 0.5 ms | 165, 159 | 25 to 83 |
+| **the same, with a window that begins at 256 KiB and grows** | 90, 110, 96 | 25 to 51 |
+
+The fixed window (`6fba95c`) was wrong: it held calls of 64 KiB to about 110 MiB/s, and had some refused, where 4 MiB carried all of 150.
+
+**The first second is still slow.** Until the first notice arrives, 46 MB a second come in on the streams. In a profile of that second, the leader spent 38% of its time on reading, copying and
+sending, against 15% later. Three more cures were tried on the row before the last, twice each. Only 256 KiB in flight on a stream gave 115 and 125 ms, and would slow long links. Notices from a wait of 30 ms
+gave 214 and 83. Refusing at a quarter of the time to the deadline gave 254 and 166.
 
 ## The problem
 
@@ -94,7 +154,7 @@ One host does not collapse without them. `stall`, cut to 42 s, alternately, with
 | `a63357f` | 405; 2,192; 182 | in the second | at once, in all three |
 
 On a quiet host the stall may be somewhat longer than with rests; three runs can't say. Separate machines were not tried. At 1.3 times its rate `stall` fell behind before
-its first order and stayed there, at about 110,000 calls/s, with refusals. The cause was not found; it wrote 15 GB, so I suspect the shared disk.
+its first order and stayed there, at about 110,000 calls/s, with refusals. I suspected the shared disk, but [it was the cache](#the-figures).
 
 ## Before: the lobby
 
