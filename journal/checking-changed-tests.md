@@ -116,3 +116,12 @@ Someone who wrote none of the code read each change to an existing test, fault i
 
 None of them hid a bug in the system: the tightened tests pass, as do 1,800 new seeds at `7d75039` with the narrower allowance. The eight mutants of `a37bb4d` are each caught within 98 seeds.
 Those seeds never reached `Host.ModuleIdle`, so they don't test the unloading of an idle module.
+
+## A sixth reading
+
+Someone who wrote none of the code read these changes, and did not run them against mutants.
+
+| change | is it as strict as before? |
+|---|---|
+| `0267c34`: the tightenings of the fifth reading | Yes, or stricter. The three stories keep their setups and demands beside their twins, the allowance for full disks can only end sooner, and the cache's bounds count more bytes. The store's model reverts in one operation of 12, where it was one of 11, and now also reverts removals. |
+| `4117dfe`, `85ff6b5`, `dd5a962`: three new tests | They change no existing test, fault injector or checker. Two are narrower than their bugs: one demands that the lead stays put, but not that the move is then aborted; the other, that a low disk drops a released copy, but not that the space returns before a call is rejected. |
