@@ -125,7 +125,7 @@ var mutants = []mutant{
 	}}},
 	{"rounds-miss-short-lived-keys", []edit{{
 		"internal/store/cache.go",
-		"	unborn = unborn && !(absent && tracks(c.tracked, sp))\n",
+		"	isNew = isNew && !(absent && tracks(c.tracked, sp))\n",
 		"",
 	}}},
 	{"rounds-miss-short-lived-records", []edit{{
