@@ -19,7 +19,7 @@ type Move struct {
 	WindowBytes Bytes `default:"2MiB" draw:"1KiB.."`
 	// HeldCopyBytes is how much of a frozen service's held messages is copied to the destination before the commit.
 	HeldCopyBytes Bytes `default:"128KiB" draw:"1B.."`
-	// CreditWindows is how many of those a service's writes may run ahead of what is sent, before it is slowed.
+	// CreditWindows is how many times WindowBytes a service's writes may run ahead of what is sent, before it is slowed.
 	CreditWindows Count `default:"16" draw:"1.."`
 	// DrainBytesPerMs is how fast a group sends its mirrors' backlogs at most, beyond keeping up with new writes.
 	// A move takes its backlog divided by this, so with less the backlog of a few seconds would take minutes.

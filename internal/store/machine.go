@@ -85,7 +85,7 @@ func (in *part) fetch(p place, sp SpaceID, key []byte) ([]byte, bool) {
 	return in.value, true
 }
 
-// Set is Put for a caller that keeps no sum. It never reads the disk.
+// Set writes a value for a caller that keeps no sum. It never reads the disk.
 func (s *Store) Set(sp SpaceID, key, value []byte) {
 	in := s.partOf(sp)
 	in.cache.write(in.cache.find(sp, key), sp, key, value, false, false)

@@ -162,8 +162,15 @@ func ResumeKey(cursor []byte, identical func(SpaceID) bool) []byte {
 
 // ReadSpace is [Store.ReadPage] as of the snapshot.
 func (p *Snapshot) ReadSpace(sp SpaceID, from []byte, maxBytes int) (Page, error) {
+	return p.readStripe(sp, from, nil, maxBytes)
+}
+
+// readStripe is [Store.ReadStripe] as of the snapshot.
+func (p *Snapshot) readStripe(sp SpaceID, from, end []byte, maxBytes int) (Page, error) {
 	page := Page{Index: p.index}
-	err := p.scan(sp, from, func(key, value []byte) bool { return page.add(key, value, true, maxBytes) })
+	err := p.scan(sp, from, func(key, value []byte) bool {
+		return !page.endsBefore(key, end) && page.add(key, value, true, maxBytes)
+	})
 	return page, err
 }
 

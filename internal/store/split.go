@@ -63,9 +63,5 @@ func (s *Store) ReadStripe(sp SpaceID, from, end []byte, maxBytes int) (Page, er
 		return Page{}, err
 	}
 	defer snapshot.Close()
-	page := Page{Index: snapshot.index}
-	err = snapshot.scan(sp, from, func(key, value []byte) bool {
-		return !page.endsBefore(key, end) && page.add(key, value, true, maxBytes)
-	})
-	return page, err
+	return snapshot.readStripe(sp, from, end, maxBytes)
 }

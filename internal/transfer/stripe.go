@@ -11,8 +11,8 @@ import (
 // can tell where a stripe should end, so it says that with the stripe's first page. The receiver then asks a second
 // replica for the stripe that starts there, and keeps its pages in memory until their turn comes.
 //
-// So the pages are still written in order, with one record of progress. Nothing depends on the second stripe: if
-// anything goes wrong it is forgotten, and the first sender is asked for those keys. See journal/two-senders.md.
+// So the pages are still written in order, with one record of progress. No data depends on the second stripe: when it
+// is given up, its keys are asked for again. But a second sender that dies can cost a timeout. See journal/two-senders.md.
 //
 // A nextStripe is that second one.
 type nextStripe struct {
