@@ -22,7 +22,7 @@ var floors = []string{
 	"stream sandbox store wal world",
 	"timeline",
 	"grid limits diskspace",
-	"wire api sdk model admission",
+	"wire api sdk model admission knownbug",
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world.
