@@ -174,7 +174,13 @@ func (n *Node) Live(index int) bool {
 		return n.Trusted()
 	}
 	p := &n.peers[index]
-	return p.life != 0 && !p.recovering && !p.deaf && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
+	return n.InTouch(index) && !p.recovering && !p.deaf
+}
+
+// InTouch reports whether a peer has been heard from lately, whether or not it counts.
+func (n *Node) InTouch(index int) bool {
+	p := &n.peers[index]
+	return p.life != 0 && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
 // SetEager says whether followers should hear of each commit, and apply it, at once. Otherwise they hear

@@ -107,7 +107,8 @@ type Replica struct {
 	SpaceRetry Duration `default:"250ms" draw:"10ms..1s"`
 	// SpacePatience is how long a replica that is short of disk space waits for trouble to pass by itself: before it
 	// gives up its state, before it unpins an image that nobody is reading, and as a leader before it has writes
-	// rejected for the sake of a full replica, because one with space has gone silent.
+	// rejected for the sake of a full replica, because one with space has gone silent. A request to erase a state lasts
+	// as long, so it must outlast StandingInterval.
 	SpacePatience Duration `default:"5s" draw:"2s.."`
 
 	// Sending streams.

@@ -4,13 +4,19 @@ import (
 	"time"
 
 	"meridian/internal/diskspace"
+	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
 )
 
 // A replica that can't write a checkpoint can't free anything by following its group: a deletion frees space only
-// through a later checkpoint. So a replica that stays starved erases its state, as soon as that is older than the
-// stable index (consensus/stable.go). So does one whose catch-up has run out of space.
+// through a later checkpoint. So a replica that stays starved erases its state, once the group has no need of it. So does
+// one whose catch-up has run out of space, which has only a part of a peer's state by then.
+//
+// The stable index (consensus/stable.go) can't say that the group has no need of a state. It is a memory of what a majority
+// could replay, and after a restart the very replicas that made it are behind it. So a replica that is behind it only asks,
+// and the leader agrees when a majority of the others, which are in touch and aren't asking too, have said since that they
+// have reached it. A replica that asks is counted for nobody, so no two of them erase on each other's account.
 //
 // An erased replica has room for its log again, which it keeps from the stable index on. So it votes, and helps to
 // admit a replica that has restarted. It fetches a peer's state when the leader's figure says that one may fit.
@@ -19,6 +25,10 @@ import (
 type erasure struct {
 	unstarvedAt time.Duration // when it last could write a checkpoint and take entries
 	starvedLong bool          // that is more than SpacePatience ago
+
+	request     uint64 // see control.Standing
+	requestedAt time.Duration
+	behindAt    time.Duration // when it found itself behind the leader's log on a low disk, or 0
 
 	advice     *control.SpaceAdvice
 	adviceTerm uint64
@@ -37,11 +47,8 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 		d.unstarvedAt = now
 	}
 	d.starvedLong = r.limits.SpacePatience.Reached(now - d.unstarvedAt)
+	r.reviewRequest()
 	switch needed := r.spaceAdvice().GetStateBytes(); {
-	case d.starvedLong && r.state.fed < r.node.Stable():
-		r.cfg.Log.Warn("erasing the state, which the group no longer needs, because the disk is full", "index", r.state.applied)
-		r.lastRepair = "its disk was full"
-		r.erase()
 	case r.state.erased && usage.Spare(diskspace.CatchUp) > needed && (now >= d.retryAt || needed < d.largestBytes/8*7):
 		d.largestBytes = needed
 		base, _ := r.log.Base()
@@ -53,18 +60,45 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	}
 }
 
-// restoreIfItFits is restore for a state that is older than the stable index. The peers pin an image for each catch-up,
-// which can cost them as much space again as their states take, so one that must fail is not begun. On a disk that
-// is low the state is only erased, and reviewErasure goes on when the leader has had time to give its figure.
-func (r *Replica) restoreIfItFits(atLeast uint64, why string) {
-	if !r.space.Usage().Low() {
-		r.restore(atLeast, why)
+// reviewRequest asks the leader for leave to erase the state, or stops asking. A request is soon replaced by another,
+// so that neither an answer nor what it rests on can be old.
+func (r *Replica) reviewRequest() {
+	d, now := &r.disk, r.world.Elapsed()
+	switch wanted := !r.state.restoring && r.state.fed < r.node.Stable() && (d.starvedLong || d.behindAt != 0); {
+	case !wanted:
+		d.request = 0
+	case d.request == 0 || r.limits.SpacePatience.Reached(now-d.requestedAt):
+		d.request, d.requestedAt = r.world.Random()|1, now
+		r.stand()
+	}
+}
+
+// onMayErase takes a leader's answer to a request: a majority of the others have states at this index or later.
+func (r *Replica) onMayErase(request, index uint64) {
+	d := &r.disk
+	if r.reviewRequest(); request != d.request || r.state.fed >= index {
 		return
 	}
-	r.cfg.Log.Warn("erasing the state, because the disk is nearly full", "why", why)
-	r.lastRepair, r.disk.retryAt = why, r.world.Elapsed()+r.cfg.Limits.Transfer.SpaceInterval.Use()
+	r.cfg.Log.Warn("erasing the state, because the disk is full and a majority has a newer one", "index", r.state.applied, "theirs", index)
+	if r.lastRepair = "its disk was full"; d.behindAt != 0 {
+		d.retryAt = r.world.Elapsed() + r.cfg.Limits.Transfer.SpaceInterval.Use() // by then the leader has given its figure
+	}
 	r.erase()
 	r.stand()
+}
+
+// restoreIfItFits is restore for a state that the log no longer continues. The peers pin an image for each catch-up,
+// which can cost them as much space again as their states take, so one that must fail is not begun. On a disk that
+// is low the replica asks to erase its state, and reviewErasure goes on from there. If no leave comes, the group may
+// be unable to commit without this replica. So it does begin, and its state stays on disk until a peer sends a newer one.
+func (r *Replica) restoreIfItFits(atLeast uint64, why string) {
+	d, now := &r.disk, r.world.Elapsed()
+	if d.behindAt == 0 {
+		d.behindAt = now
+	}
+	if !r.space.Usage().Low() || r.leader != nil || r.limits.SpacePatience.Reached(now-d.behindAt) {
+		r.restore(atLeast, why)
+	}
 }
 
 // beginCatchUpAgain is called on the puller's lane when the group has shrunk so much that a new image is far smaller
@@ -102,7 +136,7 @@ func (r *Replica) erase() {
 
 // leaveState comes before the state is erased or replaced. On a disk that is low, another program must not get its space.
 func (r *Replica) leaveState() {
-	r.disk.catchUpAt = r.world.Elapsed()
+	r.disk.catchUpAt, r.disk.behindAt, r.disk.request = r.world.Elapsed(), 0, 0
 	if r.disk.fetchedBytes, _ = r.puller.CatchUpProgress(); !r.state.restoring {
 		r.disk.largestBytes = 0
 	}
@@ -110,6 +144,27 @@ func (r *Replica) leaveState() {
 		r.space.Hold()
 	}
 	r.node.Distrust()
+}
+
+// allowErasures answers the requests of those replicas whose states the group has no need of.
+func (f *facts) allowErasures() {
+	stable := f.r.node.Stable()
+	for i, s := range f.standings {
+		if s.GetEraseRequest() != 0 && s.Applied < stable && f.r.node.InTouch(i) && f.heldSince(stable, f.requestedAt[i]) {
+			f.r.sendStanding(i, &control.Standing{MayErase: s.EraseRequest, Applied: stable})
+		}
+	}
+}
+
+// heldSince reports whether a majority is in touch, and has said since some time that it keeps states at an index or later.
+func (f *facts) heldSince(index uint64, since time.Duration) bool {
+	holders := 0
+	for i, s := range f.standings {
+		if s.GetDurable() >= index && s.GetEraseRequest() == 0 && f.heardAt[i] > since && (i == int(f.r.cfg.Self.Index) || f.r.node.InTouch(i)) {
+			holders++
+		}
+	}
+	return holders >= grid.Majority(len(f.standings))
 }
 
 // adviseOnSpace answers the standing of a replica that is starved or has no state.

@@ -42,7 +42,7 @@ func (r *Replica) stand() {
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
 		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: min(r.state.applied, r.log.Flushed()),
-		Starved: r.disk.starvedLong, StolenPercent: r.steal.percent(),
+		Starved: r.disk.starvedLong, EraseRequest: r.disk.request, StolenPercent: r.steal.percent(),
 	}
 	for _, c := range r.state.copies {
 		if c.Near {
@@ -79,6 +79,8 @@ func (r *Replica) onStanding(from int, content []byte) {
 	case proto.Unmarshal(content, s) != nil:
 	case s.Diverged:
 		r.onDiverged(s.Applied)
+	case s.MayErase != 0:
+		r.onMayErase(s.MayErase, s.Applied)
 	case s.SpaceAdvice != nil:
 		r.onSpaceAdvice(from, s.SpaceAdvice)
 	case s.Reach != nil:
@@ -105,6 +107,7 @@ type facts struct {
 	traces    map[uint64][]uint64
 
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
+	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
 	news          *control.Facts // for the next entry
 	agreed        map[chore]agreement
@@ -143,6 +146,9 @@ func (f *facts) take(from int, s *control.Standing) {
 	}
 	if s.ImageRequest != 0 && s.ImageRequest != f.standings[from].GetImageRequest() {
 		f.note().PinImage = true
+	}
+	if s.EraseRequest != f.standings[from].GetEraseRequest() {
+		f.requestedAt[from] = f.heardAt[from]
 	}
 	f.standings[from] = s
 	f.takeClocks(from, s)

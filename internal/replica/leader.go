@@ -329,6 +329,7 @@ func (l *leader) tick() {
 	r := l.r
 	l.courier.tick()
 	l.facts.review()
+	l.facts.allowErasures()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	stuck := r.state.fed > r.state.applied && r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt)

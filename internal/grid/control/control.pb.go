@@ -2301,7 +2301,11 @@ type Standing struct {
 	// It has been unable to write for some time, for lack of disk space.
 	Starved bool `protobuf:"varint,36,opt,name=starved,proto3" json:"starved,omitempty"`
 	// From the leader instead, to a replica that is starved or has no state.
-	SpaceAdvice   *SpaceAdvice `protobuf:"bytes,37,opt,name=space_advice,json=spaceAdvice,proto3" json:"space_advice,omitempty"`
+	SpaceAdvice *SpaceAdvice `protobuf:"bytes,37,opt,name=space_advice,json=spaceAdvice,proto3" json:"space_advice,omitempty"`
+	// While it asks for leave to erase its state: a random number, which is new every few seconds.
+	EraseRequest uint64 `protobuf:"fixed64,38,opt,name=erase_request,json=eraseRequest,proto3" json:"erase_request,omitempty"`
+	// From the leader instead: that request. A majority of the others have since said that they have reached the index in applied.
+	MayErase      uint64 `protobuf:"fixed64,39,opt,name=may_erase,json=mayErase,proto3" json:"may_erase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2516,6 +2520,20 @@ func (x *Standing) GetSpaceAdvice() *SpaceAdvice {
 		return x.SpaceAdvice
 	}
 	return nil
+}
+
+func (x *Standing) GetEraseRequest() uint64 {
+	if x != nil {
+		return x.EraseRequest
+	}
+	return 0
+}
+
+func (x *Standing) GetMayErase() uint64 {
+	if x != nil {
+		return x.MayErase
+	}
+	return 0
 }
 
 // A SpaceAdvice is what a replica with a full disk needs to know of its group.
@@ -4416,7 +4434,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xd5\x06\n" +
+	"compaction\"\x97\a\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4449,7 +4467,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\banswered\x18\r \x01(\bR\banswered\x12#\n" +
 	"\rimage_request\x18< \x01(\x06R\fimageRequest\x12\x18\n" +
 	"\astarved\x18$ \x01(\bR\astarved\x12@\n" +
-	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdviceB\b\n" +
+	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdvice\x12#\n" +
+	"\rerase_request\x18& \x01(\x06R\feraseRequest\x12\x1b\n" +
+	"\tmay_erase\x18' \x01(\x06R\bmayEraseB\b\n" +
 	"\x06_reachJ\x04\b\a\x10\b\"O\n" +
 	"\vSpaceAdvice\x12\x1f\n" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +

@@ -197,6 +197,11 @@ var mutants = []mutant{
 		"min(r.state.checkpoint, r.node.Stable())",
 		"r.state.checkpoint",
 	}}},
+	{"erase-on-the-stable-index-alone", []edit{{
+		"internal/replica/erase.go",
+		" && f.heldSince(stable, f.requestedAt[i])",
+		"",
+	}}},
 	{"rebase-at-the-commit", []edit{{
 		"internal/consensus/storage.go",
 		"min(s.Stable(), s.commit)",
