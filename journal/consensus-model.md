@@ -119,5 +119,5 @@ a candidate made one clause seem needed when it wasn't. Both showed only because
 
 **What it leaves out.** Progress. A replica's own writes that are not yet flushed, including a candidate's vote for itself and the mark
 that a damaged log has healed. Snapshots, states and hand-overs, beyond a life that lacks a state and a campaign at any time. Raft's
-changes of configuration, by which a leader makes a learner. `meridian trust-disks`. More than a minority of bad disks, unless all of
+changes of configuration, by which a leader makes a learner. An operator's word that is wrong. More than a minority of bad disks, unless all of
 them know it. States are told apart by a hash of 64 bits, so the chance that the largest search missed one is below 1 in 1,000.

@@ -1817,8 +1817,10 @@ func (*SetReplicaResponse) Descriptor() ([]byte, []int) {
 }
 
 type TrustDisksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"` // its number, or "registry"
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"` // its number, or "registry"
+	// The lives to vouch for, from an earlier response. With none, the request only asks for them.
+	Lives         []uint64 `protobuf:"fixed64,2,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1860,9 +1862,18 @@ func (x *TrustDisksRequest) GetGroup() string {
 	return ""
 }
 
+func (x *TrustDisksRequest) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 type TrustDisksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []uint32               `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"` // those that have heard
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []uint32               `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"` // those that have taken the word
+	// If the request named none: the lives of the running replicas. A life is one start of a replica.
+	Lives         []uint64 `protobuf:"fixed64,2,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1911,13 @@ func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
 func (x *TrustDisksResponse) GetReplicas() []uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *TrustDisksResponse) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
 	}
 	return nil
 }
@@ -2054,11 +2072,13 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x13RetireGroupResponse\"C\n" +
 	"\x11SetReplicaRequest\x12.\n" +
 	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\"\x14\n" +
-	"\x12SetReplicaResponse\")\n" +
+	"\x12SetReplicaResponse\"?\n" +
 	"\x11TrustDisksRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
+	"\x05lives\x18\x02 \x03(\x06R\x05lives\"F\n" +
 	"\x12TrustDisksResponse\x12\x1a\n" +
-	"\breplicas\x18\x01 \x03(\rR\breplicas*\x80\x01\n" +
+	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x14\n" +
+	"\x05lives\x18\x02 \x03(\x06R\x05lives*\x80\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +

@@ -43,7 +43,13 @@ func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustD
 	if err != nil || group == grid.Gateways {
 		return nil, invalid("%.64q is not a group: give its number, or registry", r.Msg.Group)
 	}
-	trust := &control.Question{Kind: &control.Question_TrustDisks{TrustDisks: true}}
+	if len(r.Msg.Lives) == 0 {
+		return respond(s.livesOf(ctx, group))
+	}
+	if len(r.Msg.Lives) > s.cfg.Replicas {
+		return nil, invalid("a group has only %d replicas to vouch for", s.cfg.Replicas)
+	}
+	trust := &control.Question{Kind: &control.Question_TrustDisks{TrustDisks: &control.Lives{Lives: r.Msg.Lives}}}
 	response := new(apiv1.TrustDisksResponse)
 	for i, heard := range inParallel(s.replicasOf(group), func(node grid.NodeID) bool {
 		report, err := s.askNode(ctx, node, trust, 2*glanceTimeout)
@@ -54,10 +60,22 @@ func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustD
 		}
 	}
 	if len(response.Replicas) == 0 {
-		return nil, unavailable("no replica of %s has answered", nameOf(group))
+		return nil, unavailable("no replica of %s has taken the word: they are out of touch, or have started again since it was given", nameOf(group))
 	}
 	s.note(ctx, "trust-disks", fmt.Sprintf("%s, replicas %v", nameOf(group), response.Replicas))
 	return connect.NewResponse(response), nil
+}
+
+// livesOf returns the lives of those of a group's replicas that answer.
+func (s *Server) livesOf(ctx context.Context, group grid.GroupID) (*apiv1.TrustDisksResponse, error) {
+	lives := inParallel(s.replicasOf(group), func(node grid.NodeID) uint64 {
+		report, _ := s.askNode(ctx, node, &control.Question{Kind: &control.Question_Health{Health: true}}, 2*glanceTimeout)
+		return report.GetHealth().GetLife()
+	})
+	if lives = slices.DeleteFunc(lives, func(life uint64) bool { return life == 0 }); len(lives) == 0 {
+		return nil, unavailable("no replica of %s has answered", nameOf(group))
+	}
+	return &apiv1.TrustDisksResponse{Lives: lives}, nil
 }
 
 // Drain closes a group, and says what is left to do.

@@ -19,7 +19,8 @@ whole group restarts, it waits for more than a plain majority of its disks.
 
 If the missing machines are not coming back, and you know that no running replica's disk
 was restored, rolled back or replaced, this lets a plain majority go on. If you are
-wrong, calls that were confirmed as saved can be lost. GROUP may be "registry".`,
+wrong, calls that were confirmed as saved can be lost. The word is for the replicas that
+are running now, and not for one that starts, or starts again, later. GROUP may be "registry".`,
 		Example:           "  meridian status 2\n  meridian trust-disks 2 --yes",
 		Args:              arguments("GROUP"),
 		ValidArgsFunction: completeFirst(completeGroups),
@@ -28,7 +29,11 @@ wrong, calls that were confirmed as saved can be lost. GROUP may be "registry".`
 				return advise(errors.New("if one of the group's disks is an old copy, this can lose saved data"),
 					"Read \"meridian trust-disks --help\", and add --yes if you are sure.")
 			}
-			heard, err := ask(ctx, r, r.api.TrustDisks, &apiv1.TrustDisksRequest{Group: args[0]})
+			running, err := ask(ctx, r, r.api.TrustDisks, &apiv1.TrustDisksRequest{Group: args[0]})
+			if err != nil {
+				return err
+			}
+			heard, err := ask(ctx, r, r.api.TrustDisks, &apiv1.TrustDisksRequest{Group: args[0], Lives: running.Lives})
 			if err != nil {
 				return err
 			}

@@ -29,6 +29,9 @@ func TestWhoIsEnough(t *testing.T) {
 		{"unless nobody is left to wait for", 7, quorum{restarted: 4, blank: 3}, true, true},
 		{"empty disks never found a group", 7, quorum{restarted: 3, blank: 4}, false, false},
 		{"three, of which one is dead and one restarted", 3, quorum{counted: 1, restarted: 1}, false, false},
+		{"a majority that is vouched for", 7, quorum{restarted: 4, vouched: 4}, false, true},
+		{"or has stayed up", 3, quorum{counted: 1, restarted: 1, vouched: 1}, false, true},
+		{"the word is not for the others", 7, quorum{restarted: 4, vouched: 3}, false, false},
 		{"a group of one", 1, quorum{restarted: 1}, true, true},
 	} {
 		atOnce, waited := c.present.enough(c.replicas, 1, false), c.present.enough(c.replicas, 1, true)

@@ -115,3 +115,22 @@ func TestAnAdmissionOutlastsTheLossOfAStateThatHadNotCaughtUp(t *testing.T) {
 		t.Fatalf("a replica that is admitted and has no state is %+v", v.trust.standing)
 	}
 }
+
+func TestAnOperatorsWordIsOnlyForTheLivesThatItNames(t *testing.T) {
+	v := newVoter(t)
+	if v.Vouch([]uint64{v.Life() + 2}) || v.trust.vouched {
+		t.Fatal("a replica has taken the word for another life")
+	}
+	if !v.Vouch([]uint64{7, v.Life()}) || !v.trust.vouched {
+		t.Fatal("a replica has not taken the word for its own life")
+	}
+	for _, s := range []standing{{life: 7, recovering: true}, {life: 7, recovering: true, vouched: true}, {life: 7, recovering: true}} {
+		v.hear(envelope{standing: s})
+	}
+	if !v.peers[1].vouched {
+		t.Fatal("a peer is not seen to be vouched for")
+	}
+	if v.hear(envelope{standing: standing{life: 9, recovering: true}}); v.peers[1].vouched {
+		t.Fatal("a peer's next life is taken to be vouched for")
+	}
+}

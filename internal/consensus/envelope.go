@@ -26,7 +26,7 @@ func (e *envelope) frame() []byte {
 		size += 16 + len(entry.Data)
 	}
 	b := append(make([]byte, 0, size), byte(grid.FrameConsensus))
-	b = wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady)
+	b = wire.Bool(wire.Bool(wire.Bool(wire.Bool(wire.Fixed(b, e.life), e.recovering), e.blank), e.steady), e.vouched)
 	b = wire.Bool(wire.Uint(wire.Bool(wire.Uint(wire.Fixed(b, e.toLife), e.stable), e.admitted), e.floor), e.hurry)
 	if m == nil {
 		return b
@@ -57,7 +57,7 @@ type fields struct {
 func decodeEnvelope(content []byte) (envelope, error) {
 	r := wire.Read(content)
 	e := envelope{
-		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool()},
+		standing: standing{life: r.Fixed(), recovering: r.Bool(), blank: r.Bool(), steady: r.Bool(), vouched: r.Bool()},
 		toLife:   r.Fixed(), stable: r.Uint(), admitted: r.Bool(), floor: r.Uint(), hurry: r.Bool(),
 	}
 	if e.life == 0 {

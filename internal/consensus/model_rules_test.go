@@ -18,7 +18,7 @@ type rules struct {
 	admissible                 func(p *peer, proven, match uint64) bool
 	commitsWith                func(*trust, standing) bool
 
-	// The real code has these six rules in the order of its statements, so the model restates them.
+	// The real code has these seven rules in the order of its statements, so the model restates them.
 	// election_test.go holds a real node to the first two.
 	repeatsVotes      bool // a voter grants its vote again to the replica that already has it
 	misaddressesVotes bool // a vote goes to the candidate's newest life, and not to the one that asked
@@ -26,6 +26,8 @@ type rules struct {
 	forgetsEmptyDisk  bool // a disk that was empty looks like any other, after one more restart
 	remembersAnyLife  bool // a replica that is opened again is steady, though its last life was not
 	resumesAnyLog     bool // the same, though its log has been rolled back meanwhile
+
+	vouchesForLaterLives bool // an operator's word holds for whatever disk the replica starts on next
 }
 
 func realRules() rules {
@@ -66,6 +68,14 @@ var pastBugs = []mutant{
 	{"a vote goes to a later life than the one that asked", of(5, budget{campaigns: 2, badDisks: 1}), func(r *rules) { r.misaddressesVotes = true }},
 	{"a restart forgets that the disk was empty", of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1}), func(r *rules) {
 		r.forgetsEmptyDisk = true
+	}},
+	{"an operator's word holds for a later life", of(3, budget{campaigns: 1, badDisks: 1, restarts: 1, words: 1}), func(r *rules) {
+		r.vouchesForLaterLives = true
+	}},
+	{"an operator's word holds for other replicas", of(3, budget{campaigns: 1, badDisks: 1, restarts: 1, words: 1}), func(r *rules) {
+		r.setEnough(orAlso(func(q quorum, _, majority, _ int, _ bool) bool {
+			return q.vouched > 0 && q.counted+q.restarted >= majority
+		}))
 	}},
 }
 

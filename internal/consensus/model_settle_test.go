@@ -18,6 +18,8 @@ func (m *groupModel) enough(w *groupState, asker int, answer set, rule enoughRul
 				return byMajority
 			case rule(q, m.replicas, m.oldDisks, false):
 				return byEveryone
+			case q.counted+q.vouched >= grid.Majority(m.replicas):
+				return byWord
 			}
 			return byPowerCut
 		}

@@ -53,11 +53,12 @@ const (
 	counted class = iota
 	rebuilding
 	restarted
+	vouched
 	blank
 	classes
 )
 
-var classNames = [classes]string{"counted", "rebuilding", "restarted", "blank"}
+var classNames = [classes]string{"counted", "rebuilding", "restarted", "vouched for", "blank"}
 
 // The model has no use for the names of lives, except to tell the real rules whether two are the same.
 const presentLife, otherLife = 1, 2
@@ -66,6 +67,7 @@ var standings = [classes]standing{
 	counted:    {life: presentLife, steady: true},
 	rebuilding: {life: presentLife, recovering: true, steady: true},
 	restarted:  {life: presentLife, recovering: true},
+	vouched:    {life: presentLife, recovering: true, vouched: true},
 	blank:      {life: presentLife, recovering: true, blank: true},
 }
 
@@ -141,6 +143,7 @@ type budget struct {
 	powerCuts uint8 // restarts of every replica
 	rebuilds  uint8 // losses of a state, by a replica that stays up
 	reopens   uint8 // of one replica, by a process that remembers its log
+	words     uint8 // of an operator, each for one life whose disk is current
 }
 
 type finding uint8
@@ -156,13 +159,14 @@ func (f finding) String() string {
 	return [...]string{"", "two leaders were elected in one term", "the leader of a later term lacks a committed entry", "the goal is reached"}[f]
 }
 
-// A reason is one of the three kinds of enough.
+// A reason is one of the four kinds of enough.
 type reason uint8
 
 const (
 	byMajority reason = iota + 1
 	byEveryone
 	byPowerCut
+	byWord
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -193,6 +197,7 @@ const (
 	takes
 	becomesSteady
 	isAdmitted
+	isVouchedFor
 	fails
 	losesPower
 )
@@ -223,6 +228,8 @@ func (s step) String() string {
 		text += "becomes steady"
 	case isAdmitted:
 		text += "is admitted"
+	case isVouchedFor:
+		text += "is vouched for"
 	case fails:
 		text += [...]string{
 			lostState: "loses its state", reopened: "is opened again", currentDisk: "restarts",

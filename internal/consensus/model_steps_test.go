@@ -93,6 +93,7 @@ func (m *groupModel) Next(w *groupState, yield func(step, *groupState)) {
 			}
 		}
 		t.becomeAdmitted()
+		t.vouch()
 		t.fail()
 	}
 	t.cutPower()
@@ -289,6 +290,18 @@ func (t *turn) rise(to class, a action) {
 	t.end(step{action: a})
 }
 
+// vouch gives a life the operator's word, which is true. It may come at any time, and all that the life has said may then count for more.
+func (t *turn) vouch() {
+	if was := &t.from.replicas[t.index]; t.from.left.words == 0 || was.class != restarted || was.bad() {
+		return
+	}
+	r := t.begin()
+	t.to.left.words--
+	r.class = vouched
+	r.answers[vouched] |= r.early
+	t.end(step{action: isVouchedFor})
+}
+
 // fail begins a new life. A replica that stays down is one that takes no further step. An old disk goes back
 // to the base and forgets its vote: by taking old appends it can reach any log and term that it ever had.
 func (t *turn) fail() {
@@ -343,6 +356,8 @@ func (m *groupModel) restart(r *modelReplica, f fault) {
 		r.class, r.runs = rebuilding, 0
 	case f == emptyDisk && !(stillBad && m.rules.forgetsEmptyDisk):
 		r.class, r.runs = blank, 0
+	case r.class == vouched && m.rules.vouchesForLaterLives:
+		r.runs = 0
 	default:
 		r.class, r.runs = restarted, 0
 	}

@@ -22,8 +22,8 @@ func (b bounds) tolerating(disks int) bounds { b.oldDisks = disks; return b }
 
 func (b bounds) String() string {
 	s := fmt.Sprintf("replicas=%d,oldDisks=%d", b.replicas, b.oldDisks)
-	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens"}
-	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens} {
+	names := []string{"campaigns", "appends", "restarts", "badDisks", "powerCuts", "rebuilds", "reopens", "words"}
+	for i, n := range []uint8{b.budget.campaigns, b.budget.appends, b.budget.restarts, b.budget.badDisks, b.budget.powerCuts, b.budget.rebuilds, b.budget.reopens, b.budget.words} {
 		if n > 0 {
 			s += fmt.Sprintf(",%s=%d", names[i], n)
 		}
@@ -42,6 +42,9 @@ var smallBounds = []bounds{
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, rebuilds: 1}),
 	of(3, budget{campaigns: 2, badDisks: 1, restarts: 2}).tolerating(0),
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, reopens: 1}),
+	of(3, budget{campaigns: 2, badDisks: 1, restarts: 1, words: 1}),
+	of(3, budget{campaigns: 1, appends: 1, badDisks: 1, powerCuts: 1, words: 2}),
+	of(5, budget{campaigns: 1, badDisks: 2, powerCuts: 1, words: 3}).tolerating(2),
 	of(5, budget{campaigns: 2, badDisks: 1}),
 	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}),
 	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}).whenAllReturn(),
@@ -55,6 +58,7 @@ var smallBounds = []bounds{
 var largeBounds = []bounds{
 	of(3, budget{campaigns: 3, appends: 1, badDisks: 2, powerCuts: 1}),
 	of(3, budget{campaigns: 2, appends: 2, restarts: 1, badDisks: 2, rebuilds: 1}),
+	of(3, budget{campaigns: 2, appends: 1, badDisks: 2, powerCuts: 1, words: 2}),
 	of(5, budget{campaigns: 2, restarts: 1, badDisks: 2}),
 	of(3, budget{campaigns: 2, appends: 1, badDisks: 1, reopens: 3}),
 	of(5, budget{campaigns: 3, badDisks: 1}),
@@ -125,7 +129,7 @@ func (b bounds) within(wider bounds) bool {
 	b.budget = budget{
 		max(b.budget.campaigns, w.campaigns), max(b.budget.appends, w.appends), max(b.budget.restarts, w.restarts),
 		max(b.budget.badDisks, w.badDisks), max(b.budget.powerCuts, w.powerCuts), max(b.budget.rebuilds, w.rebuilds),
-		max(b.budget.reopens, w.reopens),
+		max(b.budget.reopens, w.reopens), max(b.budget.words, w.words),
 	}
 	return b == wider
 }
@@ -147,6 +151,7 @@ func TestTheModelCommitsAfterEachKindOfRecovery(t *testing.T) {
 		{"all return, one with an empty disk", of(3, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{emptyDisk, byEveryone}},
 		{"four of five return, one with an old disk", of(5, budget{campaigns: 1, badDisks: 1, powerCuts: 1}), goal{oldDisk, byPowerCut}},
 		{"five of seven return", of(7, budget{campaigns: 1, powerCuts: 1}), goal{currentDisk, byPowerCut}},
+		{"two of three are vouched for", of(3, budget{campaigns: 1, powerCuts: 1, words: 2}), goal{currentDisk, byWord}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if search(t, &groupModel{bounds: c.bounds, rules: realRules(), goal: &c.goal}) != goalReached {

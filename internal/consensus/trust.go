@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -42,6 +43,8 @@ import (
 //   - After a power cut, and a short wait for the rest: a majority plus OldDisks, none known to be bad.
 //     Whichever OldDisks of them have forgotten, an honest majority is left. A power cut is a majority
 //     that has restarted. With fewer, a majority may be up and merely out of touch, and it alone decides.
+//   - After the same wait: a majority that is steady, or that an operator has vouched for. The word names lives, so it
+//     says nothing of a disk that starts later, however late the word itself arrives.
 //
 // Messages may be delayed for any time, so an answer is weighed as of the moment when it was given:
 //
@@ -61,6 +64,7 @@ type standing struct {
 	recovering bool
 	blank      bool // it knows that its disk was empty or damaged
 	steady     bool // it has been admitted since its process started: it may lack a state, but has forgotten nothing
+	vouched    bool // an operator has said that the disk on which this life began was current
 }
 
 // counts reports whether the replica can be believed without any assumption about its disk.
@@ -74,17 +78,16 @@ func (s standing) onceAdmitted() standing {
 
 // precedes reports whether s is from an earlier stage of the same life than known.
 func (s standing) precedes(known standing) bool {
-	return s.life == known.life && (s.recovering && !known.recovering || !s.counts() && known.counts())
+	return s.life == known.life && (s.recovering && !known.recovering || !s.counts() && known.counts() || !s.vouched && known.vouched)
 }
 
 type trust struct {
 	standing
-	admitted     bool
-	mustApply    uint64 // the commit index when it was admitted, or 0 before that
-	healing      bool   // its log has been marked whole, and that is yet to be flushed
-	fit          bool   // its state is usable
-	lag          uint64
-	vouchedUntil time.Duration // by the operator, for all disks
+	admitted  bool
+	mustApply uint64 // the commit index when it was admitted, or 0 before that
+	healing   bool   // its log has been marked whole, and that is yet to be flushed
+	fit       bool   // its state is usable
+	lag       uint64
 
 	// While we lead:
 	fence  uint64 // our own first entry
@@ -93,16 +96,22 @@ type trust struct {
 }
 
 // A quorum counts replicas by how far they can be believed.
-type quorum struct{ counted, restarted, blank int }
+type quorum struct {
+	counted, restarted, blank int
+	vouched                   int // of the restarted
+}
 
 func (q *quorum) add(s standing) {
 	switch {
 	case s.counts():
 		q.counted++
-	case !s.blank:
-		q.restarted++
-	default:
+	case s.blank:
 		q.blank++
+	case s.vouched:
+		q.restarted++
+		q.vouched++
+	default:
+		q.restarted++
 	}
 }
 
@@ -110,15 +119,11 @@ func (q quorum) enough(replicas, oldDisks int, waited bool) bool {
 	majority, disks := grid.Majority(replicas), q.counted+q.restarted
 	return q.counted >= majority ||
 		disks >= majority && disks+q.blank == replicas ||
-		waited && disks >= majority+oldDisks && q.restarted+q.blank >= majority
+		waited && disks >= majority+oldDisks && q.restarted+q.blank >= majority ||
+		waited && q.counted+q.vouched >= majority
 }
 
-func (n *Node) enough(q quorum, waited bool) bool {
-	if waited && n.World.Elapsed() < n.trust.vouchedUntil {
-		return q.counted+q.restarted >= grid.Majority(n.Replicas)
-	}
-	return q.enough(n.Replicas, n.OldDisks, waited)
-}
+func (n *Node) enough(q quorum, waited bool) bool { return q.enough(n.Replicas, n.OldDisks, waited) }
 
 // A Memory is what a node leaves to the next one that its process opens. It must never be written to a disk.
 // It is zero unless the node was steady.
@@ -135,15 +140,25 @@ func (n *Node) Memory() Memory {
 // Trusted reports whether this replica has caught up, and counts.
 func (n *Node) Trusted() bool { return !n.trust.recovering }
 
-// Vouch takes the operator's word that no disk is old, for long enough to get the group going.
-func (n *Node) Vouch() { n.trust.vouchedUntil = n.World.Elapsed() + n.Limits.VouchTime.Use() }
+// Life returns the name of this replica's present life.
+func (n *Node) Life() uint64 { return n.trust.life }
+
+// Vouch takes an operator's word that some lives began on current disks, and reports whether ours is one of them.
+func (n *Node) Vouch(lives []uint64) bool {
+	if !slices.Contains(lives, n.trust.life) {
+		return false
+	}
+	n.trust.vouched = true
+	n.greet()
+	return true
+}
 
 // Distrust is for a replica that has lost its state. One that had caught up begins a new life. One that is still
 // recovering keeps its life, and so its fence: a new one might never be proven, if others have been admitted meanwhile.
 func (n *Node) Distrust() {
 	t := &n.trust
 	if t.fit, t.mustApply = false, 0; !t.recovering {
-		t.life, t.recovering, t.admitted = n.World.Random()|1, true, false
+		t.life, t.recovering, t.admitted, t.vouched = n.World.Random()|1, true, false, false
 		n.greet()
 	}
 }

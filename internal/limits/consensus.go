@@ -30,10 +30,8 @@ type Consensus struct {
 
 	// Recovery.
 
-	// Patience is how long a group waits for more replicas before it relies on OldDisks.
+	// Patience is how long a group waits for more replicas before it relies on OldDisks, or on an operator's word.
 	Patience Duration `default:"2s" draw:"1ms..4s"`
-	// VouchTime is how long an operator's word that no disk is old holds. It must outlast Patience and an election.
-	VouchTime Duration `default:"30s" draw:"10s.."`
 	// CaughtUpEntries is how far a replica's state may trail its log for it to count as caught up. A follower of a
 	// busy group always trails by a few.
 	CaughtUpEntries Entries `default:"256" draw:"4.."`

@@ -19,7 +19,7 @@ func (r *Replica) publishHealth() {
 	h := &control.Health{
 		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
-		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()),
+		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()), Life: r.node.Life(),
 	}
 	h.CatchUpBytes, h.CatchUpSender = r.puller.CatchUpProgress()
 	switch {
@@ -68,7 +68,7 @@ func (r *Replica) onAsk(from sender, content []byte) {
 		return
 	}
 	// Replicas look each other up, but only a gateway speaks for an operator.
-	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
+	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks() != nil) {
 		return
 	}
 	r.ask(q, func(report *control.Report) {
@@ -84,9 +84,12 @@ func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 	a := r.applier
 	switch {
-	case q.GetTrustDisks():
-		r.cfg.Log.Warn("an operator has vouched for the group's disks")
-		r.node.Vouch()
+	case q.GetTrustDisks() != nil:
+		if !r.node.Vouch(q.GetTrustDisks().Lives) {
+			done(&control.Report{Error: "this replica has started since the word was given"})
+			return
+		}
+		r.cfg.Log.Warn("an operator has vouched for this replica's disk")
 		done(&control.Report{Health: r.Health()})
 	case q.GetHealth():
 		h := proto.CloneOf(r.Health())

@@ -156,7 +156,9 @@ type GridClient interface {
 	// SetReplica records that a replica has a new machine. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
 	// TrustDisks vouches that the disks of a group's running replicas are current, so that a plain majority
-	// of them may go on after a restart. If that is wrong, saved data can be lost. Role: operate.
+	// of them may go on after a restart. If that is wrong, saved data can be lost. It takes two requests: one to
+	// learn the replicas' lives, and one that names them. So a late copy can't vouch for a disk that has started since.
+	// Role: operate.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// IssueToken makes a token. Role: operate.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
@@ -627,7 +629,9 @@ type GridHandler interface {
 	// SetReplica records that a replica has a new machine. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
 	// TrustDisks vouches that the disks of a group's running replicas are current, so that a plain majority
-	// of them may go on after a restart. If that is wrong, saved data can be lost. Role: operate.
+	// of them may go on after a restart. If that is wrong, saved data can be lost. It takes two requests: one to
+	// learn the replicas' lives, and one that names them. So a late copy can't vouch for a disk that has started since.
+	// Role: operate.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// IssueToken makes a token. Role: operate.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)

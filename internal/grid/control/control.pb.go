@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -2681,13 +2681,13 @@ func (x *Question) GetExport() *ExportQuestion {
 	return nil
 }
 
-func (x *Question) GetTrustDisks() bool {
+func (x *Question) GetTrustDisks() *Lives {
 	if x != nil {
 		if x, ok := x.Kind.(*Question_TrustDisks); ok {
 			return x.TrustDisks
 		}
 	}
-	return false
+	return nil
 }
 
 func (x *Question) GetRegistry() []byte {
@@ -2730,8 +2730,8 @@ type Question_Export struct {
 }
 
 type Question_TrustDisks struct {
-	// The operator vouches for the disks: the replica then counts on a plain majority of them.
-	TrustDisks bool `protobuf:"varint,5,opt,name=trust_disks,json=trustDisks,proto3,oneof"`
+	// The operator vouches for the disks on which these lives began. A replica that isn't among them answers with an error.
+	TrustDisks *Lives `protobuf:"bytes,7,opt,name=trust_disks,json=trustDisks,proto3,oneof"`
 }
 
 type Question_Registry struct {
@@ -2757,6 +2757,50 @@ func (*Question_Registry) isQuestion_Kind() {}
 
 func (*Question_Timeline) isQuestion_Kind() {}
 
+type Lives struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lives         []uint64               `protobuf:"fixed64,1,rep,packed,name=lives,proto3" json:"lives,omitempty"` // see Health
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lives) Reset() {
+	*x = Lives{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lives) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lives) ProtoMessage() {}
+
+func (x *Lives) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lives.ProtoReflect.Descriptor instead.
+func (*Lives) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Lives) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // A TimelineQuestion is a timeline.Query. Any replica answers it, from its own timeline.
 type TimelineQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2770,7 +2814,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2826,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2839,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2836,7 +2880,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2892,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2905,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2888,7 +2932,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2944,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2957,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2942,7 +2986,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +2998,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3011,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -3010,7 +3054,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3066,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3079,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3075,7 +3119,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3131,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3144,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Report) GetError() string {
@@ -3166,6 +3210,7 @@ type Health struct {
 	Streams       []*Backlog             `protobuf:"bytes,10,rep,name=streams,proto3" json:"streams,omitempty"`                         // those that hold anything
 	LastRepair    string                 `protobuf:"bytes,11,opt,name=last_repair,json=lastRepair,proto3" json:"last_repair,omitempty"` // why this replica's state was last rebuilt, if it ever was
 	Live          []uint32               `protobuf:"varint,12,rep,packed,name=live,proto3" json:"live,omitempty"`                       // the replicas that a leader hears from
+	Life          uint64                 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`                             // a random number, which is new at each start
 	Clock         *Clock                 `protobuf:"bytes,30,opt,name=clock,proto3" json:"clock,omitempty"`
 	GatewayClocks []*GatewayClock        `protobuf:"bytes,31,rep,name=gateway_clocks,json=gatewayClocks,proto3" json:"gateway_clocks,omitempty"`    // of those that have lately probed it
 	GatewayWaits  []*LongWait            `protobuf:"bytes,33,rep,name=gateway_waits,json=gatewayWaits,proto3" json:"gateway_waits,omitempty"`       // that those gateways have told of, if it leads
@@ -3179,7 +3224,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3236,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3249,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Health) GetRole() string {
@@ -3291,6 +3336,13 @@ func (x *Health) GetLive() []uint32 {
 	return nil
 }
 
+func (x *Health) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
 func (x *Health) GetClock() *Clock {
 	if x != nil {
 		return x.Clock
@@ -3353,7 +3405,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3417,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3430,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3419,7 +3471,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3483,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3496,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3473,7 +3525,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3537,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3550,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3562,7 +3614,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3626,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3639,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3764,7 +3816,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3828,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3841,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -3832,7 +3884,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3896,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +3909,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3894,7 +3946,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3906,7 +3958,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3919,7 +3971,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3962,7 +4014,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4026,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4039,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4025,7 +4077,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4089,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4102,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4105,7 +4157,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4169,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4182,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4209,7 +4261,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4273,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4286,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4475,17 +4527,19 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xe0\x02\n" +
+	"fallBehind\"\xff\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
 	"\x04load\x18\x03 \x01(\v2\x1e.meridian.control.LoadQuestionH\x00R\x04load\x12:\n" +
-	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12!\n" +
-	"\vtrust_disks\x18\x05 \x01(\bH\x00R\n" +
+	"\x06export\x18\x04 \x01(\v2 .meridian.control.ExportQuestionH\x00R\x06export\x12:\n" +
+	"\vtrust_disks\x18\a \x01(\v2\x17.meridian.control.LivesH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
 	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimelineB\x06\n" +
-	"\x04kindJ\x04\b\x1e\x10\x1f\"q\n" +
+	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\x1d\n" +
+	"\x05Lives\x12\x14\n" +
+	"\x05lives\x18\x01 \x03(\x06R\x05lives\"q\n" +
 	"\x10TimelineQuestion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x1a\n" +
@@ -4515,7 +4569,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
-	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xa8\x05\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xbc\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -4534,7 +4588,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	" \x03(\v2\x19.meridian.control.BacklogR\astreams\x12\x1f\n" +
 	"\vlast_repair\x18\v \x01(\tR\n" +
 	"lastRepair\x12\x12\n" +
-	"\x04live\x18\f \x03(\rR\x04live\x12-\n" +
+	"\x04live\x18\f \x03(\rR\x04live\x12\x12\n" +
+	"\x04life\x18\r \x01(\x06R\x04life\x12-\n" +
 	"\x05clock\x18\x1e \x01(\v2\x17.meridian.control.ClockR\x05clock\x12E\n" +
 	"\x0egateway_clocks\x18\x1f \x03(\v2\x1e.meridian.control.GatewayClockR\rgatewayClocks\x12?\n" +
 	"\rgateway_waits\x18! \x03(\v2\x1a.meridian.control.LongWaitR\fgatewayWaits\x12\x1d\n" +
@@ -4657,7 +4712,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4691,24 +4746,25 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Standing)(nil),          // 29: meridian.control.Standing
 	(*SpaceAdvice)(nil),       // 30: meridian.control.SpaceAdvice
 	(*Question)(nil),          // 31: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 32: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 33: meridian.control.Timeline
-	(*Addresses)(nil),         // 34: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 35: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 36: meridian.control.ExportQuestion
-	(*Report)(nil),            // 37: meridian.control.Report
-	(*Health)(nil),            // 38: meridian.control.Health
-	(*Clock)(nil),             // 39: meridian.control.Clock
-	(*GatewayClock)(nil),      // 40: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 41: meridian.control.Backlog
-	(*Load)(nil),              // 42: meridian.control.Load
-	(*LongWait)(nil),          // 43: meridian.control.LongWait
-	(*Pool)(nil),              // 44: meridian.control.Pool
-	(*Refused)(nil),           // 45: meridian.control.Refused
-	(*CalendarLead)(nil),      // 46: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 47: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 48: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 49: meridian.control.ExportPage
+	(*Lives)(nil),             // 32: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 33: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 34: meridian.control.Timeline
+	(*Addresses)(nil),         // 35: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 36: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 37: meridian.control.ExportQuestion
+	(*Report)(nil),            // 38: meridian.control.Report
+	(*Health)(nil),            // 39: meridian.control.Health
+	(*Clock)(nil),             // 40: meridian.control.Clock
+	(*GatewayClock)(nil),      // 41: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 42: meridian.control.Backlog
+	(*Load)(nil),              // 43: meridian.control.Load
+	(*LongWait)(nil),          // 44: meridian.control.LongWait
+	(*Pool)(nil),              // 45: meridian.control.Pool
+	(*Refused)(nil),           // 46: meridian.control.Refused
+	(*CalendarLead)(nil),      // 47: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 48: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 49: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 50: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4742,36 +4798,37 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	25, // 28: meridian.control.Standing.copying:type_name -> meridian.control.Progress
 	28, // 29: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
 	30, // 30: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	34, // 31: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	35, // 32: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	36, // 33: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	32, // 34: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	38, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
-	42, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
-	49, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	33, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	41, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	39, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	40, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	43, // 43: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	43, // 44: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	39, // 45: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	48, // 46: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	47, // 47: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	46, // 48: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	44, // 49: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	44, // 50: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	44, // 51: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	45, // 52: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	43, // 53: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 54: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 55: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	35, // 31: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	36, // 32: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	37, // 33: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	32, // 34: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	33, // 35: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 36: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	39, // 37: meridian.control.Report.health:type_name -> meridian.control.Health
+	43, // 38: meridian.control.Report.load:type_name -> meridian.control.Load
+	50, // 39: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	34, // 40: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	42, // 41: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	40, // 42: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	41, // 43: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	44, // 44: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	44, // 45: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	40, // 46: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	49, // 47: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	48, // 48: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	47, // 49: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	45, // 50: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	45, // 51: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	45, // 52: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	46, // 53: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	44, // 54: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 55: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 56: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4811,14 +4868,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,11 @@ var mutants = []mutant{
 		" && q.restarted+q.blank >= majority",
 		"",
 	}}},
+	{"vouch-for-any-life", []edit{{
+		"internal/consensus/trust.go",
+		"	if !slices.Contains(lives, n.trust.life) {",
+		"	if slices.Contains(lives, 0) {",
+	}}},
 	{"take-opening-again-for-a-restart", []edit{{
 		"internal/consensus/trust.go",
 		"	if !n.trust.counts() {\n		return Memory{}",
