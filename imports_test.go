@@ -17,6 +17,7 @@ var floors = []string{
 	"gateway console provision archive witness workload client",
 	"admin transport replica",
 	"stall router balance health token pki pipeline consensus transfer process guestbuild",
+	"formats",
 	"host registry topology outcome",
 	"machine",
 	"stream sandbox store wal world",

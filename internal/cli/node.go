@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meridian/internal/formats"
 	"meridian/internal/node"
 	"meridian/internal/topology"
 )
@@ -54,6 +55,20 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 	f.StringVar(&given.Cache, "cache", "", "folder of compiled modules")
 	f.BoolVar(&verbose, "verbose", false, "log details too")
 	return cmd
+}
+
+func formatsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "formats",
+		Short: "Print the formats of this build, to compare with another before an upgrade",
+		Long: `Formats prints the versions of all that this build keeps on a replica's disk. Only builds
+that print the same can share a disk or a grid, and the others are refused.`,
+		Example: `  meridian formats`,
+		Args:    arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return report(cmd, map[string]any{"formats": formats.Current}, "%v\n", formats.Current)
+		},
+	}
 }
 
 // override applies flags to a configuration. A flag's path starts here, and not at the node's folder.

@@ -15,6 +15,9 @@ import (
 
 const savedFormat = 15
 
+// Formats has the version of what this package writes, for package formats.
+var Formats = []int{savedFormat}
+
 // Tidy does a little of the next Save's work, and reports whether it has been through all services.
 // Spread over many entries, it leaves Save only what was touched meanwhile.
 func (h *Host) Tidy() (done bool) {

@@ -45,7 +45,7 @@ func (n *Node) CopyDisk() (err error) {
 		if !paused {
 			defer func() { err = errors.Join(err, n.Resume()) }()
 		}
-		if err := errors.Join(n.Pause(), awaitStopped(pid)); err != nil {
+		if err := n.Pause(); err != nil {
 			return err
 		}
 	}

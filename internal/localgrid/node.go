@@ -182,8 +182,17 @@ func (n *Node) end(s syscall.Signal) error {
 	return nil
 }
 
-// Pause freezes the node's process, whose connections stay open.
-func (n *Node) Pause() error { return n.setPaused(true, syscall.SIGSTOP) }
+// Pause freezes the node's process, whose connections stay open. The signal wakes one thread, which then stops the
+// others, and on a busy machine those can serve whole calls meanwhile. So Pause waits until all have stopped.
+func (n *Node) Pause() error {
+	if err := n.setPaused(true, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	if pid := n.PID(); pid > 0 {
+		return awaitStopped(pid)
+	}
+	return nil
+}
 
 // Resume undoes Pause.
 func (n *Node) Resume() error { return n.setPaused(false, syscall.SIGCONT) }

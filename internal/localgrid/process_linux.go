@@ -105,7 +105,7 @@ func anyThread(pid int, except ...string) bool {
 // dying reports whether a process that has let go of its lock may still hold ports or write files.
 func dying(pid int) bool { return pid > 0 && anyThread(pid, "Z", "X") }
 
-// awaitStopped waits for the system calls that a paused process was in.
+// awaitStopped waits until every thread of a paused process has stopped.
 func awaitStopped(pid int) error {
 	for deadline := time.Now().Add(stopPatience); anyThread(pid, "T", "t", "Z", "X"); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {

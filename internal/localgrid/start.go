@@ -137,6 +137,9 @@ func (g *Grid) installBinary(binary string) error {
 	if binary == path {
 		return nil
 	}
+	if err := g.checkFormats(binary); err != nil {
+		return err
+	}
 	source, err := filepath.EvalSymlinks(binary)
 	if err != nil {
 		return err

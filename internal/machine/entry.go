@@ -11,6 +11,9 @@ import (
 // entryFormat is the first byte of an entry. A replica refuses one that it doesn't know.
 const entryFormat = 20
 
+// Formats has the versions of what this package writes, for package formats.
+var Formats = []int{entryFormat, stateFormat}
+
 // An entry is its format, the time, the leader's facts, and then any number of these inputs.
 const (
 	inputSlice = iota + 1

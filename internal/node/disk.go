@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"meridian/internal/process"
@@ -30,7 +31,17 @@ func Found(folder topology.Folder, config *topology.Config) error {
 	if !isEmpty(data.Name()) {
 		return fmt.Errorf("%s is not empty: a replica is founded on an empty folder", data.Name())
 	}
+	marks, err := newMarks(folder, config)
+	if err != nil {
+		return err
+	}
+	if err := marks.claim(); err != nil {
+		return err
+	}
 	if err := replica.Format(replicaConfig(folder, config)); err != nil {
+		return err
+	}
+	if err := marks.write(marks.folders()...); err != nil {
 		return err
 	}
 	return topology.RemoveFile(permit)
@@ -90,7 +101,7 @@ func exists(path string) bool {
 
 func isEmpty(dir string) bool {
 	entries, err := os.ReadDir(dir)
-	return err == nil && (len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found")
+	return err == nil && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" && !isMark(e.Name()) })
 }
 
 func replicaConfig(folder topology.Folder, config *topology.Config) replica.Config {

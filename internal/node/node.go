@@ -72,6 +72,15 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	if exists(folder.Path(topology.RetiredFile)) {
 		return errRetired
 	}
+	if config.ID().Group != grid.Gateways { // before any peer hears of it, and again once the data is locked
+		marks, err := newMarks(folder, config)
+		if err != nil {
+			return err
+		}
+		if err := marks.check(); errors.Is(err, errForeign) {
+			return err
+		}
+	}
 
 	var background sync.WaitGroup
 	defer background.Wait()

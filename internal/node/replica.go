@@ -34,6 +34,7 @@ type keeper struct {
 	waiting atomic.Pointer[string]          // for what, between lives
 	reopens atomic.Uint64
 	memory  replica.Memory
+	marks   marks
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
@@ -46,6 +47,12 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 		return err
 	}
 	defer data.Close()
+	if k.marks, err = newMarks(n.folder, n.config); err != nil {
+		return err
+	}
+	if err := n.whenSpace(ctx, k.marks.claim); err != nil {
+		return err
+	}
 	if err := spendPermit(n.folder, data.Name()); err != nil {
 		return err
 	}
@@ -100,6 +107,14 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 	for wait := minReopenWait; ctx.Err() == nil; wait = min(2*wait, maxReopenWait) {
 		began := time.Now()
+		// A disk may have been mounted in another's place since the last life.
+		if err := k.whenSpace(ctx, k.marks.claim); errors.Is(err, errForeign) || errors.Is(err, errStoppedWaiting) {
+			return err
+		} else if err != nil {
+			k.waiting.Store(new(fmt.Sprintf("its disk to open again, after: %v", err)))
+			process.Sleep(ctx, wait)
+			continue
+		}
 		err := k.live(ctx, engine)
 		if ctx.Err() != nil || errors.Is(err, replica.ErrFormat) {
 			return err
@@ -145,6 +160,9 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if err := k.marks.write(k.marks.folders()...); err != nil {
+		k.log.Warn("could not mark every folder of the data", "error", err)
 	}
 	k.life.Store(&life{w, r})
 	k.open.Store(r)

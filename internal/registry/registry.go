@@ -37,6 +37,9 @@ import (
 
 const stateFormat = 2
 
+// Formats has the version of what this package writes, for package formats.
+var Formats = []int{stateFormat}
+
 // A Registry is a machine.Logic.
 type Registry struct {
 	env    *machine.Env

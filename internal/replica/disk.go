@@ -14,8 +14,8 @@ import (
 	"meridian/internal/wal"
 )
 
-// ErrFormat means that the disk or the log holds something that only a newer Meridian can read.
-var ErrFormat = errors.New("this replica is too old for its data")
+// ErrFormat means that the disk or the log holds something that a build with other formats has written.
+var ErrFormat = errors.New("this build can't read this replica's data")
 
 // maxIntakeBytes is the most of a copy that is lost in a crash, and the size of its tables.
 const maxIntakeBytes = 32 << 20
@@ -27,6 +27,9 @@ const (
 	damagedDir = "state.damaged" // set aside until another state has replaced it, in case it is the last copy
 	damageMark = "damage-found"
 )
+
+// Folders are those in a replica's folder that hold its data.
+var Folders = []string{logDir, stateDir, damagedDir}
 
 func formatError(err error) error {
 	if errors.Is(err, wal.ErrFormat) || errors.Is(err, store.ErrFormat) || errors.Is(err, machine.ErrFormat) {

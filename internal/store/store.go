@@ -51,9 +51,14 @@ var (
 
 // The format's version is the name of an empty file, which can't be half written.
 const (
-	formatPrefix = "store-format-"
-	formatName   = formatPrefix + "4"
+	formatPrefix  = "store-format-"
+	formatVersion = 5
 )
+
+var formatName = fmt.Sprint(formatPrefix, formatVersion)
+
+// Formats has the version of what this package writes, for package formats.
+var Formats = []int{formatVersion}
 
 // A SpaceID names an ordered set of keys. Every value is valid.
 type SpaceID uint64

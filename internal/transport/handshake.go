@@ -8,9 +8,11 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
+	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/pki"
 	"meridian/internal/topology"
@@ -182,6 +184,16 @@ func (t *Transport) accept(socket *net.TCPConn) error {
 		return net.ErrClosed
 	}
 	return nil
+}
+
+// checkFormats says which side is the older, where TLS would only say that they have nothing in common.
+func checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	for _, name := range hello.SupportedProtos {
+		if text, is := strings.CutPrefix(name, protocolPrefix); is {
+			return nil, formats.Compare("the peer's build", formats.Parse(text), "this one", spoken)
+		}
+	}
+	return nil, nil
 }
 
 // handshake finds out who is at the other end.

@@ -21,14 +21,23 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/pki"
 	"meridian/internal/topology"
 	"meridian/internal/world"
 )
 
-// protocol is the version of all that is sent on a connection. TLS negotiates it.
-const protocol = "meridian/6"
+// protocolVersion is that of all that is sent on a connection.
+const protocolVersion = 7
+
+const protocolPrefix = "meridian/"
+
+// spoken is what a peer must have too. TLS negotiates it, so builds that can't share a log exchange no frame.
+var (
+	spoken   = append(formats.Set{protocolVersion}, formats.Current...)
+	protocol = protocolPrefix + spoken.String()
+)
 
 const (
 	inlineBytes = 64 << 10  // the largest frame that its sender writes itself
@@ -101,6 +110,7 @@ func New(config Config) *Transport {
 		links:      map[linkID]*link{},
 	}
 	t.tls.NextProtos, t.tls.DynamicRecordSizingDisabled = []string{protocol}, true
+	t.tls.GetConfigForClient = checkFormats
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.workers.Go(t.sweep)
 	return t

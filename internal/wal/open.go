@@ -23,6 +23,9 @@ const (
 	formatVersion = 2
 )
 
+// Formats has the version of what this package writes, for package formats.
+var Formats = []int{formatVersion}
+
 // Open opens the log in dir, or creates it. A flush that a crash tore is forgotten. After any
 // other loss the log keeps the entries before the hole and the newest term and vote that it can
 // read, and reports [Log.Damaged].

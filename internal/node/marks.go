@@ -1,0 +1,127 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"meridian/internal/formats"
+	"meridian/internal/replica"
+	"meridian/internal/topology"
+)
+
+// ownerPrefix begins the name of an empty file that says whose data a folder holds. See formats.Mark for why it is a name.
+const ownerPrefix = "owner-"
+
+// errForeign is part of every refusal of a data folder.
+var errForeign = errors.New("the data is refused, and left untouched")
+
+// marks say whose a data folder is, and which builds can read it. Without them the newest log wins an election
+// wherever it came from, and another group's would replace this one's on every replica.
+//
+// The log's and the state's folders are marked too, since each can be restored or mounted by itself.
+type marks struct {
+	data  string
+	owner string
+}
+
+func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
+	text, err := os.ReadFile(folder.Path(topology.AuthorityFile))
+	if err != nil {
+		return marks{}, err
+	}
+	certificate, _ := pem.Decode(text)
+	if certificate == nil {
+		return marks{}, fmt.Errorf("%s is not PEM", folder.Path(topology.AuthorityFile))
+	}
+	digest := sha256.Sum256(certificate.Bytes)
+	return marks{folder.Path(config.Data), fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8])}, nil
+}
+
+// folders returns the data folder, and then those of the replica's in it that exist.
+func (m marks) folders() []string {
+	all := []string{m.data}
+	for _, name := range replica.Folders {
+		if path := filepath.Join(m.data, name); !isEmpty(path) && exists(path) {
+			all = append(all, path)
+		}
+	}
+	return all
+}
+
+// check refuses data that is someone else's, or another build's. It writes nothing.
+func (m marks) check() error {
+	folders := m.folders()
+	var owned, named bool
+	for _, dir := range folders {
+		entries, err := os.ReadDir(dir)
+		if errors.Is(err, fs.ErrNotExist) || err != nil && dir != m.data {
+			continue // a folder that can't be read is the replica's to repair
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			owner, is := strings.CutPrefix(entry.Name(), ownerPrefix)
+			if is && owner != m.owner {
+				return fmt.Errorf("%w: %s belongs to %s, and this is %s. Give this node its own data, or an empty folder", errForeign, dir, owner, m.owner)
+			}
+			owned = owned || is
+		}
+		sets, _ := formats.Marked(dir)
+		for _, set := range sets {
+			if err := m.compare(set); err != nil {
+				return err
+			}
+			named = true
+		}
+	}
+	switch {
+	case len(folders) == 1:
+		return nil
+	case !named:
+		return m.compare(nil)
+	case !owned:
+		return fmt.Errorf("%w: nothing says whose %s is. Give this node its own data, or an empty folder", errForeign, m.data)
+	}
+	return nil
+}
+
+func (m marks) compare(set formats.Set) error {
+	if err := formats.Compare("the data in "+m.data, set, "this build", formats.Current); err != nil {
+		return fmt.Errorf("%w: %w. Run the build that wrote it", errForeign, err)
+	}
+	return nil
+}
+
+// write marks folders that have passed check. The data folder must be marked before anything is kept in it.
+func (m marks) write(folders ...string) error {
+	for _, dir := range folders {
+		for _, name := range []string{ownerPrefix + m.owner, formats.Mark()} {
+			if path := filepath.Join(dir, name); !exists(path) {
+				if err := topology.WriteFile(path, nil); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// claim checks the data folder, and marks it unless the marks inside it already speak for it: a full disk must not keep a replica from its data.
+func (m marks) claim() error {
+	if err := m.check(); err != nil || len(m.folders()) > 1 {
+		return err
+	}
+	return m.write(m.data)
+}
+
+// isMark reports whether a name in a data folder is a mark's, or what a crash has left of the making of one.
+func isMark(name string) bool {
+	name = strings.TrimPrefix(name, ".")
+	return strings.HasPrefix(name, ownerPrefix) || strings.HasPrefix(name, formats.Mark())
+}
