@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -85,7 +86,7 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 	f := cmd.Flags()
 	f.IntVar(&spec.Groups, "groups", 3, "groups that run services")
 	f.IntVar(&spec.Replicas, "replicas", 7, "replicas in each group, and in the registry")
-	f.IntVar(&spec.OldDisks, "old-disks", 1, "old disks that a group tolerates when most of it restarts at once")
+	addOldDisksFlag(cmd, &spec.OldDisks)
 	f.StringSliceVar(&spec.Gateways, "gateway-hosts", nil, "the host of each gateway (default: one, on the first host)")
 	f.IntVar(&spec.Port, "port", 8100, "first port on each host; a node takes one for its peers, and the next for its health")
 	f.IntVar(&spec.PublicPort, "public-port", gatewayPort, "gateway 0's port for clients; the others add their index")
@@ -97,6 +98,16 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 	f.IntVar(&spec.Tuning.CacheBytes, "cache-bytes", 0, "size of each replica's write-back cache")
 	f.IntVar(&spec.Tuning.BlockCacheBytes, "block-cache-bytes", 0, "size of each replica's cache of disk blocks")
 	return cmd
+}
+
+func addOldDisksFlag(cmd *cobra.Command, chosen **int) {
+	const usage = "the `number` of old disks that a group tolerates when most of it restarts at once (default: a whole minority). " +
+		"With fewer it waits for fewer replicas, and can lose confirmed calls"
+	cmd.Flags().Func("old-disks", usage, func(value string) error {
+		n, err := strconv.Atoi(value)
+		*chosen = &n
+		return err
+	})
 }
 
 // handOut founds the disks that travel in their node's folder, and says where the folders go.

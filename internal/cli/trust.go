@@ -15,7 +15,7 @@ func trustDisksCommand() *cobra.Command {
 		Use:   "trust-disks GROUP --yes",
 		Short: "Vouch that a restarted group's disks are current",
 		Long: `A replica can't tell whether its own disk has been put back to an older copy. So when a
-whole group restarts, it waits for more than a plain majority of its disks.
+whole group restarts, it waits for all of its replicas, unless --old-disks allows fewer.
 
 If the missing machines are not coming back, and you know that no running replica's disk
 was restored, rolled back or replaced, this lets a plain majority go on. If you are

@@ -62,6 +62,7 @@ folder, where the other commands find it. Of a grid that is partly running, it s
 	f.IntVar(&o.Groups, "groups", 0, "groups that run services (default 3)")
 	f.IntVar(&o.Replicas, "replicas", 0, "replicas in each group, and in the registry (default 7)")
 	f.IntVar(&o.Gateways, "gateways", 0, "gateways (default 1)")
+	addOldDisksFlag(cmd, &o.OldDisks)
 	f.IntVar(&o.Port, "port", gatewayPort, "the first gateway's port, if it is free")
 	f.IntVar(&o.Cores, "cores", 0, "CPUs that each replica may use (default: any)")
 	f.BoolVar(&o.Detach, "detach", false, "return when the grid is ready, and leave it running")

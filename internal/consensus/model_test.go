@@ -13,7 +13,7 @@ import (
 
 var large = flag.Bool("large", false, "also search the model within bounds that take minutes and gigabytes")
 
-// of returns the bounds for a group that tolerates one old disk, which is the default.
+// of returns the bounds for a group that tolerates one old disk. That is the default only in a group of 3.
 func of(replicas int, b budget) bounds { return bounds{replicas: replicas, oldDisks: 1, budget: b} }
 
 func (b bounds) whenAllReturn() bounds       { b.allReturn = true; return b }
@@ -53,6 +53,8 @@ var smallBounds = []bounds{
 	of(7, budget{campaigns: 1, badDisks: 2}),
 	of(7, budget{campaigns: 1, badDisks: 3, powerCuts: 1}),
 	of(7, budget{campaigns: 1, badDisks: 2, powerCuts: 1}).tolerating(2),
+	of(5, budget{campaigns: 1, appends: 1, badDisks: 2, powerCuts: 1}).tolerating(2),
+	of(7, budget{campaigns: 1, badDisks: 3, powerCuts: 1}).tolerating(3),
 }
 
 var largeBounds = []bounds{

@@ -43,6 +43,7 @@ import (
 //   - After a power cut, and a short wait for the rest: a majority plus OldDisks, none known to be bad.
 //     Whichever OldDisks of them have forgotten, an honest majority is left. A power cut is a majority
 //     that has restarted. With fewer, a majority may be up and merely out of touch, and it alone decides.
+//     OldDisks is a whole minority unless an operator has chosen fewer, and this rule then adds nothing to the last.
 //   - After the same wait: a majority that is steady, or that an operator has vouched for. The word names lives, so it
 //     says nothing of a disk that starts later, however late the word itself arrives.
 //
@@ -384,7 +385,7 @@ func (n *Node) WaitingFor() string {
 		return fmt.Sprintf("a majority: %d of %d replicas are in touch and have their data", disks, n.Replicas)
 	case stranded && !n.enough(present, true):
 		return fmt.Sprintf("more replicas: %d of %d are in touch, but %d have restarted and a disk may be old. "+
-			"Start another, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)
+			"Start the others, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)
 	case n.lead == raft.None:
 		return "an election"
 	case !n.Trusted():

@@ -95,6 +95,9 @@ func Relief(load float64, bytes int64) float64 {
 // Majority is the size of a quorum in a group of n replicas.
 func Majority(n int) int { return n/2 + 1 }
 
+// Minority is the most replicas that a group of n can do without.
+func Minority(n int) int { return n - Majority(n) }
+
 // Limits that clients and gateways have to know.
 const (
 	MaxReplicas     = 9        // in one group

@@ -20,7 +20,7 @@ type Placement struct {
 func Provision(dir string, p Placement, port int) error {
 	const everywhere = "0.0.0.0"
 	_, err := provision.Create(dir, provision.Spec{
-		Groups: len(p.Groups) / len(p.Registry), Replicas: len(p.Registry), OldDisks: 1,
+		Groups: len(p.Groups) / len(p.Registry), Replicas: len(p.Registry),
 		Hosts: slices.Concat(p.Registry, p.Groups), Gateways: p.Gateways, NoFolders: true,
 		Settings: provision.Settings{
 			PublicPort: port, Port: port + len(p.Gateways), DistinctPorts: true, ListenHost: everywhere, AdminHost: everywhere,

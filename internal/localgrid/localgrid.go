@@ -42,6 +42,8 @@ type Options struct {
 	Replicas int // in each group and in the registry; default 7
 	Gateways int // default 1
 
+	OldDisks *int // see provision.Spec
+
 	// Cores is how many CPUs each replica may use. Replicas get CPUs of their own if there are enough.
 	Cores  int
 	Tuning topology.Tuning

@@ -81,7 +81,7 @@ func (g *Grid) provision() (err error) {
 	}
 	host, port := chooseAddress()
 	g.plan, err = provision.Create(o.Dir, provision.Spec{
-		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OldDisks: 1,
+		Groups: cmp.Or(o.Groups, 3), Replicas: cmp.Or(o.Replicas, 7), OldDisks: o.OldDisks,
 		Hosts: []string{host}, Gateways: slices.Repeat([]string{host}, cmp.Or(o.Gateways, 1)),
 		Settings: provision.Settings{
 			Port: port, PublicPort: firstPort, AdminHost: host,
@@ -100,6 +100,9 @@ func (g *Grid) checkShape() error {
 	if cmp.Or(o.Groups, groups) != groups || cmp.Or(o.Replicas, t.Replicas) != t.Replicas || cmp.Or(o.Gateways, gateways) != gateways {
 		return fmt.Errorf("%s holds a grid of another shape (groups: %d, replicas: %d, gateways: %d): "+
 			"leave the numbers out to restart it, or choose another folder", o.Dir, groups, t.Replicas, gateways)
+	}
+	if o.OldDisks != nil && *o.OldDisks != t.OldDisks {
+		return fmt.Errorf("%s holds a grid that was made with --old-disks %d: leave that out to restart it, or choose another folder", o.Dir, t.OldDisks)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 // A fault is a story of blows. Whatever it leaves dead, paused or cut off is healed when it returns.
 //
-// None gives more than a minority of a group bad disks, or more than one if a majority restarts at once.
+// None gives more than a minority of a group bad disks.
 type fault struct {
 	name string
 	deal func(*target)
@@ -36,6 +36,7 @@ var groupFaults = []fault{
 	{"forget-votes", forgetVotes},
 	{"power-cut", powerCut},
 	{"laggards-first", laggardsFirst},
+	{"last-holder-last", lastHolderLast},
 	{"replace", replace},
 	{"cut-one-way", cutOneWay},
 	{"cut-gateway-link", cutGatewayLink},
@@ -211,6 +212,16 @@ func laggardsFirst(t *target) {
 	t.hold(2 * spell)
 	t.restart(holders[1])
 	t.hold(spell)
+}
+
+// lastHolderLast kills the whole group and spoils a minority. All but the one disk that has the last writes come back.
+func lastHolderLast(t *target) {
+	holders, laggards := bareMajority(t)
+	t.kill(t.nodes()...)
+	t.spoil(holders[:t.minority()]...)
+	t.heal(laggards...)
+	t.restart(slices.Concat(laggards, holders[:t.minority()])...)
+	t.hold(2 * spell)
 }
 
 // rewindAll takes a whole group back in time, which no system could survive.

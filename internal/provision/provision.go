@@ -62,7 +62,9 @@ type Settings struct {
 
 // A Spec describes a new grid.
 type Spec struct {
-	Groups, Replicas, OldDisks int
+	Groups, Replicas int
+	// OldDisks is how many old disks a group tolerates when most of it restarts at once. Nil means a whole minority.
+	OldDisks *int
 	// Hosts are dealt the registry's replicas and then each group's, in turn.
 	Hosts []string
 	// Gateways has the host of each gateway.
@@ -104,7 +106,10 @@ func Create(dir string, s Spec) (*Plan, error) {
 		return nil, errors.New("a grid needs a host for its replicas, and one for a gateway")
 	}
 	p := &Plan{Settings: s.Settings, Taken: map[string]int{}, dir: dir}
-	p.Grid = topology.Topology{Replicas: s.Replicas, OldDisks: s.OldDisks, FirstGroups: s.Groups}
+	p.Grid = topology.Topology{Replicas: s.Replicas, OldDisks: grid.Minority(s.Replicas), FirstGroups: s.Groups}
+	if s.OldDisks != nil {
+		p.Grid.OldDisks = *s.OldDisks
+	}
 	for n := range (s.Groups + 1) * s.Replicas {
 		group := grid.Registry
 		if n >= s.Replicas {

@@ -12,7 +12,7 @@ import (
 
 func example() Spec {
 	return Spec{
-		Groups: 2, Replicas: 3, OldDisks: 1, Hosts: []string{"a", "b", "c", "d"}, Gateways: []string{"a", "a"},
+		Groups: 2, Replicas: 3, Hosts: []string{"a", "b", "c", "d"}, Gateways: []string{"a", "a"},
 		Settings: Settings{Port: 8100, PublicPort: 7100, ListenHost: "0.0.0.0", AdminHost: "127.0.0.1", Data: "/data"},
 	}
 }
@@ -73,5 +73,23 @@ func TestEachReplacementHasANewGenerationAndFoundsNothing(t *testing.T) {
 	}
 	if _, err := Create(dir, example()); err == nil {
 		t.Error("a grid's keys were overwritten")
+	}
+}
+
+func TestAGroupToleratesAMinorityOfOldDisksUnlessItsOperatorChoosesFewer(t *testing.T) {
+	for _, c := range []struct {
+		replicas int
+		chosen   *int
+		want     int
+	}{{1, nil, 0}, {3, nil, 1}, {4, nil, 1}, {5, nil, 2}, {7, nil, 3}, {7, new(1), 1}, {7, new(0), 0}} {
+		spec := example()
+		spec.Replicas, spec.OldDisks = c.replicas, c.chosen
+		plan, err := Create(t.TempDir(), spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if config, err := plan.Folder(grid.NodeID{}).Config(); err != nil || config.Grid.OldDisks != c.want {
+			t.Errorf("a group of %d is not told to tolerate %d old disks: %+v, %v", c.replicas, c.want, config, err)
+		}
 	}
 }

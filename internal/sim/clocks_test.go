@@ -172,7 +172,7 @@ func TestANewLeaderWaitsForTheClocksThatCouldOutvoteAJump(t *testing.T) {
 		"a replica": func(s *simulation, n grid.NodeID) bool { return n == s.groups[0].members[6].id },
 	} {
 		t.Run(name, func(t *testing.T) {
-			story(t, calm(1, 7), func(s *simulation) {
+			story(t, calm(1, 7).withOneOldDisk(), func(s *simulation) {
 				c, g := s.deployOn(0)[0], s.groups[0]
 				timed := s.ask(c, witness.Task{Ending: witness.AfterTimer, Timer: time.Minute})
 				s.setClocks(twoDays, append(clocksOf(g.members[:6]...), &s.gateways[0].hardware)...)
@@ -352,7 +352,7 @@ func TestADeadlineKeepsItsLengthAcrossAMove(t *testing.T) {
 
 // The group's steady time stands still while most of its replicas are down, but the clock of the one that stays up runs on.
 func TestAReplicaThatOutlastedAnOutageDoesNotExpireNewOutcomes(t *testing.T) {
-	story(t, calm(1, 5), func(s *simulation) {
+	story(t, calm(1, 5).withOneOldDisk(), func(s *simulation) {
 		c, g := s.deployOn(0)[0], s.groups[0]
 		s.expectServed(c, witness.Task{}, time.Second)
 		survivor := s.follower(g)

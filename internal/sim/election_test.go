@@ -9,7 +9,7 @@ import (
 )
 
 func TestReplicasWhoseTicksCoincideDoNotSplitTheirVotesForEver(t *testing.T) {
-	shape := calm(1, 5)
+	shape := calm(1, 5).withOneOldDisk()
 	shape.limits = func(l *limits.Set) {
 		l.Consensus.ElectionSpread.Set(l.Consensus.TickInterval.Get())
 		l.Consensus.RankGap.Set(time.Microsecond)

@@ -468,11 +468,16 @@ func (s *simulation) killMajority(m *member) func() {
 	return func() { s.restart(victims) }
 }
 
-// cutPowerOfGroup may also spoil one disk while all are down, which is when nobody can tell.
+// cutPowerOfGroup may also spoil disks while all are down, which is when nobody can tell.
 func (s *simulation) cutPowerOfGroup(m *member) func() {
 	undo := s.cutPower(m.group.members)
 	if undo != nil && s.Chance(0.5) && pick(s.Rand, s.wipe, s.rewind, s.rewind, s.damage)(m) != nil {
 		s.count("power cut with a bad disk")
+		for _, other := range except(m.group.members, m) {
+			if s.Chance(0.5) && pick(s.Rand, s.wipe, s.rewind, s.rewind, s.damage)(other) != nil {
+				s.count("power cut with a further bad disk")
+			}
+		}
 	}
 	return undo
 }

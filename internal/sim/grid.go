@@ -12,11 +12,9 @@ import (
 	"meridian/internal/sim/simworld"
 )
 
-// oldDisks is how many old disks a group is told to tolerate in a power cut.
-const oldDisks = 1
-
 type group struct {
 	id        grid.GroupID
+	oldDisks  int // that it is told to tolerate in a power cut
 	members   []*member
 	traces    map[uint64]uint64 // by index
 	committed committed
@@ -37,7 +35,7 @@ func (g *group) tolerates(down []*member, spoil bool) bool {
 		}
 	}
 	majority := grid.Majority(len(g.members))
-	return bad <= len(g.members)-majority && (steady >= majority || bad <= oldDisks)
+	return bad <= len(g.members)-majority && (steady >= majority || bad <= g.oldDisks)
 }
 
 // leader returns the member that leads in the highest term, and is running and not lost, or nil.
@@ -94,7 +92,10 @@ func (s *simulation) boot() {
 }
 
 func (s *simulation) found(id grid.GroupID) *group {
-	g := &group{id: id, traces: map[uint64]uint64{}}
+	g := &group{id: id, oldDisks: grid.Minority(s.setup.replicas), traces: map[uint64]uint64{}}
+	if s.setup.oneOldDisk {
+		g.oldDisks = 1
+	}
 	for i := range s.setup.replicas {
 		m := &member{s: s, group: g, id: grid.NodeID{Group: id, Index: uint16(i)}, disk: simdisk.New(), tuning: s.setup.tuning()}
 		if err := replica.Format(m.config()); err != nil {

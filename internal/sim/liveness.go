@@ -96,7 +96,7 @@ func (g *group) servesWithout(another *member) bool {
 		}
 	}
 	majority := grid.Majority(len(g.members))
-	return steady >= majority || restarted >= majority && good >= majority+oldDisks
+	return steady >= majority || restarted >= majority && good >= majority+g.oldDisks
 }
 
 // outliveLosses ends all faults but the losses, and checks that the grid makes progress without those machines.

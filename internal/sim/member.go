@@ -64,7 +64,7 @@ type stray struct {
 
 func (m *member) config() replica.Config {
 	return replica.Config{
-		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: oldDisks,
+		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: m.group.oldDisks,
 		FS: m.disk.Mount(), Ballast: m.disk.Ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Applied: func(index, trace uint64, wall grid.Time) {

@@ -214,7 +214,7 @@ func TestAnOldDiskDoesNotCountWhileItLacksAServiceThatMovedIn(t *testing.T) {
 // Two of five disks are emptied, and have begun to take the log again when the power fails. Were they then to pass
 // for old disks, they and the two laggards would be enough to go on without the only replica that has the last call.
 func TestAWipedReplicaStillKnowsThatAfterARestart(t *testing.T) {
-	story(t, calm(1, 5), func(s *simulation) {
+	story(t, calm(1, 5).withOneOldDisk(), func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		others := except(g.members, g.leader())
 		laggards, wiped := others[:2], others[2:]

@@ -135,7 +135,7 @@ func (s *simulation) expectWaitForHolder(keeper *service, holder *member, laggar
 
 // Three laggards and two rewound replicas are five disks, which after a power cut would be enough.
 func TestAMinorityOfOldDisksDoesNotOutvoteAPausedReplica(t *testing.T) {
-	story(t, calm(1, 7), func(s *simulation) {
+	story(t, calm(1, 7).withOneOldDisk(), func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		holder := g.leader()
 		others := except(g.members, holder)
@@ -197,7 +197,7 @@ func shortLog() replica.Tuning {
 
 // A replica that is only fetching a state has stayed up, and is no sign of a power cut.
 func TestAReplicaThatIsBeingRebuiltDoesNotMakeAPowerCut(t *testing.T) {
-	shape := calm(1, 7)
+	shape := calm(1, 7).withOneOldDisk()
 	shape.tuning = shortLog
 	story(t, shape, func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]

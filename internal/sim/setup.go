@@ -14,6 +14,7 @@ import (
 // bug that needs one thing to happen many times is hidden by a run that does a little of everything.
 type setup struct {
 	groups, replicas, gateways int
+	oneOldDisk                 bool                  // the operator has chosen that, in place of a whole minority
 	limits                     func(*limits.Set)     // a story's changes to the defaults, on every node
 	drawn                      draw                  // a seed's
 	tuning                     func() replica.Tuning // each replica has its own
@@ -43,7 +44,11 @@ type setup struct {
 }
 
 func (s setup) String() string {
-	return fmt.Sprintf("%d groups of %d, %d gateways", s.groups, s.replicas, s.gateways)
+	text := fmt.Sprintf("%d groups of %d, %d gateways", s.groups, s.replicas, s.gateways)
+	if s.oneOldDisk {
+		text += ", --old-disks 1"
+	}
+	return text
 }
 
 // drawSetup makes everything small, so that a few seconds see checkpoints, truncated logs, whole-store
@@ -77,6 +82,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.hitches = pick(r, 0, 0, 0.002, 0.02)
 	s.misled = u.Chance(0.1)
 	s.steal = u.Chance(0.1)
+	s.oneOldDisk = u.Chance(0.5)
 	return s
 }
 

@@ -15,6 +15,9 @@ import (
 func TestTheStableIndexOutlastsAPowerCut(t *testing.T) {
 	for first := range 4 {
 		t.Run(fmt.Sprint("followers from ", first, " lack the copy"), func(t *testing.T) {
+			story(t, calm(2, 5).withOneOldDisk(), func(s *simulation) { s.cutPowerAtTheRelease(first) })
+		})
+		t.Run(fmt.Sprint("followers from ", first, " lack the copy, and an operator vouches"), func(t *testing.T) {
 			story(t, calm(2, 5), func(s *simulation) { s.cutPowerAtTheRelease(first) })
 		})
 	}
@@ -25,7 +28,7 @@ func TestTheStableIndexOutlastsAPowerCut(t *testing.T) {
 func TestAPowerCutIsOutlivedByReplicasThatMustThenFetchAState(t *testing.T) {
 	for _, seed := range []uint64{4, 19, 27, 34, 43, 49} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			storyWithSeed(t, seed, calm(2, 5), func(s *simulation) { s.cutPowerAtTheRelease(int(seed % 4)) })
+			storyWithSeed(t, seed, calm(2, 5).withOneOldDisk(), func(s *simulation) { s.cutPowerAtTheRelease(int(seed % 4)) })
 		})
 	}
 }
@@ -42,6 +45,9 @@ func (s *simulation) cutPowerAtTheRelease(first int) {
 	s.MendAll()
 	for _, m := range followers {
 		m.start()
+	}
+	if !s.setup.oneOldDisk {
+		s.trustDisks(g)
 	}
 	s.outcomeOf(s.ask(mover, witness.Task{Writes: 1}))
 }

@@ -22,6 +22,9 @@ func calm(groups, replicas int) setup {
 	return setup{groups: groups, replicas: replicas, gateways: 2, weather: simworld.Calm, tuning: smallTuning}
 }
 
+// withOneOldDisk is for a story about a group that goes on after a power cut without all of its replicas, or might.
+func (s setup) withOneOldDisk() setup { s.oneOldDisk = true; return s }
+
 // story boots a grid and runs the plot. Then it concludes as a seed does, so every promise is checked.
 func story(t *testing.T, shape setup, plot func(s *simulation)) {
 	t.Helper()

@@ -1,0 +1,20 @@
+# L6: by default, a power cut and two old disks of seven lost confirmed calls
+
+**How it showed.** Four of seven confirmed a call. The power failed, two of the four came back with old disks, and the other two were 2 s late. The five
+went on without the call, overwrote the late ones, and were healthy. No operator was asked.
+
+**The cause.** `OldDisks` was 1 wherever a grid was made: in `provision`, in local grids and in the simulation.
+
+**The fix.** It is a whole minority, unless an operator gives `--old-disks` to `provision` or `up`. The default is in one place, `provision.Create`. No rule
+of consensus has changed. No cleverer rule would do: six restarted replicas of which three may be old can't be told from six sound ones.
+
+**Tests.** `sim`: `TestAMinorityOfOldDisksLosesNoCallInAPowerCut` and `TestAfterAPowerCutAGroupWaitsForAllItsReplicasOrAnOperator`. `e2e`:
+`TestAPowerCutAndAMinorityOfOldDisksLoseNoConfirmedCall`. `provision`: `TestAGroupToleratesAMinorityOfOldDisksUnlessItsOperatorChoosesFewer`. The model is also
+searched with the new default, and the check from outside has the fault `last-holder-last`. Half of the seeds have the default, and their power cuts spoil up to a whole minority.
+
+The other half run as an operator who chose 1, and so do nine stories. Six of those need a group to go on without a replica after a power cut. Three test that
+the rule for that is not used too widely, and would pass for no reason with the default.
+
+**What it costs.** After most of a group of 4 or more has restarted, it serves only when all of its replicas are back, or after `trust-disks`. Before, five of seven
+were enough, after 2 s. One dead machine, or one whose log can take no entry, now makes a power cut wait for an operator, in every group that it has a replica of. A
+restart also takes as long as the slowest replica needs to read its log. No format changes.
