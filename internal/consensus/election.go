@@ -120,6 +120,10 @@ func (n *Node) maybeCampaign() {
 		n.greet()
 		return
 	}
+	var alone quorum
+	if alone.add(n.trust.standing); n.Replicas == 1 && !n.enough(alone, false) {
+		return // raft would elect it with no vote for us to count
+	}
 	_ = n.raft.Campaign()
 }
 

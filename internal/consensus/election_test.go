@@ -134,3 +134,23 @@ func TestAnOperatorsWordIsOnlyForTheLivesThatItNames(t *testing.T) {
 		t.Fatal("a peer's next life is taken to be vouched for")
 	}
 }
+
+func TestALoneReplicaLeadsOnlyWithAWholeLog(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		v := newVoter(t)
+		if v.Replicas = 1; damaged {
+			v.Log.MarkDamaged()
+		}
+		var err error
+		if v.Node, err = New(v.Config); err != nil {
+			t.Fatal(err)
+		}
+		for range 100 {
+			v.Lane.After(v.Limits.TickInterval.Get(), func() { v.Tick(); v.Drive() })
+			v.expectVotes(t, 0)
+		}
+		if v.Leading() == damaged {
+			t.Errorf("its log is damaged: %t, and it leads: %t", damaged, v.Leading())
+		}
+	}
+}
