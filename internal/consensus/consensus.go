@@ -85,14 +85,15 @@ type peer struct {
 	deaf      bool   // it has campaigned since it last answered us, so it may not hear us
 
 	// While we lead:
-	id        uint64 // under which raft tracks it
-	fence     uint64 // the entry whose safety will admit it, if it is recovering
-	fencedAt  time.Duration
-	flowing   bool // its last response accepted an append
-	batched   bool // it isn't among the prompt ones
-	dawdledAt time.Duration
-	held      *pb.Message // an append that has been kept back
-	heldBytes int
+	id         uint64 // under which raft tracks it
+	fence      uint64 // the entry whose safety will admit it, if it is recovering
+	fencedAt   time.Duration
+	answeredAt time.Duration // an append or a heartbeat
+	flowing    bool          // its last response accepted an append
+	batched    bool          // it isn't among the prompt ones
+	dawdledAt  time.Duration
+	held       *pb.Message // an append that has been kept back
+	heldBytes  int
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.

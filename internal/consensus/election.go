@@ -21,6 +21,11 @@ type election struct {
 	tookOfficeAt time.Duration
 	waited       bool // the last round that we won relied on OldDisks
 
+	// While we lead:
+	progressAt time.Duration // when checkProgress last had no complaint
+	commit     uint64        // at that time
+	tried      int           // the replica that it last gave way to, or this one
+
 	// The votes of the round in progress. Raft sees none until there are enough by our count.
 	round   round
 	begunAt time.Duration
@@ -211,22 +216,45 @@ func (n *Node) countVotes() {
 	}
 }
 
-// checkQuorum steps down if a majority has gone silent, so that those who can still hear us are free to vote.
+// checkQuorum steps down if a majority has stopped answering, so that those who can still hear us are free to vote.
+// To hear a peer is not enough: one that doesn't hear us asks for votes all the time.
 func (n *Node) checkQuorum() {
-	now, heard := n.World.Elapsed(), 1
+	now, answering := n.World.Elapsed(), 1
 	for _, p := range n.others {
-		if now-max(p.heardAt, n.vote.tookOfficeAt) < 2*n.Limits.ElectionTimeout.Get() {
-			heard++
+		if now-max(p.answeredAt, n.vote.tookOfficeAt) < 2*n.Limits.ElectionTimeout.Get() {
+			answering++
 		}
 	}
 	n.vote.ledAt, n.vote.leased = now, false
 	n.postpone()
-	if heard >= grid.Majority(n.Replicas) {
+	if answering >= grid.Majority(n.Replicas) {
+		n.checkProgress(answering == n.Replicas)
 		return
 	}
 	n.Event("leader stepped down")
 	for range 2 { // the first clears raft's own record of who is active
 		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
+
+// checkProgress lets the followers try in turn, if nothing is committed while some peer doesn't answer. Of those who do,
+// one may have restarted, or lack a state or space, and a follower may reach the rest. To step down instead would leave
+// the group with no leader to catch up from, in the usual case that the rest are dead.
+func (n *Node) checkProgress(allAnswer bool) {
+	v, now := &n.vote, n.World.Elapsed()
+	if allAnswer || n.commit != v.commit || n.commit == n.Log.Last() {
+		v.commit, v.progressAt = n.commit, now
+	}
+	if !n.Limits.CommitPatience.Reached(now - v.progressAt) {
+		return
+	}
+	for step := 1; step <= n.Replicas; step++ {
+		if i := (v.tried + step) % n.Replicas; i != int(n.Self.Index) && n.Live(i) && n.matches()[i] == n.Log.Last() {
+			n.Event("leader that commits nothing gave way")
+			v.tried, v.progressAt = i, now
+			n.HandOver(i)
+			return
+		}
 	}
 }
 

@@ -71,7 +71,7 @@ func (n *Node) Receive(from int, content []byte) {
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		p.deaf = false
 		if n.Leading() {
-			m.From = new(p.id)
+			m.From, p.answeredAt = new(p.id), n.World.Elapsed()
 			if m.GetType() == pb.MsgAppResp {
 				p.flowing = !m.GetReject()
 			} else if m.GetTerm() == n.term {

@@ -25,6 +25,9 @@ type Consensus struct {
 	ElectionSpread Duration `default:"150ms" draw:"50ms..500ms"`
 	// RankGap is the time between the campaigns of replicas that learn at the same moment that the leader is gone.
 	RankGap Duration `default:"15ms" draw:"1us..100ms"`
+	// CommitPatience is how long a leader that some peer doesn't answer may commit nothing, before a follower gets to try.
+	// It must outlast a hand-over.
+	CommitPatience Duration `default:"3s" draw:"2s.."`
 	// VetoTime is how long a replica with a newer log has to object to an election that relies on OldDisks.
 	VetoTime Duration `default:"150ms" draw:"1ms.."`
 
