@@ -26,6 +26,9 @@ var (
 // opens its replica once a majority of the others in its group have accepted it. From then on every
 // quorum that its predecessor could be in holds one of those, which has told the rest before saying
 // anything else to them. So the two are never counted as one replica, though the old one may still run.
+//
+// That argument needs the disk only for the node's own group, so those members have space set aside. On a full disk the others
+// are kept in memory until they can be saved. After a restart the registry tells of them again.
 type directory struct {
 	path     string
 	self     topology.Member
@@ -37,7 +40,9 @@ type directory struct {
 	members atomic.Pointer[map[grid.NodeID]topology.Member] // read without mu, and never changed in place
 
 	mu      sync.Mutex
-	learned map[topology.Name]topology.Member // what the file holds
+	learned map[topology.Name]topology.Member // what the file holds,
+	unsaved bool                              // unless the disk was full
+	reserve peersReserve
 }
 
 func openDirectory(folder topology.Folder, configured []topology.Member, self topology.Member, log *slog.Logger) (*directory, error) {
@@ -47,6 +52,15 @@ func openDirectory(folder topology.Folder, configured []topology.Member, self to
 	}
 	if err := topology.ReadJSON(d.path, &d.learned); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
+	}
+	reserved, err := d.reserve.open(folder.Path(topology.PeersReserveFile))
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range reserved {
+		if m.Generation > d.learned[m.Node].Generation {
+			d.learned[m.Node], d.unsaved = m, true
+		}
 	}
 	members := map[grid.NodeID]topology.Member{self.ID(): self}
 	for _, m := range slices.Concat(configured, slices.Collect(maps.Values(d.learned))) {
@@ -90,17 +104,26 @@ func (d *directory) Learn(heard ...topology.Member) error {
 	defer d.mu.Unlock()
 	old := *d.members.Load()
 	if !slices.ContainsFunc(heard, func(m topology.Member) bool { return m.Generation > old[m.ID()].Generation }) {
+		d.unsaved = d.unsaved && topology.WriteJSON(d.path, d.learned) != nil
 		return nil
 	}
-	members := maps.Clone(old)
+	members, learned, ownGroup := maps.Clone(old), maps.Clone(d.learned), false
 	for _, m := range heard {
 		if m.Generation > members[m.ID()].Generation {
-			members[m.ID()], d.learned[m.Node] = m, m
+			members[m.ID()], learned[m.Node] = m, m
+			ownGroup = ownGroup || d.sharesLog(m)
 			d.log.Info("learned of a node", "peer", m.ID().String(), "generation", m.Generation, "address", m.Address)
 		}
 	}
-	if err := topology.WriteJSON(d.path, d.learned); err != nil {
-		return err
+	err := topology.WriteJSON(d.path, learned)
+	if err != nil && ownGroup {
+		own := slices.DeleteFunc(slices.Collect(maps.Values(learned)), func(m topology.Member) bool { return !d.sharesLog(m) })
+		if failure := d.reserve.write(own); failure != nil {
+			return errors.Join(err, failure)
+		}
+	}
+	if d.learned, d.unsaved = learned, err != nil; d.unsaved {
+		d.log.Warn("can't save the directory for now", "error", err)
 	}
 	d.members.Store(&members)
 	d.changed()
@@ -108,6 +131,10 @@ func (d *directory) Learn(heard ...topology.Member) error {
 		d.replaced(err)
 	}
 	return nil
+}
+
+func (d *directory) sharesLog(m topology.Member) bool {
+	return m.Node.Group == d.self.Node.Group && m.Node.Group != grid.Gateways
 }
 
 // Unreachable implements transport.Directory.

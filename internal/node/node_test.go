@@ -109,3 +109,49 @@ func TestTheHeapsSlackFollowsTheLoadButNotABurst(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullDiskKeepsNoMemberOutAndForgetsNoneOfTheOwnGroup(t *testing.T) {
+	folder := topology.Folder(t.TempDir())
+	open := func() *directory {
+		d, err := openDirectory(folder, nil, member(0, 1, "a:1"), slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		d.changed, d.path = func() {}, folder.Path("gone/peers.json") // so that no new file can be written
+		return d
+	}
+	learn := func(d *directory, m topology.Member) {
+		t.Helper()
+		err := d.Learn(m)
+		if got, _ := d.Find(m.ID()); err != nil || got != m {
+			t.Fatalf("having heard of %v, it knows %v: %v", m, got, err)
+		}
+	}
+	expectAfterRestart := func(want topology.Member) {
+		t.Helper()
+		if got, _ := open().Find(want.ID()); got != want {
+			t.Fatalf("after a restart it knows %v, and not %v", got, want)
+		}
+	}
+	for generation := range uint32(3) {
+		learn(open(), member(1, 2+generation, "b:1"))
+		expectAfterRestart(member(1, 2+generation, "b:1"))
+	}
+
+	learn(open(), member(2, 2, "c:1"))
+	slots, err := os.ReadFile(folder.Path(topology.PeersReserveFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	slots[20] ^= 1 // as if a crash had torn that last write
+	if err := os.WriteFile(folder.Path(topology.PeersReserveFile), slots, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectAfterRestart(member(1, 4, "b:1"))
+
+	d, stranger := open(), topology.Member{Node: topology.Name{Group: 1}, Generation: 1, Address: "d:1"}
+	learn(d, stranger)
+	d.path = folder.Path(topology.PeersFile)
+	learn(d, stranger) // there is space again
+	expectAfterRestart(stranger)
+}

@@ -27,6 +27,8 @@ const (
 	FounderFile = "founder"
 	// PeersFile holds the members that the node has learned of since it was provisioned.
 	PeersFile = "peers.json"
+	// PeersReserveFile is space that is set aside for those of its own group, for when the disk is too full for PeersFile.
+	PeersReserveFile = "peers.reserve"
 	// AdmittedFile says that the group has accepted this replacement in place of its predecessor.
 	AdmittedFile = "admitted"
 	// RetiredFile says that the replica's group has left the grid, so that it never starts again.

@@ -65,7 +65,7 @@ const (
 type Directory interface {
 	// Find returns the newest member known for a node.
 	Find(id grid.NodeID) (topology.Member, bool)
-	// Learn takes members, and has those that are news on its disk before it returns. It then calls
+	// Learn takes members, and has any news of this node's own group on its disk before it returns. It then calls
 	// Transport.Refresh, and no other Learn returns before that has.
 	Learn(members ...topology.Member) error
 	// Replacements returns the members of a group whose generation is not the first.
