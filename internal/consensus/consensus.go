@@ -220,6 +220,7 @@ func (n *Node) Tick() {
 			n.beatenAt = n.Log.Last()
 			n.beat()
 		}
+		n.pulse()
 		n.checkQuorum()
 		n.admit()
 		n.findFloor()

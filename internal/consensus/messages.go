@@ -41,7 +41,27 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	if n.Leading() {
 		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.eager
 	}
-	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, grid.Urgent, e.frame())
+	channel := grid.Urgent
+	if isPulse(m) {
+		channel = grid.Pulse
+	}
+	n.World.Send(grid.NodeID{Group: n.Self.Group, Index: uint16(to)}, channel, e.frame())
+}
+
+// A pulse is a heartbeat that goes round the entries which are on their way, since those may take longer than an election
+// timeout to arrive. Raft copies its context into the answer.
+const pulseContext = "pulse"
+
+func isPulse(m *pb.Message) bool { return string(m.GetContext()) == pulseContext }
+
+// pulse is called at each of a leader's ticks.
+func (n *Node) pulse() {
+	match := n.matches()
+	for i := range n.others {
+		if n.Limits.PulseBytes.Reached(n.Log.Bytes(match[i])) {
+			n.transmit(i, &pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(n.term), Context: []byte(pulseContext)})
+		}
+	}
 }
 
 // Receive takes a grid.FrameConsensus without its first byte. One that is malformed is dropped.
@@ -78,7 +98,9 @@ func (n *Node) Receive(from int, content []byte) {
 				n.learnCommit(m.GetCommit())
 			}
 		}
-		n.step(m)
+		if !isPulse(m) { // raft would take it that its last append was lost, and send another copy
+			n.step(m)
+		}
 		n.admit()
 	default:
 		if m.GetTerm() >= n.term {

@@ -15,6 +15,8 @@ const (
 	Urgent Channel = iota
 	// Bulk carries copies, which must not queue ahead of anything urgent.
 	Bulk
+	// Pulse carries only heartbeats and their answers, while a large entry stands in front of those on Urgent.
+	Pulse
 )
 
 // A FrameKind is the first byte of what one node sends another.

@@ -11,6 +11,8 @@ type Consensus struct {
 	MaxInflight Count `default:"256" draw:"1.."`
 	// MaxInflightBytes is the same in bytes. It is raised to MaxMessageBytes if it is less.
 	MaxInflightBytes Bytes `default:"8MiB" draw:"1B.."`
+	// PulseBytes is how much of the log a follower may lack before it is also sent heartbeats that pass the entries.
+	PulseBytes DiskBytes `default:"256KiB" draw:"1B.."`
 	// TransferTicks is the number of heartbeats after which a hand-over that hasn't happened is given up. Raft needs
 	// more than one.
 	TransferTicks Count `default:"10" draw:"2.."`

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/limits"
+	"meridian/internal/sim/witness"
 )
 
 func TestReplicasWhoseTicksCoincideDoNotSplitTheirVotesForEver(t *testing.T) {
@@ -45,5 +47,17 @@ func TestADeafCandidateDoesNotKeepTheOthersFromStanding(t *testing.T) {
 		}
 		s.sever(func(_, to grid.NodeID) bool { return to == deaf.id })
 		s.await(5*time.Second, func() string { return unless(g.leader() != nil && g.leader() != deaf, "no other replica leads") })
+	})
+}
+
+// The entry takes over a second to reach each follower.
+func TestALargeEntryOnSlowLinksUnseatsNoLeader(t *testing.T) {
+	story(t, calm(1, 7), func(s *simulation) {
+		keeper := s.deployOn(0)[0]
+		elections := s.reached["event: elected"]
+		s.Weather.PeersByte = 3 * time.Microsecond
+		s.outcomeOf(s.ask(keeper, witness.Task{Path: []string{strings.Repeat("x", 400<<10)}}))
+		s.pass(5 * time.Second)
+		s.expect(s.reached["event: elected"] == elections, "there have been %d elections", s.reached["event: elected"]-elections)
 	})
 }

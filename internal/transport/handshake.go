@@ -164,7 +164,7 @@ func (t *Transport) accept(socket *net.TCPConn) error {
 	if err != nil {
 		return err
 	}
-	if hello.kind != kindHello || len(hello.data) != 1 || grid.Channel(hello.data[0]) > grid.Bulk {
+	if hello.kind != kindHello || len(hello.data) != 1 || grid.Channel(hello.data[0]) > grid.Pulse {
 		return errDamaged
 	}
 	if err := t.admit(c); err != nil {

@@ -15,6 +15,8 @@ type Weather struct {
 	Loss   float64
 	Repeat float64
 	Stray  float64 // of being held up, so that later frames pass
+
+	PeersByte time.Duration // that a byte takes within a group, if those links are slow
 }
 
 // Calm is a healthy network in one building.
@@ -79,7 +81,11 @@ func (u *Universe) send(l link, frame []byte) {
 		u.After(delay+u.Between(time.Millisecond, longestStray), arrive)
 		return
 	}
-	at := max(u.now+delay, u.links[l]) + time.Duration(len(frame))*nanosPerByte
+	perByte := time.Duration(nanosPerByte)
+	if l.from.Group == l.to.Group {
+		perByte = max(perByte, u.Weather.PeersByte)
+	}
+	at := max(u.now+delay, u.links[l]) + time.Duration(len(frame))*perByte
 	u.links[l] = at
 	u.After(at-u.now, arrive)
 }
