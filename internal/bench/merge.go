@@ -18,6 +18,7 @@ const (
 	misplaced history.Kind = "misplaced"
 	restless  history.Kind = "restless"
 	crashed   history.Kind = "crashed"
+	alarmed   history.Kind = "panicked or diverged"
 )
 
 // reliefFactor is how near to its calm p99 a group must come to count as relieved.

@@ -236,7 +236,7 @@ func (t *trial) traffic(ctx context.Context, start time.Time, g *Generator, s *s
 }
 
 // awaitRecovery gives the replicas that were hurt time to come back. One that has ended by itself, or
-// never catches up, has not kept its promise.
+// never catches up, or has diverged, has not kept its promise.
 func (t *trial) awaitRecovery(ctx context.Context) (v history.Violations) {
 	ctx, cancel := context.WithTimeout(ctx, readyTime)
 	defer cancel()
@@ -252,6 +252,9 @@ func (t *trial) awaitRecovery(ctx context.Context) (v history.Violations) {
 		if err := n.WaitReady(ctx); err != nil {
 			v.Add(stuck, "node %v%s is not ready, with all faults healed: %v", n.ID, t.team.onHost(), err)
 		}
+	}
+	for _, line := range t.grid.Alarms() {
+		v.Add(alarmed, "%s%s", line, t.team.onHost())
 	}
 	return v
 }

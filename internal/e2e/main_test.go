@@ -83,6 +83,9 @@ func newUser(t *testing.T) user {
 			for _, n := range g.Nodes() {
 				u.must(n.Kill())
 			}
+			for _, line := range g.Alarms() {
+				t.Error(line)
+			}
 		}
 	})
 	return u

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -110,6 +111,21 @@ func (n *Node) lastWords() string {
 		first--
 	}
 	return strings.Join(lines[first:min(first+mostLines, len(lines))], "\n")
+}
+
+// alarm matches what a node prints when it panics, or when its state differs from a peer's.
+var alarm = regexp.MustCompile(`(?m)^(panic|fatal error): .*|^\{.*(state differs from|state is disputed|state had diverged).*`)
+
+// Alarms returns the first line of each node's log that tells of a panic, a divergence or a dispute. No kill, pause,
+// cut or old disk explains one, and a replica heals from it within seconds, so nothing else may show it.
+func (g *Grid) Alarms() (lines []string) {
+	for _, n := range g.Nodes() {
+		output, _ := os.ReadFile(n.LogPath())
+		if line := alarm.Find(output); line != nil {
+			lines = append(lines, fmt.Sprintf("node %v: %s", n.ID, line))
+		}
+	}
+	return lines
 }
 
 // WaitReady returns when all nodes are ready, and fails if one isn't running.

@@ -20,6 +20,7 @@ import (
 
 	"meridian/client"
 	"meridian/internal/grid"
+	"meridian/internal/host"
 	"meridian/internal/localgrid"
 	"meridian/internal/localgrid/gridtest"
 	"meridian/internal/topology"
@@ -266,6 +267,27 @@ func checkAdminNeedsToken(t *testing.T, admin, token string) {
 			if response.Body.Close(); response.StatusCode != want {
 				t.Errorf("%s gave %d, want %d", path, response.StatusCode, want)
 			}
+		}
+	}
+}
+
+func TestAPanicOrADivergenceInALogIsAnAlarm(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	check(t, g.Stop())
+	path := g.Group(0)[0].LogPath()
+	calm, err := os.ReadFile(path)
+	check(t, err)
+	defer os.WriteFile(path, calm, 0o600)
+	for _, line := range []string{
+		"panic: sandbox: stack overflow",
+		`{"level":"ERROR","msg":"this replica's state differs from the majority's"}`,
+		`{"level":"ERROR","msg":"this replica's state is disputed, and no majority can settle it"}`,
+		`{"level":"WARN","msg":"rebuilding the state from a peer","why":"` + host.ErrTranscript.Error() + `"}`,
+	} {
+		check(t, os.WriteFile(path, []byte(string(calm)+line+"\n"), 0o600))
+		if got := g.Alarms(); len(got) != 1 {
+			t.Errorf("%s gave %q", line, got)
 		}
 	}
 }

@@ -54,7 +54,7 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// Start starts a grid that lasts as long as the test. If that fails, the nodes' complaints are shown.
+// Start starts a grid that lasts as long as the test, which fails if a node panics or diverges. If it fails, the nodes' complaints are shown.
 func Start(t testing.TB, o localgrid.Options) *localgrid.Grid {
 	t.Helper()
 	if o.DiskBytes != 0 && !localgrid.CanBoundDisks() {
@@ -73,6 +73,9 @@ func Start(t testing.TB, o localgrid.Options) *localgrid.Grid {
 	t.Cleanup(func() {
 		if err := errors.Join(g.Stop(), g.Unmount()); err != nil {
 			t.Error(err)
+		}
+		for _, line := range g.Alarms() {
+			t.Error(line)
 		}
 		if t.Failed() {
 			showLogs(t, g)
