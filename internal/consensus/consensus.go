@@ -85,14 +85,15 @@ type peer struct {
 	deaf      bool   // it has campaigned since it last answered us, so it may not hear us
 
 	// While we lead:
-	id        uint64 // under which raft tracks it
-	fence     uint64 // the entry whose safety will admit it, if it is recovering
-	fencedAt  time.Duration
-	flowing   bool // its last response accepted an append
-	batched   bool // it isn't among the prompt ones
-	dawdledAt time.Duration
-	held      *pb.Message // an append that has been kept back
-	heldBytes int
+	id         uint64 // under which raft tracks it
+	fence      uint64 // the entry whose safety will admit it, if it is recovering
+	fencedAt   time.Duration
+	answeredAt time.Duration // an append or a heartbeat
+	flowing    bool          // its last response accepted an append
+	batched    bool          // it isn't among the prompt ones
+	dawdledAt  time.Duration
+	held       *pb.Message // an append that has been kept back
+	heldBytes  int
 }
 
 // Raft's ids are indices plus one. A leader tracks a replica that doesn't count yet as a learner.
@@ -174,7 +175,13 @@ func (n *Node) Live(index int) bool {
 		return n.Trusted()
 	}
 	p := &n.peers[index]
-	return p.life != 0 && !p.recovering && !p.deaf && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
+	return n.InTouch(index) && !p.recovering && !p.deaf
+}
+
+// InTouch reports whether a peer has been heard from lately, whether or not it counts.
+func (n *Node) InTouch(index int) bool {
+	p := &n.peers[index]
+	return p.life != 0 && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
 // SetEager says whether followers should hear of each commit, and apply it, at once. Otherwise they hear
