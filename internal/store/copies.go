@@ -150,6 +150,7 @@ func (s *Store) StartCopy(sp SpaceID, index uint64) {
 func (s *Store) Own(sp SpaceID) {
 	s.owns = append(s.owns, sp)
 	s.owned.add(sp)
+	s.warm.drop(sp) // one that was offered just too late to be adopted
 	delete(s.started, sp)
 }
 

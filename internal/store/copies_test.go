@@ -36,15 +36,21 @@ func TestADiscardedCopyCanBeFetchedAgain(t *testing.T) {
 	writePairs(s, 4)
 	s.Set(2, []byte("unsaved"), nil)
 	s.Own(2)
+	read, err := s.Pin()
+	must(t, err)
 
 	allow(diskspace.Essential)
 	must(t, s.Discard(2))
 	allow(diskspace.Growth)
-	must(t, s.MarkVerified(2))
+	must(t, read.MarkVerified(2))
 	if p, err := s.Arrived(2); err != nil || p.Done || p.Verified || len(readAll(t, space(s, 2))) > 0 {
 		t.Fatalf("the copy is still there: %+v, %v", p, err)
 	}
 	fetch(t, s, 2, source)
+	must(t, read.MarkVerified(2))
+	if p, err := s.Arrived(2); err != nil || p.Verified {
+		t.Fatalf("the reading of the old copy has vouched for the new one: %+v, %v", p, err)
+	}
 	checkpoint(t, s, 5)
 	if !isDone(t, s, 2) || !maps.Equal(readAll(t, space(s, 2)), pairsAt(20)) || !maps.Equal(readAll(t, space(s, 1)), pairsAt(3)) {
 		t.Fatal("the store is not the last checkpoint and the new copy")
@@ -55,12 +61,15 @@ func TestAnOwnedSpaceIsNoCopyFromTheNextCheckpointOn(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := openSmall(t, fs)
 	fetch(t, s, 2, sourceStore(t))
+	read, err := s.Pin()
+	must(t, err)
+	defer read.Close()
 	s.Own(2)
 	if !isDone(t, openSmall(t, fs.CrashClone(vfs.CrashCloneCfg{})), 2) {
 		t.Fatal("a replay would miss the copy")
 	}
 	checkpoint(t, s, 1)
-	if err := s.MarkVerified(2); !errors.Is(err, ErrDropped) {
+	if err := read.MarkVerified(2); !errors.Is(err, ErrDropped) {
 		t.Fatalf("a late mark: %v", err)
 	}
 	s = openSmall(t, fs.CrashClone(vfs.CrashCloneCfg{}))

@@ -209,10 +209,12 @@ func (in *Intake) ContinueWith(id ImageID, from []byte) error {
 }
 
 // MarkVerified records that a space whose copy is done has been read back and found whole, so that a replica
-// which restarts need not read it again. It does nothing to a copy that has been discarded meanwhile.
-func (s *Store) MarkVerified(sp SpaceID) error {
+// which restarts need not read it again. It does nothing if the store has been rewound since the snapshot in which the
+// copy was read, since the space may hold another copy by now.
+func (p *Snapshot) MarkVerified(sp SpaceID) error {
+	s := p.store
 	in, err := s.Intake(sp)
-	if err != nil || !in.progress.Done {
+	if err != nil || !in.progress.Done || in.era != p.era {
 		return err
 	}
 	in.progress.Verified = true

@@ -37,7 +37,8 @@ type part struct {
 	misses     map[SpaceID]int // since the last cut
 	mostMissed SpaceID
 
-	// Opening an iterator costs more than a seek, so these two are kept until the disk changes.
+	// Opening an iterator costs more than a seek, so these two are kept until the disk changes. An ingest is counted
+	// only after it can be read, so whatever makes this lane rely on one must close them: Finish and Adopt do.
 	points, ranges    *pebble.Iterator
 	opened            uint64 // Store.ingests when they were
 	rangesEnd         []byte

@@ -21,6 +21,7 @@ func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
 // pinned. It keeps those files on the disk until it is closed. Any lane may use it.
 type Snapshot struct {
 	store      *Store
+	era        uint64
 	index      uint64
 	stateBytes uint64
 	runs       []run // the tables that iter pins, newest first
@@ -46,7 +47,7 @@ func (s *Store) pin(keys pebble.KeyRange, lasting bool) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Snapshot{store: s, iter: it, runs: runs, lasting: lasting}
+	p := &Snapshot{store: s, era: s.era, iter: it, runs: runs, lasting: lasting}
 	if it.SeekPrefixGE(savedKey) {
 		p.index, p.stateBytes, err = decodeSaved(it.Value())
 	} else {

@@ -73,7 +73,7 @@ func (in *Intake) offerCache() {
 	s := in.store
 	s.warm.mu.Lock()
 	defer s.warm.mu.Unlock()
-	if in.cache == nil || s.dropped.has(in.space) {
+	if in.cache == nil || s.dropped.has(in.space) || s.owned.has(in.space) {
 		return
 	}
 	if s.warm.caches == nil {
@@ -103,9 +103,12 @@ func (w *warmCaches) close() {
 	w.caches = nil
 }
 
-// Adopt puts to use the cache that an intake has filled for a space, if there is one. The machine lane calls it
-// before it first touches the space.
+// Adopt shows the machine lane all that an intake has written to a space, and puts to use the cache that it has
+// filled, if there is one. That lane must call it after [Store.Arrived] has said that the copy is done, and before it
+// first touches the space.
 func (s *Store) Adopt(sp SpaceID) {
+	// Arrived sees an ingest a moment before it is counted, so an iterator that is kept may still lack the last pages.
+	s.partOf(sp).closeIterators()
 	c := s.warm.take(sp)
 	if c == nil {
 		return

@@ -44,7 +44,7 @@ func (v *Verifier) Verify(snapshot *store.Snapshot, claims []host.Claim, done fu
 		if total, from = total.Plus(sum), next; err == nil && next == nil {
 			done(claim, total == claim.Sum)
 			if total == claim.Sum && v.Limits.RememberVerifiedBytes.Exceeded(total.Bytes) {
-				_ = v.Store.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
+				_ = snapshot.MarkVerified(claim.Space) // without the mark, a restart only costs another reading
 			}
 			claims = claims[1:]
 		}
