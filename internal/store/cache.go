@@ -267,11 +267,11 @@ func (c *cache) kill(r *record) {
 // makeRoom does a bounded share of the work of getting back within budget. It comes last in each
 // operation, when the arguments, which may point into the cache, are no longer needed.
 func (c *cache) makeRoom(added int) {
-	if c.room.free() >= 0 {
+	if !c.crowded() {
 		return
 	}
 	most := min(len(c.values.full)+len(c.summaries.full), sweepChunks+2*added/c.chunkBytes)
-	for swept := 0; swept < most && c.room.free() < 0; swept++ {
+	for swept := 0; swept < most && c.crowded(); swept++ {
 		if q, _ := c.nextToSweep(); q != nil {
 			c.sweep(c.takeOldest(q), swept < lenientChunks)
 		}

@@ -125,11 +125,13 @@ func (s *Store) Remove(sp SpaceID, key []byte, size int) {
 }
 
 // Warm caches a page of pairs that the disk has, or will have before the space is next used. It takes only
-// room that is free.
+// room that is free. If a large pair causes a sweep all the same, that may evict a newer value of a later key, so the
+// rest of the page is dropped.
 func (s *Store) Warm(sp SpaceID, page []byte) {
 	c := s.partOf(sp).cache
+	sweeps := c.sweeps
 	c.findEach(sp, page, func(p place, key, value []byte) {
-		if !p.hasValue() && s.hasSpareRoom() {
+		if !p.hasValue() && s.hasSpareRoom() && c.sweeps == sweeps {
 			c.fill(p, sp, key, value, false)
 		}
 	})

@@ -160,6 +160,12 @@ func (g *ring) startChunk(q *chunkQueue) {
 	q.tail = g.add(g.room.takeChunk())
 }
 
+// crowded reports whether the ring should give up chunks: the budget is used, or so are three quarters of its numbers.
+// Each large record takes a number, so under a large budget those run out first.
+func (g *ring) crowded() bool {
+	return g.room.free() < 0 || len(g.chunks)-len(g.vacant) > 1<<(32-g.offsetBits)/4*3
+}
+
 func (g *ring) add(c chunk) (number int) {
 	if n := len(g.vacant); n > 0 {
 		number, g.vacant = g.vacant[n-1], g.vacant[:n-1]

@@ -89,7 +89,7 @@ func (s *Store) Provide() {
 	r.mu.Lock()
 	enough := len(r.spare)*r.chunkBytes() > hugePageBytes
 	r.mu.Unlock()
-	if enough {
+	if enough || r.chunkBytes() < mappedChunkBytes { // a smaller chunk may share a page, and be unmapped with it
 		return
 	}
 	if page := mapMemory(hugePageBytes); page != nil {

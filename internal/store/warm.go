@@ -34,10 +34,10 @@ func (in *Intake) cachePage(pairs []byte) {
 // intakes together may win up to half of the cache so.
 func (in *Intake) mayCacheValues() bool {
 	room := in.room
-	return in.cachesValues && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
+	return in.cachesValues && !in.cache.crowded() && (room.free() > room.budget/32 || room.free() > 0 && int(room.warming.Load()) < room.budget/2)
 }
 
-func (in *Intake) mayCacheSummaries() bool { return in.room.free() > 0 && !in.room.tooManySummaries() }
+func (in *Intake) mayCacheSummaries() bool { return !in.cache.crowded() && !in.room.tooManySummaries() }
 
 func (in *Intake) cacheChange(p place, key, value []byte, present bool) {
 	c := in.cache
