@@ -40,7 +40,7 @@ Damage that is found after the takeover costs the state, and the first version l
 - **A restart trusted the record that says "verified".** It still does, and starts a reading at once.
 
 Reading the copy once more at the takeover would leave a smaller gap, but would stop the whole group for 0.5 s a gigabyte. And a bit that flips just after that reading
-is no different from one that flips just before it. So the gap stays, and [the guarantees](../docs/guarantees.md) name it.
+is no different from one that flips just before it. So the gap stayed, until [L14](L14-damage-before-the-takeover.md) closed it with a reading that nothing but the source's release waits for.
 
 A service of 48 KiB or less arrives through the log, and is usually taken over before a checkpoint comes, which costs nothing here. A checkpoint that does
 come gives it a record and a table of its own, at up to three more flushes for each such move. Its source offers it like any other, in case it is damaged.

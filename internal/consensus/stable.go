@@ -3,7 +3,8 @@ package consensus
 // An entry that is committed is on a majority's logs, but not every one of those replicas can apply it: an entry
 // may need data from outside the log, such as the copy of a service that is moving in. So the log alone doesn't say
 // which states a group can do without. The stable index does. It is an index that a majority of the replicas have
-// applied, and have in their logs on disk, so that each of them could reach it again from its own disk.
+// applied, and have in their logs on disk, so that each of them could reach it again from its own disk. What an entry
+// has needed from outside the log counts only once it has been read from that disk after the entry.
 //
 // Three rules make sure that the state survives the loss of any minority:
 //

@@ -155,6 +155,14 @@ func (h *Host) HoldsVerified(move grid.MoveID) bool {
 	return a != nil && a.following() && a.copy.state == copyVerified
 }
 
+// SpacesTakenOver returns the copies that the last entry has made into services.
+func (h *Host) SpacesTakenOver() (spaces []store.SpaceID) {
+	for _, move := range h.TakenOver() {
+		spaces = append(spaces, arrivedSpace(move))
+	}
+	return spaces
+}
+
 // An Awaited copy is one that an entry needs, and that this replica doesn't have yet.
 type Awaited struct {
 	Move  grid.MoveID // 0 if the entry needs none

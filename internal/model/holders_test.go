@@ -25,6 +25,7 @@ func TestAMoveNeverCostsAGroupItsState(t *testing.T) {
 	searches := []holders{
 		{replicas: 3, lose: 1, restarts: true, failures: true, badCopies: true},
 		{replicas: 3, lose: 1, failures: true, badCopies: true, sourceFaults: true},
+		{replicas: 3, lose: 1, failures: true, rot: true},
 	}
 	if *large {
 		searches = append(searches,
@@ -42,15 +43,16 @@ func TestAMoveNeverCostsAGroupItsState(t *testing.T) {
 
 func TestEachRuleForHoldersIsNeeded(t *testing.T) {
 	expectFindings(t, map[string]holders{
-		"truncating beyond the stable index":    {replicas: 3, lose: 1, without: truncatesAtStable},
-		"rebasing at the commit":                {replicas: 5, lose: 2, without: rebasesAtStable},
-		"giving up a state at the takeover":     {replicas: 3, lose: 1, seal: true, without: waitsAtTakeover},
-		"releasing the copy early":              {replicas: 3, lose: 1, without: releasesAtStable},
-		"counting entries that aren't flushed":  {replicas: 3, lose: 1, restarts: true, without: countsFlushed},
-		"pairing reports of different times":    {replicas: 3, lose: 1, restarts: true, without: reportsBoth},
-		"forgetting the stable index":           {replicas: 3, lose: 1, without: savesStable},
-		"never fetching a copy again":           {replicas: 3, lose: 1, without: fetchesAgain},
-		"giving up a state with a damaged copy": {replicas: 3, lose: 1, badCopies: true, without: erasesOnlyCopy},
+		"truncating beyond the stable index":     {replicas: 3, lose: 1, without: truncatesAtStable},
+		"rebasing at the commit":                 {replicas: 5, lose: 2, without: rebasesAtStable},
+		"giving up a state at the takeover":      {replicas: 3, lose: 1, seal: true, without: waitsAtTakeover},
+		"releasing the copy early":               {replicas: 3, lose: 1, without: releasesAtStable},
+		"counting entries that aren't flushed":   {replicas: 3, lose: 1, restarts: true, without: countsFlushed},
+		"pairing reports of different times":     {replicas: 3, lose: 1, restarts: true, without: reportsBoth},
+		"forgetting the stable index":            {replicas: 3, lose: 1, without: savesStable},
+		"never fetching a copy again":            {replicas: 3, lose: 1, without: fetchesAgain},
+		"giving up a state with a damaged copy":  {replicas: 3, lose: 1, badCopies: true, without: erasesOnlyCopy},
+		"trusting a copy that is not read again": {replicas: 3, lose: 1, rot: true, without: readsAfterTakeover},
 	})
 }
 
@@ -82,6 +84,7 @@ type holders struct {
 	restarts     bool
 	failures     bool // the destination's replicas are wiped, or their states are damaged
 	badCopies    bool // any number of copies are damaged before they are taken over
+	rot          bool // and such damage is found only later
 	sourceFaults bool // the source's replicas lag, are rebased and are wiped
 	allVerified  bool // the search starts when every replica has a copy, and knows that the group has verified them
 	without      holdingRules
@@ -92,15 +95,16 @@ type holders struct {
 type holdingRules uint16
 
 const (
-	truncatesAtStable holdingRules = 1 << iota // no log is truncated beyond the stable index
-	rebasesAtStable                            // a replica behind the leader's log is rebased there, not at the commit
-	waitsAtTakeover                            // one that lacks the copy keeps its state until the takeover is stable
-	releasesAtStable                           // the source keeps its copy until then
-	countsFlushed                              // an entry that is applied counts only once it is flushed too
-	reportsBoth                                // and a leader never pairs an old report of what was applied with a newer one of what is flushed
-	savesStable                                // a replica whose log has the Settled fact knows after a restart that the takeover is stable
-	fetchesAgain                               // a copy can be fetched after the group has said that it is verified
-	erasesOnlyCopy                             // a damaged copy costs no state
+	truncatesAtStable  holdingRules = 1 << iota // no log is truncated beyond the stable index
+	rebasesAtStable                             // a replica behind the leader's log is rebased there, not at the commit
+	waitsAtTakeover                             // one that lacks the copy keeps its state until the takeover is stable
+	releasesAtStable                            // the source keeps its copy until then
+	countsFlushed                               // an entry that is applied counts only once it is flushed too
+	reportsBoth                                 // and a leader never pairs an old report of what was applied with a newer one of what is flushed
+	savesStable                                 // a replica whose log has the Settled fact knows after a restart that the takeover is stable
+	fetchesAgain                                // a copy can be fetched after the group has said that it is verified
+	erasesOnlyCopy                              // a damaged copy costs no state
+	readsAfterTakeover                          // a takeover is neither counted nor in a checkpoint until the copy has been read once more
 
 	// firstDesign is how moves worked before there was a stable index.
 	firstDesign = truncatesAtStable | rebasesAtStable | waitsAtTakeover | countsFlushed | fetchesAgain | erasesOnlyCopy
@@ -140,14 +144,26 @@ type holder struct {
 	reported    int8
 	everApplied int8 // only without the rule reportsBoth
 	copied      bool // its disk has a good copy, or a checkpoint with the service in it
+	rotten      bool // it takes a damaged copy for a good one
 	failed      bool // it was wiped or damaged, and hasn't caught up since
 	lost        bool
 }
 
-func (h *holder) hasState() bool      { return h.applied != noState }
-func (h *holder) holds(at int8) bool  { return h.base < at && at <= h.last }
-func (h *holder) eraseState()         { h.checkpoint, h.applied, h.copied = noState, noState, false }
+func (h *holder) hasState() bool     { return h.applied != noState }
+func (h *holder) holds(at int8) bool { return h.base < at && at <= h.last }
+func (h *holder) eraseState() {
+	h.checkpoint, h.applied, h.copied, h.rotten = noState, noState, false, false
+}
 func (h *holder) waitsAt(t int8) bool { return h.applied == t-1 && !h.copied }
+
+// vouched returns the index up to which a replica may report, and write a checkpoint. The reading of a good copy is no
+// step of its own: a slow one is like a replica that applies the takeover late.
+func (m holders) vouched(h *holder) int8 {
+	if h.rotten && m.has(readsAfterTakeover) {
+		return min(h.applied, m.takeoverAt()-1)
+	}
+	return h.applied
+}
 
 // A sourceReplica is how a replica of the source stands toward the copy, until that is released.
 type sourceReplica int8
@@ -296,7 +312,7 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 		for p, peer := range w.at[:m.replicas] {
 			// The first design gave away a state that lacked the copy only before the seal.
 			fit := m.has(fetchesAgain) || peer.copied || peer.applied <= verifiedAt
-			if peer.applied >= h.base && fit && (!w.recovering || peer.applied >= w.commit) {
+			if peer.applied >= h.base && fit && !peer.rotten && (!w.recovering || peer.applied >= w.commit) {
 				offer(holdingStep{format: "$r fetches the state of $p, as of $e", replica: i, index: peer.applied, peer: p}, func(_ *holdings, h *holder) {
 					h.checkpoint, h.applied, h.copied = peer.applied, peer.applied, peer.copied
 				})
@@ -308,20 +324,26 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 	if next <= w.commit && !h.waitsAt(takeover) && (next <= h.last || m.restarts && !w.recovering) {
 		offer(holdingStep{format: "$r applies $e", replica: i, index: next}, func(w *holdings, h *holder) {
 			if h.applied = next; !m.restarts {
-				h.checkpoint = next
+				h.checkpoint = m.vouched(h)
 			}
 			w.released = w.released || next == m.settledAt()
+		})
+	}
+	if h.rotten && h.checkpoint < takeover {
+		offer(holdingStep{format: "$r finds the damage, and erases its copy", replica: i}, func(_ *holdings, h *holder) {
+			h.applied, h.copied, h.rotten = h.checkpoint, false, false
 		})
 	}
 	if !h.copied && !w.released && m.countSources(w, serving) > 0 && (m.has(fetchesAgain) || h.applied < verifiedAt) {
 		offer(holdingStep{format: "$r fetches and verifies the copy", replica: i}, func(_ *holdings, h *holder) { h.copied = true })
 	}
 	// A source that is out of touch can't be told from one that has freed its copy, so this step doesn't ask.
-	if h.waitsAt(takeover) && min(w.commit, h.last) >= takeover && (stable >= takeover || !m.has(waitsAtTakeover)) {
+	outdated := stable >= takeover && m.count(w, func(peer *holder) bool { return m.vouched(peer) >= takeover }) > 0
+	if h.waitsAt(takeover) && min(w.commit, h.last) >= takeover && (outdated || !m.has(waitsAtTakeover)) {
 		offer(holdingStep{format: "$r lacks the copy, and gives up its state", replica: i}, func(_ *holdings, h *holder) { h.eraseState() })
 	}
 	if h.checkpoint < h.applied {
-		offer(holdingStep{format: "$r writes a checkpoint", replica: i, optional: true}, func(_ *holdings, h *holder) { h.checkpoint = h.applied })
+		offer(holdingStep{format: "$r writes a checkpoint", replica: i, optional: true}, func(_ *holdings, h *holder) { h.checkpoint = m.vouched(h) })
 		offer(holdingStep{format: "$r restarts", replica: i, optional: true}, func(_ *holdings, h *holder) { h.applied = h.checkpoint })
 	}
 	if base := h.base + 1; base <= min(h.checkpoint, h.last) && (base <= stable || !m.has(truncatesAtStable)) {
@@ -342,6 +364,9 @@ func (m holders) faultSteps(w *holdings, i int, offer holdingOffer) {
 			h.eraseState()
 			h.failed = true
 		})
+	}
+	if m.rot && h.copied && h.applied < m.takeoverAt() && h.reported < m.takeoverAt() {
+		offer(holdingStep{format: "the copy on $r rots", replica: i}, func(_ *holdings, h *holder) { h.rotten = true })
 	}
 	// The loss of a copy is a failure of the replica only if the replica has said that it had taken the service over.
 	if fails := h.reported >= m.takeoverAt(); m.badCopies && h.copied && h.checkpoint < m.takeoverAt() && (mayFail || !fails) {
@@ -399,7 +424,7 @@ func (m holders) take(w *holdings, s holdingStep, change func(*holdings, *holder
 		h.everApplied = max(h.everApplied, h.applied)
 		h.reported = max(h.reported, min(h.everApplied, h.last))
 	default:
-		h.reported = max(h.reported, min(h.applied, h.last))
+		h.reported = max(h.reported, min(m.vouched(h), h.last))
 	}
 	if !w.recovering {
 		w.leader = 0
@@ -453,11 +478,11 @@ func (m holders) rebuildable(left *holdings, index int8) bool {
 	kept := !left.released && m.countSources(left, serving)+m.countSources(left, lagging) > 0
 	return m.count(left, func(from *holder) bool {
 		for next := from.checkpoint + 1; next <= index; next++ {
-			if m.count(left, func(h *holder) bool { return h.holds(next) }) == 0 || next == m.takeoverAt() && !from.copied && !kept {
+			if m.count(left, func(h *holder) bool { return h.holds(next) }) == 0 || next == m.takeoverAt() && (!from.copied || from.rotten) && !kept {
 				return false
 			}
 		}
-		return from.hasState()
+		return from.hasState() && !(from.rotten && from.checkpoint >= m.takeoverAt())
 	}) > 0
 }
 
@@ -497,7 +522,7 @@ func (m holders) Key(w *holdings) uint64 {
 		for _, n := range [...]int8{h.checkpoint, h.applied, h.base, h.last, h.reported, h.everApplied} {
 			p.at[i] = p.at[i]<<8 | uint64(uint8(n))
 		}
-		for _, is := range [...]bool{h.copied, h.failed, h.lost, w.recovering && int(w.leader) == i} {
+		for _, is := range [...]bool{h.copied, h.rotten, h.failed, h.lost, w.recovering && int(w.leader) == i} {
 			if p.at[i] <<= 1; is {
 				p.at[i]++
 			}

@@ -76,8 +76,8 @@ func (a *applier) verifyCopies() {
 }
 
 // reread has a verified copy read again after a pause, and so on for as long as it waits for its commit. Usually that
-// comes first. But a move that is paused may wait for days, and damage that is found only after the commit costs the
-// replica its whole state.
+// comes first. But a move that is paused may wait for days, and damage that is found only at the takeover makes the
+// replica wait there.
 func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 	r := a.r
 	claim.Changes = nil
@@ -100,6 +100,41 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 			}
 		})
 	})
+}
+
+// readTakenOver reads once more the copies that the last entry has taken over, while their services already run. Damage
+// from before the takeover must cost only the copy, so two things wait for this reading. One is the next checkpoint, after
+// which the copy can't be erased alone: it comes behind on the same lane. The other is this replica's word that it could
+// reach the entry again (Replica.durable), without which the source keeps its copy, and no log or state is given up.
+func (a *applier) readTakenOver() {
+	r, h, spaces := a.r, a.host, a.host.SpacesTakenOver()
+	if len(spaces) == 0 {
+		return
+	}
+	a.unread = append(a.unread, a.machine.Index())
+	a.writer.Do(func() {
+		for _, space := range spaces {
+			if err := r.store.CheckCopy(space); err != nil {
+				r.fail(err)
+				return
+			}
+		}
+		a.lane.Do(func() {
+			if a.host == h {
+				a.unread = a.unread[1:]
+				a.report(nil, nil)
+			}
+		})
+	})
+}
+
+// durable returns the index that this replica could reach again from its own disk.
+func (r *Replica) durable() uint64 {
+	index := min(r.state.applied, r.log.Flushed())
+	if r.state.unread != 0 {
+		return min(index, r.state.unread-1)
+	}
+	return index
 }
 
 // waitsForCopy holds back an entry that takes over a service of which this replica has no verified copy.
@@ -142,9 +177,14 @@ func (r *Replica) discardCopy(space store.SpaceID) {
 }
 
 // missedCopy reports whether the replica is waiting for a copy that it can't fetch, and may take a peer's state instead.
-// Until the takeover is stable the group may need this replica's state, and the source still has the copy.
+// Until the takeover is stable the group may need this replica's state, and the source still has the copy. And the
+// stable index is only a memory: those who made it may have lost their copies since, so they are asked.
 func (r *Replica) missedCopy() bool {
 	s := &r.state
 	unavailable := func(c transfer.Status) bool { return c.Move == s.awaited && c.Unavailable }
-	return s.awaited != 0 && slices.ContainsFunc(s.copies, unavailable) && r.node.Stable() > s.applied
+	missed := s.awaited != 0 && slices.ContainsFunc(s.copies, unavailable) && r.node.Stable() > s.applied
+	if missed {
+		r.inquire()
+	}
+	return missed && r.outdated()
 }

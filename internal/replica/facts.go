@@ -41,7 +41,7 @@ func (r *Replica) stand() {
 		Applied: r.state.applied, Trace: r.state.trace, Sound: r.node.Trusted() && !r.state.restoring,
 		Compiled: r.state.compiled, Disk: r.disk.credit, Clock: int64(wall), Chasing: r.chasing,
 		SteadyTime: int64(r.steady.now()), SteadyTerm: r.steady.term, LastStamp: int64(r.steady.stamp), WallOffset: int64(r.state.wallOffset),
-		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: min(r.state.applied, r.log.Flushed()),
+		FlushNanos: int64(r.node.FlushTime()), ImageRequest: r.state.imageRequest, Durable: r.durable(),
 		Starved: r.disk.starvedLong, StolenPercent: r.steal.percent(),
 	}
 	for _, c := range r.state.copies {
@@ -224,7 +224,7 @@ func (f *facts) review() {
 		}
 	}
 	for _, index := range chores.Reached {
-		has := func(s *control.Standing) bool { return s.Applied >= index }
+		has := func(s *control.Standing) bool { return s.Durable >= index }
 		if index > f.r.node.Stable() || f.chased(has) {
 			break
 		}

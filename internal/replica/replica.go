@@ -88,6 +88,7 @@ type state struct {
 	trace      uint64
 	checkpoint uint64
 	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
+	unread     uint64      // see progress
 	chores     host.Chores
 	choresAt   time.Duration // when they changed
 	compiled   [][]byte
@@ -388,6 +389,7 @@ func (r *Replica) onProgress(p progress) {
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied
 	}
+	news, s.unread = news || s.unread != p.unread, p.unread
 	if p.applied != s.applied {
 		s.appliedAt = r.world.Elapsed()
 	}

@@ -2272,7 +2272,7 @@ type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`     // after that entry
-	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"` // the index that it has applied, or that up to which its log is on disk if that is lower
+	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"` // the index that it has applied, has in its log on disk, and has read the copies for
 	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`      // it has caught up, and has a state
 	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
 	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`

@@ -206,6 +206,10 @@ var mutants = []mutant{
 		"internal/replica/copies.go",
 		" && r.node.Stable() > s.applied",
 		"",
+	}, {
+		"internal/replica/copies.go",
+		" && r.outdated()",
+		"",
 	}}},
 	{"release-before-the-takeover-is-stable", []edit{{
 		"internal/host/arrival.go",
