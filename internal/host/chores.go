@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/store"
 )
 
@@ -16,6 +17,8 @@ type Chores struct {
 	Offers  map[grid.MoveID]Offer
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
+	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
+	Frozen []*control.Frozen
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
@@ -86,8 +89,11 @@ func (h *Host) Chores() *Chores {
 	}
 	h.choresChanged = false
 	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
-	for _, d := range h.departures {
-		c.Reach = append(c.Reach, grid.Registry, d.destination)
+	for _, move := range inOrder(h.departures) {
+		d := h.departures[move]
+		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
+			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move), Digest: d.service.sum.Digest})
+		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]

@@ -10,7 +10,7 @@ import (
 
 // A frozen service's messages are held at its source. The commit is three hops from the seal: the destination, the registry,
 // and then every group. If the source forwarded the messages only when it heard of the commit, they would wait for a fourth
-// hop, and for the log of a group that is often overloaded. So the source sends copies of them behind the seal, and the
+// hop, and for the log of a group that is often overloaded. So the source sends copies of them behind its last writes, and the
 // destination runs those in the entry that brings the commit.
 //
 // Of a message and its copy exactly one is delivered, because both ends act on the registry's one decision:
@@ -55,7 +55,7 @@ func (d *departure) restoreOriginals() {
 	}
 }
 
-// heldCopies are what a destination has of one move's copies. It has this record from the seal until the abort, or until it has
+// heldCopies are what a destination has of one move's copies. It has this record from the first copy or the seal until the abort, or until it has
 // both the commit and the last copy. So the move has been committed if the record has outlasted the arrival.
 type heldCopies struct {
 	source  grid.GroupID
@@ -63,7 +63,16 @@ type heldCopies struct {
 	ended   bool   // no more will come
 }
 
+func (h *Host) expectCopies(a *arrival) {
+	if h.heldCopies[a.move] == nil {
+		h.heldCopies[a.move] = &heldCopies{source: a.source}
+	}
+}
+
 func (h *Host) onHeld(from grid.GroupID, m *control.Held) {
+	if a := h.arrivals[grid.MoveID(m.Move)]; a != nil && a.source == from && a.following() {
+		h.expectCopies(a)
+	}
 	c := h.heldCopies[grid.MoveID(m.Move)]
 	if c == nil || c.source != from {
 		h.env.Note("copies of an aborted move dropped")

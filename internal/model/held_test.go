@@ -34,7 +34,7 @@ const (
 	keepingOriginals rule = "a source keeps the originals, and needs nothing back after an abort"
 )
 
-// copies is what a destination has of one move's, from the seal until the abort, or until both the commit and their end.
+// copies is what a destination has of one move's, from the first copy or the seal until the abort, or until both the commit and their end.
 type copies struct {
 	expected, ended bool
 	kept            queue
@@ -81,6 +81,7 @@ func (m message) original() message {
 
 func (w *state) takeCopy(g int8, m message) {
 	c, s := &w.copies[m.move-1], &w.slots[g][m.svc]
+	c.expected = c.expected || s.arriving == m.move
 	switch {
 	case m.kind == lastCopy:
 		c.ended = c.expected

@@ -16,7 +16,7 @@ import (
 // A group takes one atomic step for each log entry, and a stream loses and reorders nothing: that is what
 // consensus and sequence numbers provide. But a message between services may wait for its place on the stream, and is
 // then passed by control messages and by those of other senders (stream/fair.go). The copy is reduced to "the destination becomes ready".
-// held_test.go adds the copies of held messages that follow the seal.
+// held_test.go adds the copies of held messages that follow the freeze.
 
 var large = flag.Bool("large", false, "also search the models within bounds that take minutes and gigabytes")
 
@@ -133,6 +133,7 @@ func (q *queue) take(i int8) message {
 type slot struct {
 	owner, epoch               int8
 	running, frozen, readySent bool
+	sealDue                    bool // a majority has yet to say that it has frozen the same state
 	leaving, arriving, peer    int8
 	state, staged              service
 	held, copied               queue
@@ -244,8 +245,7 @@ func (w *state) applyAtGroup(g int8, m message) {
 		s.arriving, s.peer, s.readySent = m.move, m.toward, false
 	case ready:
 		if s.leaving == m.move {
-			s.running, s.frozen = false, true
-			w.streams[g][s.peer].push(message{kind: seal, svc: m.svc, move: m.move, state: s.state})
+			s.running, s.frozen, s.sealDue = false, true, true
 		}
 	case seal:
 		if s.arriving == m.move {
@@ -335,6 +335,12 @@ func (b moves) steps(w *state, offer func(s step, take func(*state))) {
 					w.table[svc].move, w.table[svc].to = w.moves, g
 					w.streams[registry][r.owner].push(message{kind: begin, svc: svc, move: w.moves, toward: g})
 					w.streams[registry][g].push(message{kind: expect, svc: svc, move: w.moves, toward: r.owner})
+				})
+			}
+			if s := &w.slots[g][svc]; s.sealDue {
+				offer(step{"a majority of %[1]v shares the frozen state, and %[2]v is sent the seal", end(g), end(s.peer), 0, false}, func(w *state) {
+					w.slots[g][svc].sealDue = false
+					w.streams[g][s.peer].push(message{kind: seal, svc: svc, move: s.leaving, state: s.state})
 				})
 			}
 			if s := &w.slots[g][svc]; s.arriving != 0 && !s.readySent && w.slots[s.peer][svc].leaving == s.arriving {

@@ -23,7 +23,7 @@ func (r *Replica) audited(index uint64) bool {
 }
 
 func (r *Replica) standingInterval() *limits.Duration {
-	if c := &r.state.chores; len(c.Compile)+len(c.Copies)+len(c.Checks)+len(c.Reached) > 0 {
+	if c := &r.state.chores; len(c.Compile)+len(c.Copies)+len(c.Checks)+len(c.Frozen)+len(c.Reached) > 0 {
 		return &r.limits.BusyStandingInterval
 	}
 	return &r.limits.StandingInterval
@@ -61,6 +61,7 @@ func (r *Replica) stand() {
 			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
+	s.Frozen = r.state.chores.Frozen
 	s.VerifiedBytes = r.verifier.BytesRead()
 	if r.leader != nil {
 		r.leader.facts.take(int(r.cfg.Self.Index), s)
@@ -116,11 +117,12 @@ type facts struct {
 	quickestFlush   time.Duration // of the live replicas'
 }
 
-// A chore is a module to compile, a stage of a move's copy, or an index to reach.
+// A chore is a module to compile, a stage of a move's copy, a service to freeze, or an index to reach.
 type chore struct {
 	module string
 	move   grid.MoveID
 	stage  control.Ready_Stage
+	frozen bool
 	index  uint64
 }
 
@@ -223,6 +225,14 @@ func (f *facts) review() {
 			f.note().Verified = append(f.note().Verified, uint64(c.Move))
 		}
 	}
+	for _, own := range chores.Frozen { // if a majority has another state, the audit has this leader rebuilt
+		shares := func(s *control.Standing) bool {
+			return slices.ContainsFunc(s.Frozen, func(other *control.Frozen) bool { return other.Move == own.Move && other.Digest == own.Digest })
+		}
+		if ok, _ := f.agree(before, chore{move: grid.MoveID(own.Move), frozen: true}, nil, shares); ok {
+			f.note().Frozen = append(f.note().Frozen, &control.Frozen{Move: own.Move, Digest: own.Digest})
+		}
+	}
 	for _, index := range chores.Reached {
 		has := func(s *control.Standing) bool { return s.Durable >= index }
 		if index > f.r.node.Stable() || f.chased(has) {
@@ -281,7 +291,7 @@ func (f *facts) chased(has func(*control.Standing) bool) bool {
 }
 
 // agree reports, once, that a majority has done a chore and that the other live replicas have too, or have
-// had their time.
+// had their time, if they are given any.
 func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duration, has func(*control.Standing) bool) (news, everyone bool) {
 	done, late := 0, 0
 	for i, s := range f.standings {
@@ -300,7 +310,7 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duratio
 	if !known {
 		a.since = now
 	}
-	news = !a.logged && (late == 0 || grace.Reached(now-a.since))
+	news = !a.logged && (late == 0 || grace == nil || grace.Reached(now-a.since))
 	if a.logged = a.logged || news; f.agreed == nil {
 		f.agreed = map[chore]agreement{}
 	}

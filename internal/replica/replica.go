@@ -399,7 +399,7 @@ func (r *Replica) onProgress(p progress) {
 	s.applied, s.trace, s.checkpoint, s.awaited = p.applied, p.trace, p.checkpoint, p.awaited
 	if p.chores != nil {
 		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
-		r.node.SetEager(!r.node.Busy()) // followers have these chores too, once they have applied as much
+		r.setEager(true) // followers have these chores too, once they have applied as much
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
@@ -413,6 +413,12 @@ func (r *Replica) onProgress(p progress) {
 		r.stand()
 	}
 	r.settle()
+}
+
+// setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
+// double its packets in mid-move, so there it takes a frozen service that waits for them.
+func (r *Replica) setEager(awaited bool) {
+	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -451,9 +457,8 @@ func (r *Replica) tick() {
 	}
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
-	// A busy group's followers are never far behind, and hurrying them would double its packets in mid-move.
 	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
-	r.node.SetEager(awaited && !r.node.Busy())
+	r.setEager(awaited)
 	r.node.Tick()
 	r.settle()
 	if r.leader != nil {

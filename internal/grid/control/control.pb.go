@@ -119,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -249,8 +249,9 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //	destination -> source    Ready      COPIED: the copies have everything up to that index
 //	source -> destination    Changes    the recorded writes, and then each entry's
 //	destination -> source    Ready      VERIFIED: the copies have been read back, and match the digest
-//	source -> destination    Changes    with a seal: the FREEZE
+//	source -> destination    Changes    the last writes: the FREEZE
 //	source -> destination    Held       copies of the messages that the frozen service holds
+//	source -> destination    Changes    with a seal, once a majority of the source has frozen the same state
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
 //	source -> destination    Held       the last
@@ -1418,7 +1419,7 @@ func (x *Changes) GetRecordBytes() int64 {
 	return 0
 }
 
-// Held follows the seal with copies of the service's held messages, oldest first. They are delivered if the move is committed.
+// Held follows the last writes with copies of the service's held messages, oldest first. They are delivered if the move is committed.
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -1548,6 +1549,59 @@ func (x *Seal) GetKeys() int64 {
 	return 0
 }
 
+// Frozen names the state in which a move has frozen its service.
+type Frozen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Frozen) Reset() {
+	*x = Frozen{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Frozen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Frozen) ProtoMessage() {}
+
+func (x *Frozen) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
+func (*Frozen) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Frozen) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Frozen) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type Prepared struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Move             uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -1559,7 +1613,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1625,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1638,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1619,7 +1673,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1685,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1698,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -1678,7 +1732,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1744,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1757,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -1730,7 +1784,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1796,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1809,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -1782,7 +1836,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1848,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1861,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -1828,7 +1882,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1894,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1907,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -1885,7 +1939,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1951,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1964,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -1964,6 +2018,8 @@ type Facts struct {
 	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
+	// Services that a majority has frozen in the same state.
+	Frozen []*Frozen `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	// An index that is stable, and that all live replicas have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
@@ -1989,7 +2045,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2057,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2070,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2062,6 +2118,13 @@ func (x *Facts) GetVerified() []uint64 {
 func (x *Facts) GetInvalid() []uint64 {
 	if x != nil {
 		return x.Invalid
+	}
+	return nil
+}
+
+func (x *Facts) GetFrozen() []*Frozen {
+	if x != nil {
+		return x.Frozen
 	}
 	return nil
 }
@@ -2149,7 +2212,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2224,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2237,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -2211,7 +2274,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2286,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2299,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2280,6 +2343,7 @@ type Standing struct {
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
+	Frozen        []*Frozen              `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`                                     // the services that it has frozen
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
@@ -2308,7 +2372,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2384,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2397,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2402,6 +2466,13 @@ func (x *Standing) GetVerified() []uint64 {
 func (x *Standing) GetInvalid() []uint64 {
 	if x != nil {
 		return x.Invalid
+	}
+	return nil
+}
+
+func (x *Standing) GetFrozen() []*Frozen {
+	if x != nil {
+		return x.Frozen
 	}
 	return nil
 }
@@ -2531,7 +2602,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2614,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2627,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2592,7 +2663,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2675,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2688,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2752,7 +2823,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2835,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2848,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2818,7 +2889,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2901,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2914,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2870,7 +2941,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2953,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2966,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2924,7 +2995,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3007,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3020,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2992,7 +3063,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3075,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3088,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3057,7 +3128,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3140,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3153,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Report) GetError() string {
@@ -3161,7 +3232,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3244,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3257,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Health) GetRole() string {
@@ -3335,7 +3406,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3418,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3431,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3401,7 +3472,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3484,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3497,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3455,7 +3526,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3538,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3551,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3544,7 +3615,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3627,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3640,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3746,7 +3817,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3829,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3842,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -3814,7 +3885,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3897,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3910,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3876,7 +3947,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +3959,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +3972,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3944,7 +4015,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4027,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4040,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4007,7 +4078,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4090,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4103,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4087,7 +4158,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4170,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4183,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4191,7 +4262,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4274,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4287,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4351,7 +4422,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\x03R\x04keys\"w\n" +
+	"\x04keys\x18\x04 \x01(\x03R\x04keys\"4\n" +
+	"\x06Frozen\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"w\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.meridian.control.SealR\x04seal\x12+\n" +
@@ -4382,7 +4456,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xcf\x04\n" +
+	"\tVERIFYING\x10\x03\"\x81\x05\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4391,7 +4465,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04near\x18\n" +
 	" \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\v \x03(\x04R\bverified\x12\x18\n" +
-	"\ainvalid\x18\f \x03(\x04R\ainvalid\x12\x18\n" +
+	"\ainvalid\x18\f \x03(\x04R\ainvalid\x120\n" +
+	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
@@ -4416,7 +4491,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xd5\x06\n" +
+	"compaction\"\x87\a\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4427,7 +4502,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x18\n" +
-	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12%\n" +
+	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x120\n" +
+	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12%\n" +
 	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
@@ -4637,7 +4713,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4658,37 +4734,38 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Changes)(nil),           // 16: meridian.control.Changes
 	(*Held)(nil),              // 17: meridian.control.Held
 	(*Seal)(nil),              // 18: meridian.control.Seal
-	(*Prepared)(nil),          // 19: meridian.control.Prepared
-	(*Left)(nil),              // 20: meridian.control.Left
-	(*Settled)(nil),           // 21: meridian.control.Settled
-	(*Release)(nil),           // 22: meridian.control.Release
-	(*Abort)(nil),             // 23: meridian.control.Abort
-	(*Failed)(nil),            // 24: meridian.control.Failed
-	(*Progress)(nil),          // 25: meridian.control.Progress
-	(*Facts)(nil),             // 26: meridian.control.Facts
-	(*Overtime)(nil),          // 27: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 28: meridian.control.DiskCredit
-	(*Standing)(nil),          // 29: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 30: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 31: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 32: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 33: meridian.control.Timeline
-	(*Addresses)(nil),         // 34: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 35: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 36: meridian.control.ExportQuestion
-	(*Report)(nil),            // 37: meridian.control.Report
-	(*Health)(nil),            // 38: meridian.control.Health
-	(*Clock)(nil),             // 39: meridian.control.Clock
-	(*GatewayClock)(nil),      // 40: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 41: meridian.control.Backlog
-	(*Load)(nil),              // 42: meridian.control.Load
-	(*LongWait)(nil),          // 43: meridian.control.LongWait
-	(*Pool)(nil),              // 44: meridian.control.Pool
-	(*Refused)(nil),           // 45: meridian.control.Refused
-	(*CalendarLead)(nil),      // 46: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 47: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 48: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 49: meridian.control.ExportPage
+	(*Frozen)(nil),            // 19: meridian.control.Frozen
+	(*Prepared)(nil),          // 20: meridian.control.Prepared
+	(*Left)(nil),              // 21: meridian.control.Left
+	(*Settled)(nil),           // 22: meridian.control.Settled
+	(*Release)(nil),           // 23: meridian.control.Release
+	(*Abort)(nil),             // 24: meridian.control.Abort
+	(*Failed)(nil),            // 25: meridian.control.Failed
+	(*Progress)(nil),          // 26: meridian.control.Progress
+	(*Facts)(nil),             // 27: meridian.control.Facts
+	(*Overtime)(nil),          // 28: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 29: meridian.control.DiskCredit
+	(*Standing)(nil),          // 30: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 31: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 32: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 33: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 34: meridian.control.Timeline
+	(*Addresses)(nil),         // 35: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 36: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 37: meridian.control.ExportQuestion
+	(*Report)(nil),            // 38: meridian.control.Report
+	(*Health)(nil),            // 39: meridian.control.Health
+	(*Clock)(nil),             // 40: meridian.control.Clock
+	(*GatewayClock)(nil),      // 41: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 42: meridian.control.Backlog
+	(*Load)(nil),              // 43: meridian.control.Load
+	(*LongWait)(nil),          // 44: meridian.control.LongWait
+	(*Pool)(nil),              // 45: meridian.control.Pool
+	(*Refused)(nil),           // 46: meridian.control.Refused
+	(*CalendarLead)(nil),      // 47: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 48: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 49: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 50: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -4699,13 +4776,13 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	12, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
 	14, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
 	16, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	19, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	20, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	21, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	22, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	23, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	24, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	25, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	20, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	21, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	22, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	23, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	24, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	25, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	26, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
 	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
 	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
@@ -4716,42 +4793,44 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	18, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
 	18, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	25, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	28, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	27, // 27: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	25, // 28: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	28, // 29: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	30, // 30: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	34, // 31: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	35, // 32: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	36, // 33: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	32, // 34: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	38, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
-	42, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
-	49, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	33, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	41, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	39, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	40, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	43, // 43: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	43, // 44: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	39, // 45: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	48, // 46: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	47, // 47: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	46, // 48: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	44, // 49: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	44, // 50: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	44, // 51: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	45, // 52: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	43, // 53: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 54: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 55: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	26, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	19, // 26: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
+	29, // 27: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	28, // 28: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	26, // 29: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	19, // 30: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
+	29, // 31: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	31, // 32: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	35, // 33: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	36, // 34: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	37, // 35: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	33, // 36: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 37: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	39, // 38: meridian.control.Report.health:type_name -> meridian.control.Health
+	43, // 39: meridian.control.Report.load:type_name -> meridian.control.Load
+	50, // 40: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	34, // 41: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	42, // 42: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	40, // 43: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	41, // 44: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	44, // 45: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	44, // 46: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	40, // 47: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	49, // 48: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	48, // 49: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	47, // 50: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	45, // 51: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	45, // 52: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	45, // 53: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	46, // 54: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	44, // 55: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 56: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 57: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4780,9 +4859,9 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[28].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4791,14 +4870,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
