@@ -21,6 +21,7 @@ func (s *Store) ReadPage(sp SpaceID, from []byte, maxBytes int) (Page, error) {
 // pinned. It keeps those files on the disk until it is closed. Any lane may use it.
 type Snapshot struct {
 	store      *Store
+	era        uint64
 	index      uint64
 	stateBytes uint64
 	runs       []run // the tables that iter pins, newest first
@@ -46,7 +47,7 @@ func (s *Store) pin(keys pebble.KeyRange, lasting bool) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Snapshot{store: s, iter: it, runs: runs, lasting: lasting}
+	p := &Snapshot{store: s, era: s.era, iter: it, runs: runs, lasting: lasting}
 	if it.SeekPrefixGE(savedKey) {
 		p.index, p.stateBytes, err = decodeSaved(it.Value())
 	} else {
@@ -223,6 +224,20 @@ func (p *Snapshot) Sum(sp SpaceID, from []byte, maxBytes int, except map[string]
 
 // Check reads every block of a copy's tables, so that the store fails if one is damaged.
 func (p *Snapshot) Check(sp SpaceID) error { return p.check(sp, spaceRange(sp)) }
+
+// CheckCopy is [Snapshot.Check] for the disk as it is now, if a space is still a copy there. Between [Store.Own] and the
+// next checkpoint is the last time at which damage costs only that copy.
+func (s *Store) CheckCopy(sp SpaceID) error {
+	if !s.copies.has(sp) {
+		return s.Err()
+	}
+	snapshot, err := s.pin(spaceRange(sp), false)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return snapshot.Check(sp)
+}
 
 func (p *Snapshot) check(sp SpaceID, starts pebble.KeyRange) error {
 	s := p.store
