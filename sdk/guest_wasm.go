@@ -81,6 +81,9 @@ func handle(size uint32) uint64 {
 			return finish(nil, handler(c, body))
 		}
 	}
+	if h.kind != kindCall {
+		panic("unknown method " + method) // a reject would end the timer or the outcome, and an upgrade may bring its handler
+	}
 	hostReject("unknown method " + method)
 	return 0
 }

@@ -43,14 +43,12 @@ func (h *Host) sampleBlocked(period time.Duration, groupRan bool) {
 		h.blocked[key] = b
 	}
 	for id, parked := range h.parked {
-		cause := control.BlockedService_UNKNOWN_ROUTE
-		if h.knows(id) && h.rows[id].service != nil && !h.disk.usage().Allows(diskspace.Write) {
-			cause = control.BlockedService_DISK_FULL
-		}
-		add(id, cause, len(parked.messages))
+		add(id, control.BlockedService_UNKNOWN_ROUTE, len(parked.messages))
 	}
 	for s := range h.services {
 		switch {
+		case s.kept.len() > 0 && !h.disk.usage().Allows(diskspace.Write):
+			add(s.id, control.BlockedService_DISK_FULL, s.kept.len())
 		case s.meter.fuel > 0:
 		case s.frozen():
 			add(s.id, control.BlockedService_FROZEN, int(s.waiting()))

@@ -65,6 +65,7 @@ func (w *crew) buryPage(s *service) {
 	w.freed = append(w.freed, s.space)
 	s.space, s.sum, s.data, s.storedHead, s.burial = deletedSpace(s), b.sum, store.Sum{}, store.Sum{}, nil
 	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
+	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
 	s.chargeRecords(s.recordBytes())
 	s.sweepAt, s.unsaved = s.clock, true // which ends its deferred replies
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 )
@@ -24,11 +23,19 @@ func (a earlyKey) compare(b earlyKey) int {
 	return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.after, b.after))
 }
 
-// hasRoom is asked when a handler makes a call, with what the handler has sent before it.
-func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally) bool {
+// hasRoom is asked when a handler makes a call, with what the handler has sent before it. The outcomes that the service
+// keeps count as unanswered calls. But a call that only takes the place of one that has ended is not held to them, or
+// kept outcomes whose handlers make calls would keep each other waiting for ever.
+func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally, replaces bool) bool {
 	c, _ := s.callees.get(calleeID(p.callee))
 	r := &w.host.rows[p.callee]
-	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
+	kind, part := s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge()
+	if replaces {
+		part -= s.keptCharge
+	} else if kind, part = kind+s.keptCharge, part+s.keptCharge; w.limits.StoredBytes.Exceeded(s.keptBytes) {
+		return false
+	}
+	return s.mayRecord(kind, part, callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
 		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes))
 }
 
@@ -82,7 +89,7 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindCall:
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
-		return w.onOutcome(s, &m, message)
+		return w.onOutcome(s, &m)
 	case grid.KindInquiry:
 		w.onInquiry(s, &m)
 	case grid.KindMayForget:
@@ -140,9 +147,8 @@ func (s *service) releaseEarly(key earlyKey) {
 	}
 }
 
-// onOutcome runs an outcome's handler. An outcome comes only once, so if a full disk may be what made the handler
-// fail, the call stays unanswered and the outcome is parked until there is space, or the service moves or is deleted.
-func (w *crew) onOutcome(s *service, m *grid.Message, message []byte) int64 {
+// onOutcome ends a call with the first outcome that comes for it.
+func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 	p, ok := s.pending.get(callNumber(m.Number))
 	if !ok || p.callee != m.From {
 		return 0
@@ -154,16 +160,9 @@ func (w *crew) onOutcome(s *service, m *grid.Message, message []byte) int64 {
 	if p.handler == 0 {
 		return 0
 	}
-	used, err := w.run(s, sandbox.Message{
-		Kind: sandbox.KindOutcome, Method: p.note[:p.handler], Context: p.note[p.handler:],
-		Status: sandbox.Status(m.Status), Body: m.Body, Caller: w.host.rows[m.From].address,
-	}, nil)
-	if err != nil && !s.deleted && !w.diskAllows(diskspace.Write) {
-		w.env.Note("outcome put off by a full disk")
-		s.pending.put(s, callNumber(m.Number), p)
-		c.add(tally{-1, -int(p.bytes)})
-		w.owe(s, p, c, +1)
-		w.putOff = append(w.putOff, message)
+	used, ended := w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
+	if !ended {
+		w.keepBody(s, keptID(m.Number), m.Body)
 	}
 	return used
 }

@@ -44,8 +44,7 @@ type crew struct {
 	holding bool      // some service holds its clients
 	booked  []*notice // once for each call to book
 	freed   []store.SpaceID
-	putOff  [][]byte // outcomes to park
-	written int64    // bytes to charge to the disk credit
+	written int64 // bytes to charge to the disk credit
 	trace   uint64
 	wanted  *residence // a module that some service waits for, until the end of the entry
 
@@ -122,10 +121,6 @@ func (h *Host) merge(w *crew) {
 	for _, s := range w.rearm {
 		h.arm(s)
 	}
-	for _, message := range w.putOff {
-		_, to, _, _ := grid.Header(message)
-		h.park(to, message)
-	}
 	for _, n := range w.booked {
 		n.book(h.env.Now)
 	}
@@ -136,7 +131,7 @@ func (h *Host) merge(w *crew) {
 		h.env.Store.Drop(space)
 	}
 	h.disk.written += w.written
-	w.putOff, w.booked, w.freed, w.written, w.holding = nil, nil, nil, 0, false
+	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false
 	for item, message := range w.sent.drain {
 		if group := grid.GroupID(item.to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))

@@ -59,7 +59,7 @@ type Host struct {
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
 	living  int                       // services that run here and have not been deleted
-	parked  map[grid.ServiceID]parked // by the row that they wait for; or outcomes that wait for disk space
+	parked  map[grid.ServiceID]parked // by the row that they wait for
 
 	crews        [store.Parts]*crew
 	steadyAlarms alarmQueue

@@ -148,11 +148,11 @@ func (w *crew) mayHold(s *service, message []byte) bool {
 func (t tally) charge() int { return t.calls*callBytes + t.bytes }
 
 func (t timer) charge(name timerName) int {
-	return timerBytes + len(name) + len(t.method) + len(t.body)
+	return timerBytes + len(name) + len(t.method) + len(t.body) + t.failure.charge()
 }
 
 func (s *service) recordBytes() int {
-	return s.unanswered.charge() + s.timerBytes + s.tickets.len()*ticketBytes + s.sessions.len()*sessionBytes + (s.callers.len()+s.callees.len())*peerBytes
+	return s.unanswered.charge() + s.keptCharge + s.timerBytes + s.tickets.len()*ticketBytes + s.sessions.len()*sessionBytes + (s.callers.len()+s.callees.len())*peerBytes
 }
 
 // chargeRecords brings the group's total up to date with the service's records, or with none.

@@ -13,13 +13,14 @@ import (
 // The first byte of a key in a service's space. Those from tagCallee on are resident.
 const (
 	tagData    = 'd' // the service's own keys
-	tagOutcome = 'e' // of a client's call
+	tagOutcome = 'e' // of a client's call; or the body of a kept one
 	tagCallee  = 'f'
 	tagHead    = 'h'
 	tagCaller  = 'l'
 	tagPending = 'p'
 	tagSession = 's'
 	tagTimer   = 't'
+	tagKept    = 'u'
 	tagTicket  = 'w'
 )
 
@@ -249,15 +250,16 @@ type (
 	timer     struct {
 		at           grid.Time
 		method, body []byte
+		failure      *failure // or nil
 	}
 )
 
 func (n timerName) appendKey(b []byte) []byte { return append(append(b, tagTimer), n...) }
 
 func (t timer) appendValue(b []byte) []byte {
-	return append(wire.Bytes(wire.Uint(b, t.at), t.method), t.body...)
+	return append(wire.Bytes(wire.Uint(t.failure.append(b), t.at), t.method), t.body...)
 }
 
 func readTimer(r *wire.Reader) timer {
-	return timer{grid.Time(r.Uint()), slices.Clone(r.Bytes()), slices.Clone(r.Rest())}
+	return timer{failure: readFailure(r), at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Rest())}
 }

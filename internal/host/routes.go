@@ -147,6 +147,7 @@ func (h *Host) onRow(change *control.Row) {
 		if r.deleted && !s.deleted {
 			h.bury(s)
 		}
+		s.hasten() // it has new code, or a new group
 	}
 	h.countLiving(id, +1)
 	h.deliverCopies(grid.MoveID(change.Move))

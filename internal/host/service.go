@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
@@ -26,6 +28,7 @@ type service struct {
 	tickets  records[ticketID, ticket]
 	sessions records[sessionID, session]
 	timers   records[timerName, timer]
+	kept     records[keptID, keptOutcome]
 	outcomes map[clientCallID][]byte // those not yet written
 
 	// These stay with the group.
@@ -46,7 +49,11 @@ type service struct {
 	earlyBytes     int // the part of that for clients' early calls
 	unanswered     tally
 	timerBytes     int
-	chargedBytes   int // of records, as its crew has counted them
+	failedTimers   int
+	keptCharge     int                     // of its kept outcomes, in memory
+	keptBytes      int64                   // of their bodies, in the store
+	keptOrder      *btree.BTreeG[keptSlot] // or nil
+	chargedBytes   int                     // of records, as its crew has counted them
 	timerOrder     timerOrder
 	alarm          alarm // as it is in the host's queues
 	storedHead     store.Sum
@@ -67,6 +74,7 @@ type head struct {
 	sweepAt    grid.Time     // no record expires before this
 	timersWait grid.Time     // no timer fires before its calendar shows this
 	handled    uint64        // messages, which seeds its randomness
+	chances    uint64        // how often its failures have been made due: see hasten
 	lastCall   uint64
 	lastTicket uint64
 	data       store.Sum // of its own keys
@@ -86,7 +94,7 @@ func readSum(r *wire.Reader) store.Sum {
 func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
-	b = wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.lastCall), d.lastTicket)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
 }
 
@@ -94,7 +102,7 @@ func readHead(r *wire.Reader) head {
 	return head{
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
-		handled: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
+		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }
@@ -118,7 +126,10 @@ func (h *Host) adopt(s *service) {
 		s.unanswered.add(c.tally)
 	}
 	for name, t := range s.timers.rows.all {
-		s.timerBytes += t.charge(name)
+		s.countTimer(name, t, +1)
+	}
+	for _, k := range s.kept.rows.all {
+		s.countKept(k, +1)
 	}
 	s.chargeRecords(s.recordBytes())
 	s.crew.unanswered += s.unanswered.calls
@@ -174,6 +185,7 @@ func (s *service) saveRecords() {
 	s.tickets.save(s)
 	s.sessions.save(s)
 	s.timers.save(s)
+	s.kept.save(s)
 	for _, id := range slices.SortedFunc(maps.Keys(s.outcomes), clientCallID.compare) {
 		s.crew.key = id.appendKey(s.crew.key[:0])
 		s.write(s.crew.key, s.outcomes[id], store.Sum{})
@@ -214,5 +226,8 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 	case tagTimer:
 		s.timers.restore(timerName(key[1:]), readTimer(&v), sum)
 		s.timerOrder.known = false
+	case tagKept:
+		s.kept.restore(keptID(k.Uint()), readKeptOutcome(&v), sum)
+		s.keptOrder = nil
 	}
 }

@@ -2,9 +2,7 @@ package host
 
 import (
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid/control"
@@ -64,12 +62,7 @@ func (h *Host) onDiskCredit(credit *control.DiskCredit) {
 	before := h.disk.usage()
 	h.disk = diskCredit{h.disk.written, credit.Limit, credit.Reserve, credit.Compaction}
 	usage := h.disk.usage()
-	if usage.Allows(diskspace.Write) && !before.Allows(diskspace.Write) {
-		// Outcomes were parked for lack of space. Whatever waits for something else is parked again.
-		for _, id := range slices.Sorted(maps.Keys(h.parked)) {
-			h.unpark(id)
-		}
-	}
+	h.hastenIfFreed(before)
 	if usage.Allows(diskspace.Growth) {
 		return
 	}

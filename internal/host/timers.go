@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 )
@@ -24,11 +23,15 @@ func (a timerSlot) compare(b timerSlot) int {
 	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.name, b.name))
 }
 
+func (t timer) slot(s *service, name timerName) timerSlot {
+	return timerSlot{t.failure.due(s, t.at), name}
+}
+
 func (s *service) sortedTimers() []timerSlot {
 	if o := &s.timerOrder; !o.known {
 		o.known, o.sorted = true, o.sorted[:0]
 		for name, t := range s.timers.rows.all {
-			o.sorted = append(o.sorted, timerSlot{t.at, name})
+			o.sorted = append(o.sorted, t.slot(s, name))
 		}
 		slices.SortFunc(o.sorted, timerSlot.compare)
 	}
@@ -44,31 +47,42 @@ func (s *service) nextTimer() timerSlot {
 
 func (s *service) setTimer(name timerName, t timer) {
 	s.cancelTimer(name)
-	slot := timerSlot{t.at, name}
+	slot := t.slot(s, name)
 	i, _ := slices.BinarySearchFunc(s.sortedTimers(), slot, timerSlot.compare)
 	s.timerOrder.sorted = slices.Insert(s.timerOrder.sorted, i, slot)
 	s.timers.put(s, name, t)
-	s.timerBytes += t.charge(name)
+	s.countTimer(name, t, +1)
 }
 
 func (s *service) cancelTimer(name timerName) {
 	if t, ok := s.timers.get(name); ok {
-		i, _ := slices.BinarySearchFunc(s.sortedTimers(), timerSlot{t.at, name}, timerSlot.compare)
+		i, _ := slices.BinarySearchFunc(s.sortedTimers(), t.slot(s, name), timerSlot.compare)
 		s.timerOrder.sorted = slices.Delete(s.timerOrder.sorted, i, i+1)
 		s.timers.remove(s, name)
-		s.timerBytes -= t.charge(name)
+		s.countTimer(name, t, -1)
 	}
 }
 
-// fireTimer runs the earliest timer. It fires once, whether or not its handler succeeds, unless a full
-// disk may be what made that fail. Then all of the service's timers wait, for it may be about to cancel the next.
+// countTimer counts a timer in (+1) or out (-1) of the service's.
+func (s *service) countTimer(name timerName, t timer, sign int) {
+	if s.timerBytes += sign * t.charge(name); t.failure != nil {
+		s.failedTimers += sign
+	}
+}
+
+// fireTimer runs the earliest timer, which stays if its handler is stopped (failures.go). If that was for full disks, all
+// of the service's timers wait, for it may be about to cancel the next.
 func (w *crew) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
-	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil)
-	if err != nil && !w.diskAllows(diskspace.Growth) {
+	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, t.charge(name))
+	switch w.handler.verdict {
+	case diskFull:
 		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
+		s.setTimer(name, t)
+	case stopped:
+		t.failure = s.fail(t.failure, err)
 		s.setTimer(name, t)
 	}
 	return used

@@ -84,10 +84,10 @@ func (t *handler) runProgram() (used int64, err error) {
 		used, err = program.Run(t, &t.message, sandbox.MaxFuel)
 		used, t.recording = used+int64(t.replaced)*undoByteWork, false
 	}
-	switch {
+	switch t.verdict = t.judge(err); {
 	case mode != recording:
 	case err != nil:
-		w.transcript = wire.Bytes(wire.Uint(append(w.transcript[:start], opFailed), used), err.Error())
+		w.transcript = wire.Bytes(wire.Uint(wire.Uint(append(w.transcript[:start], opFailed), t.verdict), used), err.Error())
 	default:
 		w.transcript = t.appendEffects(w.transcript, used)
 	}
@@ -145,10 +145,11 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 			t.replies = append(t.replies, stagedReply{ticketID(r.Uint()), r.Bytes()})
 		case opSetTimer:
 			name := timerName(r.Bytes())
-			t.timers = append(t.timers, stagedTimer{name: name, timer: timer{grid.Time(r.Uint()), slices.Clone(r.Bytes()), slices.Clone(r.Bytes())}})
+			t.timers = append(t.timers, stagedTimer{name: name, timer: timer{at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Bytes())}})
 		case opCancelTimer:
 			t.timers = append(t.timers, stagedTimer{name: timerName(r.Bytes()), cancel: true})
 		case opFailed:
+			t.verdict = min(verdict(r.Uint()), diskFull)
 			return max(0, int64(r.Uint())), sandbox.Reject(r.Bytes())
 		case opDone:
 			used, t.ticket, t.reply = max(0, int64(r.Uint())), ticketID(r.Uint()), r.Bytes()

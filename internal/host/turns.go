@@ -220,7 +220,8 @@ func (s *service) clientsNext() bool {
 func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || s.mail.len() > 0
-	if !sweep && !timer && !mail && s.burial == nil {
+	kept := s.nextKept().at <= calendar
+	if !sweep && !timer && !kept && !mail && s.burial == nil {
 		return 0
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true
@@ -232,7 +233,10 @@ func (w *crew) step(s *service, client bool) int64 {
 		return stepWork
 	case sweep:
 		return stepWork + w.sweep(s)
-	case timer && (!mail || s.handled%2 == 0): // neither may starve the other
+	case !timer && !kept || mail && s.handled%2 == 1: // none may starve the others
+	case kept && (!timer || s.handled%4 < 2):
+		return stepWork + w.hearAgain(s)
+	default:
 		return stepWork + w.fireTimer(s)
 	}
 	return w.takeMessage(s, client)

@@ -76,10 +76,12 @@ type Host struct {
 	// SmallReplyBytes is the size of a reply that is not refused for that, or for a full disk.
 	SmallReplyBytes Bytes `default:"4KiB" draw:"64B.."`
 
-	// Full disks.
+	// Timers and outcomes whose handlers fail.
 
-	// TimerRetry is how long a service's timers wait after a full disk may have made one fail.
+	// TimerRetry is how long one waits after its first failure, and all of a service's timers after one for full disks.
 	TimerRetry Duration `default:"1s" draw:"10ms.."`
+	// LongestRetry is the wait at which that stops doubling.
+	LongestRetry Duration `default:"1m" draw:"10ms.."`
 
 	// Sharing an entry's time, as measured by fuel.
 

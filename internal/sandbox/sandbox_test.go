@@ -74,6 +74,16 @@ func TestTimeAndRandomnessAreTheMessages(t *testing.T) {
 	}
 }
 
+// A reject would end them, and an upgrade may bring their handlers.
+func TestAnUnknownTimerOrOutcomeTraps(t *testing.T) {
+	p := probe(t)
+	for _, kind := range []Kind{KindOutcome, KindTimer} {
+		if got := runOn(p, newRecorder(), &Message{Kind: kind, Method: []byte("gone")}); !strings.HasPrefix(got.err, "trap: panic: unknown method gone") {
+			t.Errorf("kind %d: %+v", kind, got)
+		}
+	}
+}
+
 func TestCallsOutcomesAndTimers(t *testing.T) {
 	p, h := probe(t), newRecorder()
 	for _, m := range []*Message{

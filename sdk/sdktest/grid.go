@@ -25,7 +25,8 @@ type Grid struct {
 	// Delay is how far the clock moves while a call between services is on its way. Raise it to see deadlines pass.
 	// Timers that fall due meanwhile fire at the next Advance.
 	Delay time.Duration
-	// Failures are the errors of outcome and timer handlers, which have no caller to tell.
+	// Failures are the errors of outcome and timer handlers, which have no caller to tell. A real grid
+	// would try those again that have panicked.
 	Failures []error
 
 	services map[string]*service
