@@ -97,7 +97,8 @@ func (s *Server) checkDrained(ctx context.Context, id uint32) error {
 
 // checkDead refuses a group that could be drained instead, which loses nothing. It also wants each live group
 // to have the table in which this one owns no service. Should this one come back at the last moment, it could
-// otherwise acknowledge an outcome that was sent by a stale route, and be unable to pass it on.
+// otherwise acknowledge an outcome that was sent by a stale route, and be unable to pass it on. A group that doesn't
+// answer is passed over only if it owns no service: it makes no outcomes, and may be the next to be retired.
 func (s *Server) checkDead(ctx context.Context, id uint32) error {
 	survey, err := s.survey(ctx, false, queryTimeout)
 	if err != nil {
@@ -117,7 +118,10 @@ func (s *Server) checkDead(ctx context.Context, id uint32) error {
 			return false
 		}
 		load := s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
-		return load != nil && load.Version < survey.Version
+		if load == nil {
+			return g.Services > 0
+		}
+		return load.Version < survey.Version
 	})
 	if i := slices.Index(behind, true); i >= 0 {
 		return errorf(connect.CodeFailedPrecondition, "group %d has yet to hear of the latest table: try again, or see meridian status", survey.Groups[i].Group)

@@ -11,14 +11,16 @@ type Kind uint8
 
 // The kinds of message. All but KindControl are addressed to a service, and start with the same header.
 const (
-	KindCall       Kind = iota + 1
-	KindOutcome         // answers the call with the same Number
-	KindMayForget       // callee to caller: may I drop my record that Number ran last?
-	KindForget          // caller to callee: yes, no call of mine will name it
-	KindClientCall      // a ClientCall; it never travels on a stream
-	KindControl         // a control.Message
-	KindInquiry         // caller to callee: settle the calls whose numbers are in Body; Number is my latest call to you
-	KindBacklog         // callee to the caller's group: my Backlog, since no outcome may bring it soon
+	KindCall         Kind = iota + 1
+	KindOutcome           // answers the call with the same Number
+	KindMayForget         // callee to caller: may I drop my record that Number ran last?
+	KindForget            // caller to callee: yes, no call of mine will name it
+	KindClientCall        // a ClientCall; it never travels on a stream
+	KindControl           // a control.Message
+	KindInquiry           // caller to callee: settle the calls whose numbers are in Body; Number is my latest call to you
+	KindBacklog           // callee to the caller's group: my Backlog, since no outcome may bring it soon
+	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
+	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -35,8 +37,10 @@ type Message struct {
 	Deadline Time    // of a call: the wall time after which it is rejected instead of begun, or 0
 	Status   Status  // of an outcome
 	Backlog  Backlog // of the sender, in an outcome or a KindBacklog
-	Method   []byte  // of a call
-	Body     []byte
+	// CallersEpoch is, in an inquiry or a KindLost, the epoch that the caller had when it asked.
+	CallersEpoch Epoch
+	Method       []byte // of a call
+	Body         []byte
 }
 
 // A Backlog is what a callee says of its mailbox. It is zero unless callers should send less.
@@ -102,6 +106,8 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.Bytes(wire.Uint(wire.Uint(b, distance), m.Deadline), m.Method)
 	case KindOutcome:
 		b = wire.Uint(b, m.Status)
+	case KindInquiry, KindLost:
+		b = wire.Uint(b, m.CallersEpoch)
 	}
 	return append(b, m.Body...)
 }
@@ -122,7 +128,9 @@ func (m *Message) Decode(b []byte) error {
 		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())
-	case KindMayForget, KindForget, KindInquiry, KindBacklog:
+	case KindInquiry, KindLost:
+		m.CallersEpoch = Epoch(r.Uint())
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain:
 	default:
 		r.Fail()
 	}

@@ -89,7 +89,17 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindCall:
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
+		if m.Status == grid.Lost {
+			return w.onLost(s, &m)
+		}
 		return w.onOutcome(s, &m)
+	case grid.KindLost:
+		return w.onLost(s, &m)
+	case grid.KindInquireAgain:
+		if _, unanswered := s.callees.get(calleeID(m.From)); unanswered {
+			w.charge(s.pending.len()*reviewWork, 0)
+			w.inquire(s, func(callee grid.ServiceID) bool { return callee == m.From })
+		}
 	case grid.KindInquiry:
 		w.onInquiry(s, &m)
 	case grid.KindMayForget:

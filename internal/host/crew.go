@@ -44,6 +44,7 @@ type crew struct {
 	holding bool      // some service holds its clients
 	booked  []*notice // once for each call to book
 	freed   []store.SpaceID
+	doubts  []doubt
 	written int64 // bytes to charge to the disk credit
 	trace   uint64
 	wanted  *residence // a module that some service waits for, until the end of the entry
@@ -130,6 +131,7 @@ func (h *Host) merge(w *crew) {
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)
 	}
+	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
 	h.disk.written += w.written
 	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false
 	for item, message := range w.sent.drain {

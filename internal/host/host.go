@@ -80,6 +80,7 @@ type Host struct {
 	pumpedAt   grid.Time
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
+	doubts     doubts
 	residences residences
 	compiling  map[moduleHash]struct{}
 
@@ -113,6 +114,8 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 		h.onChanges(from, m.Changes)
 	case *control.Message_Held:
 		h.onHeld(from, m.Held)
+	case *control.Message_Flushed:
+		h.onFlushed(from)
 	}
 }
 
@@ -122,6 +125,8 @@ func (h *Host) obey(m *control.Message) {
 		h.onRows(m.Rows)
 	case *control.Message_Retire:
 		h.onRetire(m.Retire)
+	case *control.Message_Flush:
+		h.onFlush(m.Flush)
 	case *control.Message_Module:
 		h.onModule(m.Module)
 	case *control.Message_Begin:
@@ -160,7 +165,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
 	h.merge(h.desk())
 	h.reloadModule()
-	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
+	return min(wake, h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 
 func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }

@@ -112,6 +112,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, parked := range h.parked {
 		load.Waiting += int64(len(parked.messages))
 	}
+	load.Waiting += int64(len(h.doubts.all))
 	for _, c := range h.heldCopies {
 		load.Waiting += int64(len(c.waiting.messages))
 	}
@@ -175,7 +176,7 @@ func (h *Host) stuck() (reasons []string) {
 	if trouble := h.diskTrouble(); trouble != "" {
 		reasons = append(reasons, trouble)
 	}
-	return append(reasons, h.describeFailures()...)
+	return slices.Concat(reasons, h.describeDoubts(), h.describeFailures())
 }
 
 // SpaceOf returns the space of a service that runs here, for an export.

@@ -18,10 +18,14 @@ import (
 //
 //	it has not run                  Rejected, and the callee will drop it if it still arrives
 //	it has run, and was deferred    nothing: the reply is still to come
-//	it has run, and was answered    Lost, which the caller ignores if the real outcome has reached it
+//	it has run, and was answered    Lost, which the caller believes only if the real outcome is nowhere (doubts.go)
 //
-// An inquiry follows the calls that it names, as a message of the same sender on the same stream, and its answers follow their outcomes. So a call
-// that the dead group never touched ends as it would have, unless one of its ends is moving just then.
+// An inquiry follows the calls that it names, as a message of the same sender on the same stream. So a call that the dead
+// group never touched is not rejected, unless one of its ends is moving just then.
+//
+// The dead group may come back, and acknowledge what a group sends it that has yet to hear of the retirement. So an inquiry
+// waits until the callee's group knows the caller's route. And when a group does hear, its services ask their callers to inquire
+// again, for the calls that those have made since.
 
 const (
 	reasonNeverRan    = "the call was lost with a group that was retired while it was down"
@@ -51,16 +55,21 @@ func (h *Host) onRetire(m *control.Retire) {
 			_, lost := slices.BinarySearch(m.LostServices, uint32(key.from))
 			return lost
 		})
-		s.crew.inquire(s)
+		s.crew.inquire(s, func(grid.ServiceID) bool { return true })
+		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
+			s.crew.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})
+		}
 		h.merge(s.crew)
 	}
 }
 
 // inquire changes nothing in the service, which may be frozen.
-func (w *crew) inquire(s *service) {
+func (w *crew) inquire(s *service, of func(callee grid.ServiceID) bool) {
 	unanswered := map[grid.ServiceID][]callNumber{}
 	for number, p := range s.pending.rows.all {
-		unanswered[p.callee] = append(unanswered[p.callee], number)
+		if of(p.callee) {
+			unanswered[p.callee] = append(unanswered[p.callee], number)
+		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(unanswered)) {
 		var numbers []byte
@@ -68,8 +77,18 @@ func (w *crew) inquire(s *service) {
 			numbers = wire.Uint(numbers, number)
 		}
 		c, _ := s.callees.get(calleeID(to))
-		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: c.last, Body: numbers})
+		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: c.last, CallersEpoch: w.host.rows[s.id].Epoch, Body: numbers})
 	}
+}
+
+// knowsInquirer parks an inquiry whose answers we might route to the dead group.
+func (h *Host) knowsInquirer(from grid.ServiceID, message []byte) bool {
+	var m grid.Message
+	known := m.Decode(message) != nil || m.CallersEpoch <= h.rows[from].Epoch
+	if !known {
+		h.park(from, message)
+	}
+	return known
 }
 
 // onInquiry settles the calls that an inquiry names, and lets the caller's later calls run.

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
 	"meridian/internal/wire"
 )
 
@@ -73,4 +74,48 @@ func TestOnlyAServiceThatCannotRunIsBlocked(t *testing.T) {
 		blocked = append(blocked, fmt.Sprint(b.Service, " ", b.Cause, " ", time.Duration(b.Nanos)))
 	}
 	g.expect(blocked, "[99 UNKNOWN_ROUTE 3s 1 OUT_OF_ORDER 2s]")
+}
+
+// Each step survives a restart. Group 2 has a table and nothing else, and is retired before it has answered.
+func TestLostIsBelievedOnlyAfterTwoFlushesInWhichTheRealOutcomeHasNotCome(t *testing.T) {
+	g := newBench(t)
+	var heard []string
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindOutcome {
+			heard = append(heard, fmt.Sprint(string(m.Context), ":", m.Status))
+			return nil
+		}
+		return h.Call([]byte("far"), []byte("ask"), nil, []byte("heard"), m.Body, 0)
+	}
+	tell := func(from grid.GroupID, m *control.Message) {
+		g.restart()
+		g.stream(from, m.Encode())
+		g.acknowledgeAll(1)
+		g.acknowledgeAll(grid.Registry)
+		g.wait(time.Millisecond)
+	}
+	flush := &control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Groups: []uint32{0, 1, 2}}}}
+	flushed := &control.Message{Kind: &control.Message_Flushed{Flushed: true}}
+	g.client(1, g.now, "ask")
+	g.client(2, g.now, "ask")
+	g.stream(1, outcomeFromFar(1, grid.Lost, nil), outcomeFromFar(2, grid.Lost, nil))
+	tell(1, flushed)
+	tell(grid.Registry, flush)
+	g.expect(g.stuck(), "2 outcomes may have been lost with a retired group: their callers wait until groups [2] have passed on all that they hold")
+	tell(2, flushed)
+	tell(grid.Registry, flush)
+	g.stream(1, outcomeFromFar(2, grid.Replied, nil))
+	tell(1, flushed)
+	g.expect(heard, "[2:0]")
+	tell(grid.Registry, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: 2}}})
+	g.expect(heard, "[2:0 1:3]")
+	g.expect(g.host.describeLoad(new(control.LoadQuestion)).Waiting, "0")
+}
+
+func TestLostIsDoubtedAgainByACallerThatHasMoved(t *testing.T) {
+	g := newBench(t)
+	heard := g.relayToFar(func(sandbox.Host) error { return nil })
+	g.client(1, g.now, "relay")
+	g.stream(1, (&grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, Number: 1, CallersEpoch: 0}).Append(nil))
+	g.expect(fmt.Sprint(*heard, len(g.host.doubts.all)), "0 1")
 }

@@ -42,6 +42,8 @@ func (h *Host) Deliver(message []byte) {
 		switch {
 		case !h.knowsSender(from, message):
 			return
+		case kind == grid.KindInquiry && !h.knowsInquirer(from, message):
+			return
 		case kind.HasBacklog():
 			h.noteBacklog(from, grid.ReadBacklog(&fields))
 		case kind == grid.KindCall && s.nearlyFull(h.waitingPool()):

@@ -61,7 +61,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	b = h.appendMoves(b)
+	b = h.appendMoves(h.doubts.append(b))
 	parts, h.savedParts = append(h.savedParts, b), nil
 	return parts
 }
@@ -156,6 +156,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
+	h.doubts = readDoubts(&r)
 	if h.readMoves(&r); r.Err() != nil {
 		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}

@@ -107,6 +107,8 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 		r.settled(group, kind.Settled)
 	case *control.Message_Failed:
 		r.failed(group, kind.Failed)
+	case *control.Message_Flush:
+		r.flush(group)
 	}
 }
 

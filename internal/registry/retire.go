@@ -49,6 +49,21 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 	return nil
 }
 
+// flush passes on a group's request, so that each live group gets it when it has the whole table. host/doubts.go says why.
+func (r *Registry) flush(asker uint32) {
+	var asked []uint32
+	for _, g := range r.state.Groups {
+		if g.Retired {
+			continue
+		}
+		r.sendMissedRows(g)
+		if asked = append(asked, g.Id); g.Id != asker {
+			r.tell(g.Id, &control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Asker: asker}}})
+		}
+	}
+	r.tell(asker, &control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Asker: asker, Groups: asked}}})
+}
+
 func (r *Registry) checkDrained(g *record.Group) error {
 	if !g.Draining || g.Services > 0 || len(r.deletedOn(g.Id)) > 0 {
 		return conflict("group %d has not been drained: run meridian drain %[1]d", g.Id)

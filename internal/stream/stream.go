@@ -160,6 +160,24 @@ func (s *Set) Close(peer grid.GroupID) []Slice {
 	return unacked
 }
 
+// Closed reports whether Close has ended the streams shared with a group.
+func (s *Set) Closed(peer grid.GroupID) bool { return s.peers[peer] != nil && s.peers[peer].closed }
+
+// Flush gives every message that waits its place on its stream, and returns the Mark of each group that has something to acknowledge.
+func (s *Set) Flush() (marks map[grid.GroupID]uint64) {
+	marks = map[grid.GroupID]uint64{}
+	for _, e := range s.peers {
+		if e == nil || s.Backlog(e.peer) == 0 {
+			continue
+		}
+		for s.touch(e.peer); e.senders.bytes > 0; {
+			s.serveNext(e)
+		}
+		marks[e.peer] = s.Mark(e.peer)
+	}
+	return marks
+}
+
 // End finishes an entry, and returns what it did.
 func (s *Set) End() []Update {
 	updates := make([]Update, len(s.touched))

@@ -67,7 +67,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Progress_Stage int32
@@ -119,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -281,6 +281,8 @@ type Message struct {
 	//	*Message_Progress
 	//	*Message_Pace
 	//	*Message_Retire
+	//	*Message_Flush
+	//	*Message_Flushed
 	//	*Message_Mirror
 	//	*Message_Held
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
@@ -478,6 +480,24 @@ func (x *Message) GetRetire() *Retire {
 	return nil
 }
 
+func (x *Message) GetFlush() *Flush {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Flush); ok {
+			return x.Flush
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFlushed() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Flushed); ok {
+			return x.Flushed
+		}
+	}
+	return false
+}
+
 func (x *Message) GetMirror() *Mirror {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Mirror); ok {
@@ -568,6 +588,14 @@ type Message_Retire struct {
 	Retire *Retire `protobuf:"bytes,40,opt,name=retire,proto3,oneof"`
 }
 
+type Message_Flush struct {
+	Flush *Flush `protobuf:"bytes,60,opt,name=flush,proto3,oneof"`
+}
+
+type Message_Flushed struct {
+	Flushed bool `protobuf:"varint,61,opt,name=flushed,proto3,oneof"` // to the group that asked for a Flush
+}
+
 type Message_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,17,opt,name=mirror,proto3,oneof"`
 }
@@ -609,6 +637,10 @@ func (*Message_Progress) isMessage_Kind() {}
 func (*Message_Pace) isMessage_Kind() {}
 
 func (*Message_Retire) isMessage_Kind() {}
+
+func (*Message_Flush) isMessage_Kind() {}
+
+func (*Message_Flushed) isMessage_Kind() {}
 
 func (*Message_Mirror) isMessage_Kind() {}
 
@@ -830,6 +862,60 @@ func (x *Retire) GetLostServices() []uint32 {
 	return nil
 }
 
+// Flush asks that all which is on its way between groups be delivered (host/doubts.go). A group sends an empty one to the
+// registry, which passes it on to every live group, behind the whole table.
+type Flush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asker         uint32                 `protobuf:"varint,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // to the asker: all that have been asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flush) Reset() {
+	*x = Flush{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flush) ProtoMessage() {}
+
+func (x *Flush) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
+func (*Flush) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Flush) GetAsker() uint32 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
+}
+
+func (x *Flush) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Module gives a group code to keep. The registry makes no group the owner of a service, and begins no
 // move toward it, before the group has answered ModuleReady for the service's module.
 type Module struct {
@@ -842,7 +928,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +940,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +953,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Module) GetHash() []byte {
@@ -894,7 +980,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +992,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1005,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -940,7 +1026,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1038,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1051,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -1000,7 +1086,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1098,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1111,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -1064,7 +1150,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1162,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1175,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Expect) GetMove() uint64 {
@@ -1153,7 +1239,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1251,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1264,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -1213,7 +1299,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1311,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1324,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -1267,7 +1353,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1365,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1378,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -1334,7 +1420,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1432,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1445,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -1430,7 +1516,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1528,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1541,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -1492,7 +1578,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1590,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1603,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -1559,7 +1645,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1657,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1670,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1619,7 +1705,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1717,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1730,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -1678,7 +1764,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1776,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1789,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -1730,7 +1816,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1828,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1841,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -1782,7 +1868,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1880,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1893,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -1828,7 +1914,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1926,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1939,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -1885,7 +1971,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1983,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1996,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -1989,7 +2075,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2087,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2100,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2149,7 +2235,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2247,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2260,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -2211,7 +2297,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2309,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2322,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2308,7 +2394,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2406,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2419,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2531,7 +2617,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2629,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2642,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2592,7 +2678,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2690,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2703,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2752,7 +2838,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2850,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2863,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2818,7 +2904,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2916,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2929,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2870,7 +2956,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2968,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2981,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2924,7 +3010,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3022,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3035,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2992,7 +3078,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3090,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3103,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3057,7 +3143,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3155,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3168,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Report) GetError() string {
@@ -3161,7 +3247,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3259,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3272,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Health) GetRole() string {
@@ -3335,7 +3421,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3433,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3446,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3401,7 +3487,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3499,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3512,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3455,7 +3541,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3553,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3566,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3544,7 +3630,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3642,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3655,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3746,7 +3832,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3844,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3857,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -3814,7 +3900,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3912,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3925,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3876,7 +3962,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +3974,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +3987,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3944,7 +4030,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4042,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4055,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4007,7 +4093,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4105,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4118,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4087,7 +4173,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4185,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4198,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4191,7 +4277,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4289,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4302,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4258,7 +4344,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xee\a\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xbb\b\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -4277,7 +4363,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06failed\x18\x0e \x01(\v2\x18.meridian.control.FailedH\x00R\x06failed\x128\n" +
 	"\bprogress\x18\x0f \x01(\v2\x1a.meridian.control.ProgressH\x00R\bprogress\x12,\n" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
-	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
+	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x12/\n" +
+	"\x05flush\x18< \x01(\v2\x17.meridian.control.FlushH\x00R\x05flush\x12\x1a\n" +
+	"\aflushed\x18= \x01(\bH\x00R\aflushed\x122\n" +
 	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12,\n" +
 	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04heldB\x06\n" +
 	"\x04kind\"K\n" +
@@ -4296,7 +4384,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06Retire\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18\x02 \x01(\bR\x04dead\x12#\n" +
-	"\rlost_services\x18\x03 \x03(\rR\flostServices\"0\n" +
+	"\rlost_services\x18\x03 \x03(\rR\flostServices\"5\n" +
+	"\x05Flush\x12\x14\n" +
+	"\x05asker\x18\x01 \x01(\rR\x05asker\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\"!\n" +
@@ -4637,7 +4728,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4647,111 +4738,113 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Rows)(nil),              // 5: meridian.control.Rows
 	(*Row)(nil),               // 6: meridian.control.Row
 	(*Retire)(nil),            // 7: meridian.control.Retire
-	(*Module)(nil),            // 8: meridian.control.Module
-	(*ModuleReady)(nil),       // 9: meridian.control.ModuleReady
-	(*Begin)(nil),             // 10: meridian.control.Begin
-	(*Begun)(nil),             // 11: meridian.control.Begun
-	(*Expect)(nil),            // 12: meridian.control.Expect
-	(*Pace)(nil),              // 13: meridian.control.Pace
-	(*Ready)(nil),             // 14: meridian.control.Ready
-	(*Mirror)(nil),            // 15: meridian.control.Mirror
-	(*Changes)(nil),           // 16: meridian.control.Changes
-	(*Held)(nil),              // 17: meridian.control.Held
-	(*Seal)(nil),              // 18: meridian.control.Seal
-	(*Prepared)(nil),          // 19: meridian.control.Prepared
-	(*Left)(nil),              // 20: meridian.control.Left
-	(*Settled)(nil),           // 21: meridian.control.Settled
-	(*Release)(nil),           // 22: meridian.control.Release
-	(*Abort)(nil),             // 23: meridian.control.Abort
-	(*Failed)(nil),            // 24: meridian.control.Failed
-	(*Progress)(nil),          // 25: meridian.control.Progress
-	(*Facts)(nil),             // 26: meridian.control.Facts
-	(*Overtime)(nil),          // 27: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 28: meridian.control.DiskCredit
-	(*Standing)(nil),          // 29: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 30: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 31: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 32: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 33: meridian.control.Timeline
-	(*Addresses)(nil),         // 34: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 35: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 36: meridian.control.ExportQuestion
-	(*Report)(nil),            // 37: meridian.control.Report
-	(*Health)(nil),            // 38: meridian.control.Health
-	(*Clock)(nil),             // 39: meridian.control.Clock
-	(*GatewayClock)(nil),      // 40: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 41: meridian.control.Backlog
-	(*Load)(nil),              // 42: meridian.control.Load
-	(*LongWait)(nil),          // 43: meridian.control.LongWait
-	(*Pool)(nil),              // 44: meridian.control.Pool
-	(*Refused)(nil),           // 45: meridian.control.Refused
-	(*CalendarLead)(nil),      // 46: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 47: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 48: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 49: meridian.control.ExportPage
+	(*Flush)(nil),             // 8: meridian.control.Flush
+	(*Module)(nil),            // 9: meridian.control.Module
+	(*ModuleReady)(nil),       // 10: meridian.control.ModuleReady
+	(*Begin)(nil),             // 11: meridian.control.Begin
+	(*Begun)(nil),             // 12: meridian.control.Begun
+	(*Expect)(nil),            // 13: meridian.control.Expect
+	(*Pace)(nil),              // 14: meridian.control.Pace
+	(*Ready)(nil),             // 15: meridian.control.Ready
+	(*Mirror)(nil),            // 16: meridian.control.Mirror
+	(*Changes)(nil),           // 17: meridian.control.Changes
+	(*Held)(nil),              // 18: meridian.control.Held
+	(*Seal)(nil),              // 19: meridian.control.Seal
+	(*Prepared)(nil),          // 20: meridian.control.Prepared
+	(*Left)(nil),              // 21: meridian.control.Left
+	(*Settled)(nil),           // 22: meridian.control.Settled
+	(*Release)(nil),           // 23: meridian.control.Release
+	(*Abort)(nil),             // 24: meridian.control.Abort
+	(*Failed)(nil),            // 25: meridian.control.Failed
+	(*Progress)(nil),          // 26: meridian.control.Progress
+	(*Facts)(nil),             // 27: meridian.control.Facts
+	(*Overtime)(nil),          // 28: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 29: meridian.control.DiskCredit
+	(*Standing)(nil),          // 30: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 31: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 32: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 33: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 34: meridian.control.Timeline
+	(*Addresses)(nil),         // 35: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 36: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 37: meridian.control.ExportQuestion
+	(*Report)(nil),            // 38: meridian.control.Report
+	(*Health)(nil),            // 39: meridian.control.Health
+	(*Clock)(nil),             // 40: meridian.control.Clock
+	(*GatewayClock)(nil),      // 41: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 42: meridian.control.Backlog
+	(*Load)(nil),              // 43: meridian.control.Load
+	(*LongWait)(nil),          // 44: meridian.control.LongWait
+	(*Pool)(nil),              // 45: meridian.control.Pool
+	(*Refused)(nil),           // 46: meridian.control.Refused
+	(*CalendarLead)(nil),      // 47: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 48: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 49: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 50: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	8,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	9,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	10, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	11, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	12, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	14, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	16, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	19, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	20, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	21, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	22, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	23, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	24, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	25, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	9,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	10, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	11, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	12, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	13, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	15, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	17, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	20, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	21, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	22, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	23, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	24, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	25, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	26, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	14, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	17, // 18: meridian.control.Message.held:type_name -> meridian.control.Held
-	6,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	18, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	18, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	18, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	25, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	28, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	27, // 27: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	25, // 28: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	28, // 29: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	30, // 30: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	34, // 31: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	35, // 32: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	36, // 33: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	32, // 34: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	38, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
-	42, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
-	49, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	33, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	41, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	39, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	40, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	43, // 43: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	43, // 44: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	39, // 45: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	48, // 46: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	47, // 47: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	46, // 48: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	44, // 49: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	44, // 50: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	44, // 51: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	45, // 52: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	43, // 53: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 54: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 55: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	8,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	16, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	18, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	6,  // 20: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 21: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	19, // 22: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	19, // 23: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	19, // 24: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 25: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	26, // 26: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	29, // 27: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	28, // 28: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	26, // 29: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	29, // 30: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	31, // 31: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	35, // 32: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	36, // 33: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	37, // 34: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	33, // 35: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 36: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	39, // 37: meridian.control.Report.health:type_name -> meridian.control.Health
+	43, // 38: meridian.control.Report.load:type_name -> meridian.control.Load
+	50, // 39: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	34, // 40: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	42, // 41: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	40, // 42: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	41, // 43: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	44, // 44: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	44, // 45: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	40, // 46: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	49, // 47: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	48, // 48: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	47, // 49: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	45, // 50: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	45, // 51: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	45, // 52: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	46, // 53: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	44, // 54: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 55: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 56: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4777,12 +4870,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Progress)(nil),
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
+		(*Message_Flush)(nil),
+		(*Message_Flushed)(nil),
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[28].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4791,14 +4886,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
