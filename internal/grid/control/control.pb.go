@@ -67,7 +67,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Progress_Stage int32
@@ -119,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -282,6 +282,8 @@ type Message struct {
 	//	*Message_Progress
 	//	*Message_Pace
 	//	*Message_Retire
+	//	*Message_Flush
+	//	*Message_Flushed
 	//	*Message_Mirror
 	//	*Message_Held
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
@@ -479,6 +481,24 @@ func (x *Message) GetRetire() *Retire {
 	return nil
 }
 
+func (x *Message) GetFlush() *Flush {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Flush); ok {
+			return x.Flush
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFlushed() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Flushed); ok {
+			return x.Flushed
+		}
+	}
+	return false
+}
+
 func (x *Message) GetMirror() *Mirror {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Mirror); ok {
@@ -569,6 +589,14 @@ type Message_Retire struct {
 	Retire *Retire `protobuf:"bytes,40,opt,name=retire,proto3,oneof"`
 }
 
+type Message_Flush struct {
+	Flush *Flush `protobuf:"bytes,60,opt,name=flush,proto3,oneof"`
+}
+
+type Message_Flushed struct {
+	Flushed bool `protobuf:"varint,61,opt,name=flushed,proto3,oneof"` // to the group that asked for a Flush
+}
+
 type Message_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,17,opt,name=mirror,proto3,oneof"`
 }
@@ -610,6 +638,10 @@ func (*Message_Progress) isMessage_Kind() {}
 func (*Message_Pace) isMessage_Kind() {}
 
 func (*Message_Retire) isMessage_Kind() {}
+
+func (*Message_Flush) isMessage_Kind() {}
+
+func (*Message_Flushed) isMessage_Kind() {}
 
 func (*Message_Mirror) isMessage_Kind() {}
 
@@ -831,6 +863,60 @@ func (x *Retire) GetLostServices() []uint32 {
 	return nil
 }
 
+// Flush asks that all which is on its way between groups be delivered (host/doubts.go). A group sends an empty one to the
+// registry, which passes it on to every live group, behind the whole table.
+type Flush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asker         uint32                 `protobuf:"varint,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // to the asker: all that have been asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flush) Reset() {
+	*x = Flush{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flush) ProtoMessage() {}
+
+func (x *Flush) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
+func (*Flush) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Flush) GetAsker() uint32 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
+}
+
+func (x *Flush) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Module gives a group code to keep. The registry makes no group the owner of a service, and begins no
 // move toward it, before the group has answered ModuleReady for the service's module.
 type Module struct {
@@ -843,7 +929,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +941,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +954,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Module) GetHash() []byte {
@@ -895,7 +981,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +993,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1006,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -941,7 +1027,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1039,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1052,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -1001,7 +1087,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1099,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1112,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -1065,7 +1151,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1163,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1176,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Expect) GetMove() uint64 {
@@ -1154,7 +1240,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1252,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1265,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -1214,7 +1300,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1312,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1325,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -1268,7 +1354,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1366,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1379,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -1335,7 +1421,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1433,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1446,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -1431,7 +1517,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1529,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1542,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -1493,7 +1579,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1591,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1604,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -1560,7 +1646,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1658,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1671,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Frozen) GetMove() uint64 {
@@ -1613,7 +1699,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1711,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1724,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1673,7 +1759,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1771,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1784,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -1732,7 +1818,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1830,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1843,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -1784,7 +1870,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1882,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1895,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -1836,7 +1922,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1934,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1947,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -1882,7 +1968,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1980,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1993,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -1939,7 +2025,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2037,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2050,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -2045,7 +2131,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2143,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2156,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2212,7 +2298,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2310,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2323,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -2274,7 +2360,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2372,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2385,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2376,7 +2462,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2474,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2487,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2620,7 +2706,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2718,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2731,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2681,7 +2767,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2779,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2792,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2837,7 +2923,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2935,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2948,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -2885,7 +2971,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2983,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2996,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2951,7 +3037,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3049,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3062,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -3003,7 +3089,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3101,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3114,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -3057,7 +3143,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3155,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3168,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -3125,7 +3211,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3223,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3236,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3190,7 +3276,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3288,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3301,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Report) GetError() string {
@@ -3295,7 +3381,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3393,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3406,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Health) GetRole() string {
@@ -3476,7 +3562,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3574,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3587,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3542,7 +3628,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3640,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3653,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3596,7 +3682,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3694,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3707,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3685,7 +3771,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3783,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3796,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3887,7 +3973,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +3985,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +3998,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -3955,7 +4041,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4053,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4066,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -4017,7 +4103,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4115,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4128,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Refused) GetAddress() string {
@@ -4085,7 +4171,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4183,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4196,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4148,7 +4234,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4246,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4259,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4228,7 +4314,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4326,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4339,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4332,7 +4418,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4430,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4443,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4399,7 +4485,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xee\a\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xbb\b\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -4418,7 +4504,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06failed\x18\x0e \x01(\v2\x18.meridian.control.FailedH\x00R\x06failed\x128\n" +
 	"\bprogress\x18\x0f \x01(\v2\x1a.meridian.control.ProgressH\x00R\bprogress\x12,\n" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
-	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
+	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x12/\n" +
+	"\x05flush\x18< \x01(\v2\x17.meridian.control.FlushH\x00R\x05flush\x12\x1a\n" +
+	"\aflushed\x18= \x01(\bH\x00R\aflushed\x122\n" +
 	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12,\n" +
 	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04heldB\x06\n" +
 	"\x04kind\"K\n" +
@@ -4437,7 +4525,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06Retire\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18\x02 \x01(\bR\x04dead\x12#\n" +
-	"\rlost_services\x18\x03 \x03(\rR\flostServices\"0\n" +
+	"\rlost_services\x18\x03 \x03(\rR\flostServices\"5\n" +
+	"\x05Flush\x12\x14\n" +
+	"\x05asker\x18\x01 \x01(\rR\x05asker\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\"!\n" +
@@ -4788,7 +4879,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4798,116 +4889,118 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Rows)(nil),              // 5: meridian.control.Rows
 	(*Row)(nil),               // 6: meridian.control.Row
 	(*Retire)(nil),            // 7: meridian.control.Retire
-	(*Module)(nil),            // 8: meridian.control.Module
-	(*ModuleReady)(nil),       // 9: meridian.control.ModuleReady
-	(*Begin)(nil),             // 10: meridian.control.Begin
-	(*Begun)(nil),             // 11: meridian.control.Begun
-	(*Expect)(nil),            // 12: meridian.control.Expect
-	(*Pace)(nil),              // 13: meridian.control.Pace
-	(*Ready)(nil),             // 14: meridian.control.Ready
-	(*Mirror)(nil),            // 15: meridian.control.Mirror
-	(*Changes)(nil),           // 16: meridian.control.Changes
-	(*Held)(nil),              // 17: meridian.control.Held
-	(*Seal)(nil),              // 18: meridian.control.Seal
-	(*Frozen)(nil),            // 19: meridian.control.Frozen
-	(*Prepared)(nil),          // 20: meridian.control.Prepared
-	(*Left)(nil),              // 21: meridian.control.Left
-	(*Settled)(nil),           // 22: meridian.control.Settled
-	(*Release)(nil),           // 23: meridian.control.Release
-	(*Abort)(nil),             // 24: meridian.control.Abort
-	(*Failed)(nil),            // 25: meridian.control.Failed
-	(*Progress)(nil),          // 26: meridian.control.Progress
-	(*Facts)(nil),             // 27: meridian.control.Facts
-	(*Overtime)(nil),          // 28: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 29: meridian.control.DiskCredit
-	(*Standing)(nil),          // 30: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 31: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 32: meridian.control.Question
-	(*Lives)(nil),             // 33: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 34: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 35: meridian.control.Timeline
-	(*Addresses)(nil),         // 36: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 37: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 38: meridian.control.ExportQuestion
-	(*Report)(nil),            // 39: meridian.control.Report
-	(*Health)(nil),            // 40: meridian.control.Health
-	(*Clock)(nil),             // 41: meridian.control.Clock
-	(*GatewayClock)(nil),      // 42: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 43: meridian.control.Backlog
-	(*Load)(nil),              // 44: meridian.control.Load
-	(*LongWait)(nil),          // 45: meridian.control.LongWait
-	(*Pool)(nil),              // 46: meridian.control.Pool
-	(*Refused)(nil),           // 47: meridian.control.Refused
-	(*CalendarLead)(nil),      // 48: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 49: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 50: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 51: meridian.control.ExportPage
+	(*Flush)(nil),             // 8: meridian.control.Flush
+	(*Module)(nil),            // 9: meridian.control.Module
+	(*ModuleReady)(nil),       // 10: meridian.control.ModuleReady
+	(*Begin)(nil),             // 11: meridian.control.Begin
+	(*Begun)(nil),             // 12: meridian.control.Begun
+	(*Expect)(nil),            // 13: meridian.control.Expect
+	(*Pace)(nil),              // 14: meridian.control.Pace
+	(*Ready)(nil),             // 15: meridian.control.Ready
+	(*Mirror)(nil),            // 16: meridian.control.Mirror
+	(*Changes)(nil),           // 17: meridian.control.Changes
+	(*Held)(nil),              // 18: meridian.control.Held
+	(*Seal)(nil),              // 19: meridian.control.Seal
+	(*Frozen)(nil),            // 20: meridian.control.Frozen
+	(*Prepared)(nil),          // 21: meridian.control.Prepared
+	(*Left)(nil),              // 22: meridian.control.Left
+	(*Settled)(nil),           // 23: meridian.control.Settled
+	(*Release)(nil),           // 24: meridian.control.Release
+	(*Abort)(nil),             // 25: meridian.control.Abort
+	(*Failed)(nil),            // 26: meridian.control.Failed
+	(*Progress)(nil),          // 27: meridian.control.Progress
+	(*Facts)(nil),             // 28: meridian.control.Facts
+	(*Overtime)(nil),          // 29: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 30: meridian.control.DiskCredit
+	(*Standing)(nil),          // 31: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 32: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 33: meridian.control.Question
+	(*Lives)(nil),             // 34: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 35: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 36: meridian.control.Timeline
+	(*Addresses)(nil),         // 37: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 38: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 39: meridian.control.ExportQuestion
+	(*Report)(nil),            // 40: meridian.control.Report
+	(*Health)(nil),            // 41: meridian.control.Health
+	(*Clock)(nil),             // 42: meridian.control.Clock
+	(*GatewayClock)(nil),      // 43: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 44: meridian.control.Backlog
+	(*Load)(nil),              // 45: meridian.control.Load
+	(*LongWait)(nil),          // 46: meridian.control.LongWait
+	(*Pool)(nil),              // 47: meridian.control.Pool
+	(*Refused)(nil),           // 48: meridian.control.Refused
+	(*CalendarLead)(nil),      // 49: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 50: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 51: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 52: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	8,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	9,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	10, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	11, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	12, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	14, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	16, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	20, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	21, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	22, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	23, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	24, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	25, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	26, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	9,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	10, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	11, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	12, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	13, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	15, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	17, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	21, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	22, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	23, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	24, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	25, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	26, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	27, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	14, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	17, // 18: meridian.control.Message.held:type_name -> meridian.control.Held
-	6,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	18, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	18, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	18, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	26, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	19, // 26: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
-	29, // 27: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	28, // 28: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	26, // 29: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	19, // 30: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
-	29, // 31: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	31, // 32: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	36, // 33: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	37, // 34: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	38, // 35: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	33, // 36: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	34, // 37: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 38: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	40, // 39: meridian.control.Report.health:type_name -> meridian.control.Health
-	44, // 40: meridian.control.Report.load:type_name -> meridian.control.Load
-	51, // 41: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	35, // 42: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	43, // 43: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	41, // 44: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	42, // 45: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	45, // 46: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	45, // 47: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	41, // 48: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	50, // 49: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	49, // 50: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	48, // 51: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	46, // 52: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	46, // 53: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	46, // 54: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	47, // 55: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	45, // 56: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 57: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 58: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	8,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	16, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	18, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	6,  // 20: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 21: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	19, // 22: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	19, // 23: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	19, // 24: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 25: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	27, // 26: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	20, // 27: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
+	30, // 28: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	29, // 29: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	27, // 30: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	20, // 31: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
+	30, // 32: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	32, // 33: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	37, // 34: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	38, // 35: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	39, // 36: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	34, // 37: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	35, // 38: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 39: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	41, // 40: meridian.control.Report.health:type_name -> meridian.control.Health
+	45, // 41: meridian.control.Report.load:type_name -> meridian.control.Load
+	52, // 42: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	36, // 43: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	44, // 44: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	42, // 45: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	43, // 46: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	46, // 47: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	46, // 48: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	42, // 49: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	51, // 50: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	50, // 51: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	49, // 52: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	47, // 53: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	47, // 54: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	47, // 55: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	48, // 56: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	46, // 57: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 58: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 59: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4933,12 +5026,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Progress)(nil),
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
+		(*Message_Flush)(nil),
+		(*Message_Flushed)(nil),
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[28].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[29].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4947,14 +5042,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[41].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
