@@ -48,6 +48,12 @@ func (p Pool) Admits(held, more int) bool {
 	return held+more <= p.Reserve || held < p.Share() || held+more <= p.EqualPart()
 }
 
+// Shrunk returns the pool with a smaller size, in which the reserves fit too.
+func (p Pool) Shrunk(size int) Pool {
+	p.Size, p.Reserve = size, min(p.Reserve, size/max(p.Holders, leastParts))
+	return p
+}
+
 // Adopts reports whether a new holder may join with what it has taken from another pool. All the holders of one pool fit
 // in an empty one, and those that are here keep their equal parts.
 func (p Pool) Adopts(held int) bool {

@@ -23,7 +23,8 @@ const (
 	// PinnedCompaction is a compaction's output while an image of the store is pinned. It frees nothing until the
 	// image is let go, so it too stops well before any call is rejected.
 	PinnedCompaction Rank = 48
-	// Growth is a call or a timer that makes a service larger, and a move that would bring one in.
+	// Growth is a call or a timer that makes a service larger, a move that would bring one in, the writes of a service
+	// that is moving in, and a new module.
 	Growth Rank = 32
 	// Write is any other change that doesn't make a service smaller, since an overwritten value stays on the disk
 	// until it is compacted; and a call to a service, whose outcome may bring such a change.
@@ -34,15 +35,20 @@ const (
 	CatchUp Rank = 8
 	// LargeReply is a large reply to a client, which is saved in case the call is sent again.
 	LargeReply Rank = 8
+	// Outcome is an outcome from another group, which is kept until its handler has run. It waits in its stream.
+	Outcome Rank = 8
 	// LogBacklog is more log than one checkpoint should have to cover. Entries then wait for the checkpoint.
 	LogBacklog Rank = 8
 	// Compaction is a compaction's output. It may go deep into the reserve, as it frees at least as much when it ends.
 	Compaction Rank = 4
 	// ClientCall is any call from a client. Even a read leaves a record, so that it never runs twice.
 	ClientCall Rank = 4
+	// Message is a call from another group, which leaves a record even if it is rejected. It too waits in its stream.
+	Message Rank = 2
 	// Checkpoint is a checkpoint's tables, after which the log can be cut and a dropped service freed.
 	Checkpoint Rank = 1
-	// Essential is the log and the store's manifest. They are never refused, since a failed write stops the replica.
+	// Essential is the log and the store's manifest. They are never refused, since a failed write stops the replica. Nor
+	// are the registry's rows and the steps of moves, which are how a group gets its space back.
 	Essential Rank = 0
 )
 
@@ -50,7 +56,8 @@ const (
 type Usage struct {
 	Available int64 // free, or held in the reserve
 	Reserve   int64 // the reserve's full size
-	// Compaction is what the store's next compaction may need, where that is known.
+	// Compaction is what the store's next compaction may need, where that is known, and what its next checkpoint needs
+	// for the messages that wait.
 	Compaction int64
 }
 
@@ -77,8 +84,13 @@ func (u Usage) Allows(r Rank) bool { return u.Spare(r) >= 0 }
 // is low is watched closely, and whatever can be freed is freed at once.
 func (u Usage) Low() bool { return !u.Allows(KeptLog) }
 
-// Batch returns how much log, and how many waiting calls, may gather for one checkpoint on a full disk.
+// Batch returns how much log may gather for one checkpoint on a full disk.
 func (u Usage) Batch() int64 { return u.Reserve / 8 }
+
+// Room returns how much may be on its way through a group, of each of these kinds: messages in mailboxes, messages on
+// streams, the backlogs of mirrors, and the changes that are kept for paused moves. It shrinks before services have to
+// stop growing. But it never ends, since a full group needs all four to answer reads and to give a service away.
+func (u Usage) Room() int64 { return u.Batch() + max(0, u.Spare(Growth))/4 }
 
 // Table returns the largest size for the store's tables, at which a compaction of a dozen fits in the reserve.
 func (u Usage) Table() int64 { return u.Reserve / 16 }

@@ -29,7 +29,12 @@ func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally
 	c, _ := s.callees.get(calleeID(p.callee))
 	r := &w.host.rows[p.callee]
 	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
-		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes))
+		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes)) && w.streamFits(r.Owner, sent.bytes, int(p.bytes))
+}
+
+// streamFits reports whether the disks have room for more on the stream to a group, after what this handler has sent.
+func (w *crew) streamFits(to grid.GroupID, sent, more int) bool {
+	return to == w.env.Group || w.host.round.streams.Admits(w.env.Streams.Backlog(to)+sent, more)
 }
 
 // streamFull reports whether the stream to a group is too long for a caller with so many bytes of unanswered calls.
@@ -116,8 +121,8 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
-	if m.Deadline == shed {
-		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s))
+	if m.Deadline == shed || m.Deadline == shedForDisks {
+		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s, m.Deadline))
 		return 0
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}

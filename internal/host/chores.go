@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/store"
 )
@@ -68,12 +69,19 @@ func (h *Host) offers() map[grid.MoveID]Offer {
 
 // track tells the store of which spaces it is to keep the changes. Changes that are larger than the service aren't
 // worth keeping: it is cheaper to copy it again.
+//
+// On full disks a paused move keeps only what there is room for. One that runs may never end if it does the same, and
+// it is what brings the space back. So its changes go only once they are pushing the group well past refusing writes.
 func (h *Host) track() {
 	var spaces []store.Tracked
-	offers := h.offers()
+	offers, disk := h.offers(), h.disk.usage()
 	for _, move := range inOrder(offers) {
 		if o := offers[move]; o.InRounds {
-			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: max(o.Bytes, h.moves.KeptChangesBytes.Use())})
+			keep := max(o.Bytes, h.moves.KeptChangesBytes.Use())
+			if d := h.departures[move]; d != nil && d.paused || !disk.Allows(diskspace.LargeReply) {
+				keep = min(keep, disk.Room()/int64(len(offers)))
+			}
+			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: keep})
 		}
 	}
 	h.env.Store.Track(spaces)

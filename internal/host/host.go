@@ -124,6 +124,8 @@ func (h *Host) obey(m *control.Message) {
 		h.onRetire(m.Retire)
 	case *control.Message_Module:
 		h.onModule(m.Module)
+	case *control.Message_DropModule:
+		h.onDropModule(m.DropModule)
 	case *control.Message_Begin:
 		h.onBegin(m.Begin)
 	case *control.Message_Expect:

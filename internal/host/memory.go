@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meridian/internal/admission"
-	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/limits"
@@ -17,7 +16,7 @@ import (
 //   - Waiting messages are charged to the service that they are for. When it is over its share, its clients are refused
 //     and its callers' groups are told to stop (backlog.go). Calls that were on their way are still taken, since
 //     other groups may have held many while this one was down. Only when the pool is nearly used up is such a call
-//     shed: it keeps its place in the order, without its body, and is rejected in its turn. Nothing is ever pushed back,
+//     shed: it keeps its place in the order, without its body, and is rejected in its turn. Overload is never pushed back,
 //     because two groups that did so could wait for each other.
 //   - Records are what a service remembers: its unanswered calls, with their bodies, and its deferred replies, sessions,
 //     callers and timers. When it is over its share, it gets no new ones.
@@ -42,8 +41,17 @@ func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
 	return admission.Pool{Size: size.Get(), Reserve: h.limits.ReserveBytes.Get(), Holders: h.living, Used: used}
 }
 
-// waitingPool must not be used during a round, in which the crews change their counts.
+// waitingPool is waitingMemory, or less on full disks: every checkpoint holds all that waits.
 func (h *Host) waitingPool() admission.Pool {
+	pool := h.waitingMemory()
+	if room := int(h.disk.usage().Room()); room < pool.Size {
+		return pool.Shrunk(room)
+	}
+	return pool
+}
+
+// waitingMemory must not be used during a round, in which the crews change their counts.
+func (h *Host) waitingMemory() admission.Pool {
 	used := h.parkedBytes
 	for _, w := range h.crews {
 		used += w.mailBytes
@@ -95,15 +103,8 @@ func (s *service) countHolds(n int) {
 // it has refused.
 func (h *Host) fit(message []byte, held int) []byte {
 	kind, pool := grid.Kind(message[0]), h.waitingPool()
-	if kind == grid.KindClientCall {
-		// Every checkpoint holds all that waits, so on a full disk that must fit in the disk's reserve.
-		if disk := h.disk.usage(); !disk.Allows(diskspace.Write) && int64(pool.Used) >= disk.Batch() {
-			h.desk().refuse(message, grid.Busy)
-			return nil
-		}
-	}
 	if kind == grid.KindOutcome {
-		held /= 2 // a reply can't be had again, so it may use twice the share
+		pool, held = h.waitingMemory(), held/2 // a reply can't be had again, so it may use twice the share
 	}
 	if pool.Admits(held, chargeFor(message)) || kind != grid.KindClientCall && pool.Lends() {
 		return message
@@ -119,7 +120,9 @@ func (h *Host) fit(message []byte, held int) []byte {
 		return message
 	case kind == grid.KindCall:
 		h.env.Note("call shed")
-		m.Method, m.Body, m.Deadline = nil, nil, shed
+		if m.Method, m.Body, m.Deadline = nil, nil, shed; pool.Size < h.limits.WaitingBytes.Get() {
+			m.Deadline = shedForDisks
+		}
 	case kind != grid.KindOutcome || len(m.Body) <= keptReplyBytes:
 		return message
 	case m.Status == grid.Replied:
@@ -132,10 +135,16 @@ func (h *Host) fit(message []byte, held int) []byte {
 	return m.Append(nil)
 }
 
-// shed is the deadline that marks a call whose body had no room.
-const shed grid.Time = -1
+// These deadlines mark a call whose body had no room, in memory or on the disks.
+const (
+	shed         grid.Time = -1
+	shedForDisks grid.Time = -2
+)
 
-func (h *Host) reasonShed(s *service) []byte {
+func (h *Host) reasonShed(s *service, mark grid.Time) []byte {
+	if mark == shedForDisks {
+		return []byte(h.rows[s.id].address + " has more calls waiting than its group's disks have room for: try again later")
+	}
 	return []byte(h.rows[s.id].address + " has reached its share of its group's memory for waiting calls: try again later")
 }
 

@@ -11,7 +11,7 @@ import (
 // to read anything to send or apply them. They leave in order, as batches of control.Changes.
 //
 // A batch that can't leave in the entry that filled it waits in a space of its own. The backlog is therefore
-// bounded by the disk and not by memory, and a checkpoint writes each part of it once.
+// bounded by the disk (Host.fitBacklogs) and not by memory, and a checkpoint writes each part of it once.
 type mirror struct {
 	space       store.SpaceID
 	first, next uint64 // the numbers of the batches that wait there
@@ -84,13 +84,15 @@ func (m *mirror) sendOldest(st *store.Store, send func(batch []byte)) int64 {
 	return int64(len(batch))
 }
 
-// storeFull ends an entry, by putting the full batches that it could not send in the store.
-func (m *mirror) storeFull(st *store.Store) {
+// storeFull ends an entry, by putting the full batches that it could not send in the store. It returns their size.
+func (m *mirror) storeFull(st *store.Store) int64 {
+	before := m.storedBytes
 	for _, batch := range m.full {
 		st.Insert(m.space, batchKey(m.next), batch)
 		m.next, m.storedBytes = m.next+1, m.storedBytes+int64(len(batch))
 	}
 	m.full = nil
+	return m.storedBytes - before
 }
 
 // stopMirror frees the backlog.

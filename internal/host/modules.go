@@ -32,6 +32,11 @@ func (h *Host) onModule(m *control.Module) {
 	if len(m.Hash) != sha256.Size {
 		return
 	}
+	if !h.mayGrowBy(len(m.Code)) {
+		h.env.Note("module refused")
+		h.tellRegistry(&control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: m.Hash, Refused: true}}})
+		return
+	}
 	for i, part := range slices.Collect(slices.Chunk(m.Code, modulePartBytes)) {
 		h.env.Store.Set(moduleSpace, append(slices.Clone(m.Hash), byte(i)), part)
 	}
@@ -43,6 +48,22 @@ func (h *Host) onModule(m *control.Module) {
 	}
 	h.compiling[hash] = struct{}{}
 	h.choresChanged = true
+}
+
+func (h *Host) onDropModule(m *control.DropModule) {
+	if len(m.Hash) != sha256.Size {
+		return
+	}
+	if r := h.residences.byHash[moduleHash(m.Hash)]; r != nil {
+		h.env.Note("module dropped")
+		for i := 0; i*modulePartBytes < r.codeBytes; i++ {
+			h.env.Store.Unset(moduleSpace, append(slices.Clone(m.Hash), byte(i)))
+		}
+		h.removeResidence(r)
+		delete(h.compiling, r.hash)
+		h.choresChanged = true
+	}
+	h.tellRegistry(&control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: m.Hash}}})
 }
 
 func (h *Host) noteCompiled(facts *control.Facts) {

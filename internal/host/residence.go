@@ -45,6 +45,12 @@ func (h *Host) addResidence(r *residence) {
 	h.programs.want(r.hash, r.state != unloaded)
 }
 
+func (h *Host) removeResidence(r *residence) {
+	delete(h.residences.byHash, r.hash)
+	h.residences.in[r.state]--
+	h.programs.want(r.hash, false)
+}
+
 func (h *Host) setResidence(r *residence, state residenceState) {
 	h.residences.in[r.state]--
 	r.state, r.since = state, h.env.Now

@@ -6,7 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"meridian/internal/admission"
 	"meridian/internal/diskspace"
+	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -16,7 +18,7 @@ import (
 // diskspace). The leader logs a limit on the total of all writes, and each write is charged as it is made. So
 // no burst of writes can outrun the news that the disks are full.
 type diskCredit struct {
-	written    int64 // the total that services have added to the store, never less what they have removed
+	written    int64 // the total that services, moves and modules have added to the store, never less what they have removed
 	limit      int64 // the total at which a majority's disks would be full
 	reserve    int64
 	compaction int64
@@ -74,10 +76,73 @@ func (h *Host) onDiskCredit(credit *control.DiskCredit) {
 		return
 	}
 	for _, move := range inOrder(h.arrivals) {
-		if h.arrivals[move].stage < verifying {
-			h.env.Note("destination filled up")
-			h.giveUp(move, fmt.Sprintf("the disks of group %v have filled up during the copy", h.env.Group))
+		if a := h.arrivals[move]; a.stage < sealed {
+			h.refuseForDisks(a)
 		}
+	}
+}
+
+// mayGrowBy charges bytes that come from outside the group's services, or reports that the disks can't take them.
+func (h *Host) mayGrowBy(bytes int) bool {
+	if h.disk.usage().Spare(diskspace.Growth) < int64(bytes) {
+		return false
+	}
+	h.disk.written += int64(bytes)
+	return true
+}
+
+func (h *Host) refuseForDisks(a *arrival) {
+	h.env.Note("destination filled up")
+	h.refuseArrival(a, fmt.Sprintf("the disks of group %v have filled up during the copy", h.env.Group))
+}
+
+// WaitingBytes returns about how much every checkpoint must hold beside the streams and the store's changes.
+func (h *Host) WaitingBytes() int64 {
+	bytes := int64(h.waitingMemory().Used)
+	for _, a := range h.arrivals {
+		if a.copy.state == copyFetching {
+			bytes += a.copy.heldBytes
+		}
+	}
+	return bytes
+}
+
+// RankOf returns the rank at which a slice from another group may enter the log. After that nothing in it can be refused.
+func RankOf(slice []byte) (rank diskspace.Rank) {
+	for r := wire.Read(slice); r.More(); {
+		switch message := r.Bytes(); {
+		case len(message) == 0 || grid.Kind(message[0]) == grid.KindControl:
+		case grid.Kind(message[0]) == grid.KindOutcome:
+			return diskspace.Outcome
+		default:
+			rank = diskspace.Message
+		}
+	}
+	return rank
+}
+
+// streamPool divides the disks' room for the streams among the groups that they lead to.
+func (h *Host) streamPool() admission.Pool {
+	return admission.Pool{Size: int(h.disk.usage().Room()), Holders: 1, Used: h.env.Streams.Bytes()}
+}
+
+// fitBacklogs gives up the moves with the longest backlogs, until the disks have room for the rest.
+func (h *Host) fitBacklogs(moves []grid.MoveID) {
+	for {
+		var longest *departure
+		stored := int64(0)
+		for _, move := range moves {
+			if d := h.departures[move]; d.mirror != nil {
+				if stored += d.mirror.storedBytes; longest == nil || d.mirror.storedBytes > longest.mirror.storedBytes {
+					longest = d
+				}
+			}
+		}
+		if stored <= h.disk.usage().Room() {
+			return
+		}
+		h.env.Note("source filled up")
+		h.abandon(longest, fmt.Sprintf("its disks have no room for the %d KiB of the service's writes that were waiting to be sent", longest.mirror.storedBytes>>10))
 	}
 }
 

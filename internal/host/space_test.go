@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"testing"
@@ -183,5 +184,46 @@ func TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn(t *testing.T) 
 	g.grant(diskspace.KeptLog, -1)
 	if g.wait(time.Millisecond); g.host.oldCopies[unstable] == nil || g.host.oldCopies[released] != nil {
 		t.Errorf("on a low disk it keeps %v", g.host.oldCopies)
+	}
+}
+
+func TestAModuleIsStoredOnlyIfServicesMayGrowByAsMuchAndIsFreedOnRequest(t *testing.T) {
+	g := newBench(t)
+	send := func(fill byte) (hash moduleHash) {
+		code := append(make([]byte, 1<<20), fill)
+		hash = sha256.Sum256(code)
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Module{Module: &control.Module{Hash: hash[:], Code: code}}}).Encode())
+		return hash
+	}
+	g.grant(diskspace.Growth, 3<<19)
+	first, second := send(1), send(2)
+	g.expect(fmt.Sprint(len(g.host.Code(first)), len(g.host.Code(second))), "1048577 0")
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_DropModule{DropModule: &control.DropModule{Hash: first[:]}}}).Encode())
+	g.restart()
+	g.expect(fmt.Sprint(len(g.host.Code(first)), len(g.host.residences.byHash), len(g.host.compiling)), "0 1 1")
+	g.expect(g.client(1, g.now, "set"), "1 replied")
+}
+
+// The callers' group takes nothing, so the replies stay on the stream.
+func TestWhatWaitsOnFullDisksFitsTheirReserve(t *testing.T) {
+	for _, method := range []string{"wait", "large"} {
+		g := newBench(t)
+		g.grant(diskspace.Growth, -1)
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			if method == "large" {
+				return h.Reply(make([]byte, grid.MaxBodyBytes))
+			}
+			return nil
+		}
+		if method == "wait" {
+			g.host.rows[a].service.restUntil = grid.Never
+		}
+		for n := range uint64(100) {
+			call := grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: far, Number: n + 1, After: n, Method: []byte(method), Body: make([]byte, 512<<10)}
+			g.stream(1, call.Append(nil))
+		}
+		if waiting := g.host.WaitingBytes() + int64(g.machine.StreamBytes()); waiting > testReserve/8 {
+			t.Errorf("%s: every checkpoint must hold %d bytes", method, waiting)
+		}
 	}
 }

@@ -57,6 +57,7 @@ func (s *service) delist() {
 // A round is what the crews know of the rest of the group while they run: how things stood when they began.
 type round struct {
 	waiting, records, unanswered admission.Pool
+	streams                      admission.Pool
 	services, messages           int        // that are waiting
 	budget                       int64      // of the whole entry
 	slowCrew                     *crew      // the one that may run slow services, or nil
@@ -71,7 +72,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	for budget > 0 {
 		waiting := h.waitingPool()
 		h.round = round{
-			waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(),
+			waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
 			budget: whole, full: h.fullMailboxes(waiting), slowCrew: h.chooseSlowCrew(),
 		}
 		var all [store.Parts]*crew

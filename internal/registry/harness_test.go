@@ -69,6 +69,7 @@ type harness struct {
 	twin   *replica // if set, it applies the same entries, and must stay the same though it restarts
 	now    grid.Time
 	wake   grid.Time
+	facts  *control.Facts // of every entry
 
 	sent, taken, acked [64]uint64 // slices, by group
 	down               [64]bool   // it acknowledges nothing
@@ -88,7 +89,7 @@ func newHarness(t fataler, withTwin bool) *harness {
 
 // apply applies one entry.
 func (h *harness) apply(inputs machine.Inputs) {
-	entry := machine.Entry(h.now, nil, inputs)
+	entry := machine.Entry(h.now, h.facts, inputs)
 	out := must(h.leader.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
 	if h.twin != nil {
 		twin := must(h.twin.Apply(must(machine.OpenEntry(entry))(h.t)))(h.t)
@@ -164,7 +165,9 @@ func (h *harness) compile(from int) {
 	var in machine.Inputs
 	for _, m := range slices.Clone(h.told[from:]) {
 		if module := m.GetModule(); module != nil && !h.down[m.to] {
-			in = h.slice(in, m.to, &control.Message{Kind: &control.Message_ModuleReady{ModuleReady: &control.ModuleReady{Hash: module.Hash}}})
+			in = h.slice(in, m.to, moduleReady(module.Hash))
+		} else if drop := m.GetDropModule(); drop != nil && !h.down[m.to] {
+			in = h.slice(in, m.to, moduleGone(drop.Hash, false))
 		}
 	}
 	if in != nil {
@@ -214,6 +217,14 @@ func (h *harness) found(groups, services uint32) {
 		d.Services = append(d.Services, &apiv1.NewService{Address: address(i + 1)})
 	}
 	must(0, h.do(&request.Command{Kind: &request.Command_Deploy{Deploy: d}}, nil))(h.t)
+}
+
+func moduleReady(hash []byte) *control.Message {
+	return &control.Message{Kind: &control.Message_ModuleReady{ModuleReady: &control.ModuleReady{Hash: hash}}}
+}
+
+func moduleGone(hash []byte, refused bool) *control.Message {
+	return &control.Message{Kind: &control.Message_ModuleGone{ModuleGone: &control.ModuleGone{Hash: hash, Refused: refused}}}
 }
 
 // The messages of a move that goes well.

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ type modelGroup struct {
 	outbox   []*control.Message
 	rows     map[uint32]*control.Row
 	modules  map[string]bool
+	full     bool // it refuses modules
 	leaving  map[uint64]*departure
 	arriving map[uint64]bool // whether it is sealed
 	old      map[uint64]bool // copies that have not been released
@@ -66,6 +68,13 @@ func TestAnyInterleaving(t *testing.T) {
 			},
 			"pass": func(t *rapid.T) {
 				m.pass(rapid.SampledFrom([]time.Duration{time.Millisecond, time.Second, 4 * time.Second}).Draw(t, "time"))
+			},
+			"fill": func(t *rapid.T) { group(t).full = rapid.Bool().Draw(t, "full") },
+			"reload": func(t *rapid.T) { // a group says again that a module is ready whenever it has loaded it again
+				g := group(t)
+				for _, hash := range slices.Sorted(maps.Keys(g.modules)) {
+					g.outbox = append(g.outbox, moduleReady([]byte(hash)))
+				}
 			},
 			"jump":    func(*rapid.T) { m.now = m.now.Add(time.Hour) },
 			"restart": func(t *rapid.T) { m.twin.restart(t) },
@@ -132,8 +141,18 @@ func (m *model) take(g *modelGroup, message *control.Message) {
 	switch kind := message.Kind.(type) {
 	case *control.Message_Module:
 		m.require(!g.modules[string(kind.Module.Hash)], g, message)
+		if g.full && len(g.rows) > 0 { // found has answered for the first
+			g.outbox = append(g.outbox, moduleGone(kind.Module.Hash, true))
+			return
+		}
 		g.modules[string(kind.Module.Hash)] = true
-		g.outbox = append(g.outbox, &control.Message{Kind: &control.Message_ModuleReady{ModuleReady: &control.ModuleReady{Hash: kind.Module.Hash}}})
+		g.outbox = append(g.outbox, moduleReady(kind.Module.Hash))
+	case *control.Message_DropModule:
+		for _, row := range g.rows {
+			m.require(row.Owner != g.id || row.Deleted || !slices.Equal(row.Module, kind.DropModule.Hash), g, message)
+		}
+		delete(g.modules, string(kind.DropModule.Hash))
+		g.outbox = append(g.outbox, moduleGone(kind.DropModule.Hash, false))
 	case *control.Message_Rows:
 		for _, row := range kind.Rows.Rows {
 			m.require(g.takeRow(row), g, message)

@@ -21,7 +21,9 @@ import (
 func (r *Registry) queue(m *record.Move) {
 	r.moves.Set(m.View.Id, m)
 	r.moving[m.Service] = m
-	r.sendModule(m.View.Destination, r.services[m.Service-1].Module)
+	if s := r.services[m.Service-1]; !s.Deleted {
+		r.sendModule(m.View.Destination, s.Module)
+	}
 	r.enter(m, apiv1.Phase_PHASE_QUEUED)
 	r.gotOn(m)
 }

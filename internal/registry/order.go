@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/registry/record"
 	"meridian/internal/registry/request"
@@ -99,6 +100,9 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 		return nil, invalid("a key has at most %d bytes", maxNameBytes)
 	case wanted.GetBytesPerSecond() < 0:
 		return nil, invalid("a rate can't be negative")
+	}
+	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
+		return nil, err
 	}
 	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool)}
 	for _, size := range o.Sizes {

@@ -8,7 +8,8 @@
 //     service another; but a deleted one also gets another if its owner is retired while dead (retire.go).
 //   - A service is in at most one move, and is neither upgraded nor deleted meanwhile.
 //   - A move is committed or aborted, never both, and each end that has heard of it hears which.
-//   - A group has compiled a service's module before it owns the service or is sent its state.
+//   - A group has compiled a service's module before it owns the service or is sent its state, and keeps it for as long as
+//     it does. A deleted service needs none.
 //   - A command takes effect once, however often it is in the log.
 //
 // Timeouts only ever abort a move or give up on an answer, so none of these depends on a clock.
@@ -50,13 +51,16 @@ type Registry struct {
 	moving    map[uint32]*record.Move         // the same, by service
 	pending   []*record.Pending
 
-	unsent []change // rows that this entry has changed; empty between entries
+	// These are empty between entries.
+	unsent   []change // rows that this entry has changed
+	untidied []uint32 // groups that may have modules which they no longer need
 }
 
 // Load is a machine.Loader.
 func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
-	r := &Registry{env: env, limits: &env.Limits.Registry, shelf: shelf{env}, moving: make(map[uint32]*record.Move)}
+	r := &Registry{env: env, limits: &env.Limits.Registry, moving: make(map[uint32]*record.Move)}
 	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot()}
+	r.shelf = shelf{env, &r.state.Written}
 	if len(saved) > 0 {
 		if err := proto.Unmarshal(saved, r.state); err != nil {
 			return nil, fmt.Errorf("%w: the registry's checkpoint: %w", store.ErrDamaged, err)
@@ -92,6 +96,8 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 	switch kind := m.Kind.(type) {
 	case *control.Message_ModuleReady:
 		r.moduleReady(group, kind.ModuleReady.Hash)
+	case *control.Message_ModuleGone:
+		r.moduleGone(group, kind.ModuleGone)
 	case *control.Message_Begun:
 		r.begun(group, kind.Begun)
 	case *control.Message_Progress:
@@ -109,14 +115,16 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 
 // Advance implements machine.Logic. Rows go out before any move is admitted, so that no group hears of a
 // move of a service that it doesn't know.
-func (r *Registry) Advance(*control.Facts) grid.Time {
+func (r *Registry) Advance(facts *control.Facts) grid.Time {
 	r.tick()
+	r.noteCredit(facts.GetDisk())
 	r.noteAcks()
 	r.sendRows()
 	r.advancePending()
 	r.superviseMoves()
 	r.admit()
 	r.forgetOldMoves()
+	r.dropUnusedModules()
 	if r.noteOwing() || len(r.pending) > 0 || slices.ContainsFunc(r.moves.Values(), r.timed) {
 		return r.env.Now.Add(r.limits.TickEvery.Use())
 	}

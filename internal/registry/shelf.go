@@ -17,21 +17,22 @@ import (
 
 // The first byte of a key names its space in the store. The numbers are on disk: only ever add to the end.
 const (
-	serviceKeys    = iota + 1 // id: record.Service
-	historyKeys               // id, ^version: record.Service
-	moduleKeys                // hash, part: code
-	activeMoveKeys            // id: record.Move
-	endedMoveKeys             // id: record.Move
-	sequenceKeys              // sequence, id: the id of an ended move
-	orderKeys                 // id: record.Order
-	orderKeyKeys              // the operator's key: the id and fingerprint of a record.Order
-	pendingKeys               // number: record.Pending
-	memoKeys                  // a request's id: record.Memo
-	deployKeyKeys             // the operator's key: record.Memo
-	memoQueueKeys             // number: the key of a memo
-	auditKeys                 // number: apiv1.AuditRecord
-	tokenKeys                 // id: apiv1.Token
-	revokedKeys               // id: the same
+	serviceKeys     = iota + 1 // id: record.Service
+	historyKeys                // id, ^version: record.Service
+	moduleKeys                 // hash, part: code
+	activeMoveKeys             // id: record.Move
+	endedMoveKeys              // id: record.Move
+	sequenceKeys               // sequence, id: the id of an ended move
+	orderKeys                  // id: record.Order
+	orderKeyKeys               // the operator's key: the id and fingerprint of a record.Order
+	pendingKeys                // number: record.Pending
+	memoKeys                   // a request's id: record.Memo
+	deployKeyKeys              // the operator's key: record.Memo
+	memoQueueKeys              // number: the key of a memo
+	auditKeys                  // number: apiv1.AuditRecord
+	tokenKeys                  // id: apiv1.Token
+	revokedKeys                // id: the same
+	moduleQueueKeys            // number: record.Module
 )
 
 // key makes a key that sorts as its numbers do.
@@ -46,12 +47,16 @@ func key(space byte, numbers ...uint64) []byte {
 func named[T string | []byte](space byte, name T) []byte { return append([]byte{space}, name...) }
 
 // A shelf keeps the registry's records in the store, and mixes each write into the trace that replicas compare.
-type shelf struct{ env *machine.Env }
+type shelf struct {
+	env     *machine.Env
+	written *int64 // the total that is charged to the disks' credit
+}
 
 func spaceOf(k []byte) store.SpaceID { return store.SpaceID(k[0]) }
 
 func (s shelf) putBytes(k, value []byte) {
 	s.env.Store.Set(spaceOf(k), k, value)
+	*s.written += int64(len(k) + len(value))
 	s.env.Trace(xxh3.HashSeed(value, xxh3.Hash(k)))
 }
 
@@ -131,6 +136,12 @@ func partKey(k []byte, part int) []byte {
 func (s shelf) putLong(k, value []byte) {
 	for i, part := range slices.Collect(slices.Chunk(value, partBytes)) {
 		s.putBytes(partKey(k, i), part)
+	}
+}
+
+func (s shelf) deleteLong(k []byte, bytes int64) {
+	for i := 0; int64(i)*partBytes < bytes; i++ {
+		s.delete(partKey(k, i))
 	}
 }
 

@@ -128,7 +128,7 @@ func (a *applier) maybeCheckpoint() {
 		a.cut()
 	case a.replaying() && !wanted:
 		// Calls are waiting for the replay, and every replica of the group is replaying at once.
-	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.hasTurn || a.r.world.Elapsed() >= a.dueAt):
+	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.hasTurn || a.r.world.Elapsed() >= a.dueAt) && !a.crowded():
 		a.tidying = true
 		a.tidy()
 	}
@@ -137,7 +137,7 @@ func (a *applier) maybeCheckpoint() {
 // tidy has the host write back its records a few at a time, between entries, and then cuts.
 func (a *applier) tidy() {
 	switch {
-	case !a.tidying || a.machine == nil:
+	case !a.tidying || a.machine == nil || a.crowded():
 		a.tidying = false
 	case a.host == nil || a.host.Tidy():
 		a.cut()

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/host"
 	"meridian/internal/machine"
 	"meridian/internal/stream"
 	"meridian/internal/timeline"
@@ -60,6 +62,7 @@ type link struct {
 	untold   int    // bytes that have been queued since we last acknowledged all that was
 	peerPass uint64 // of its last frame
 	missed   bool   // some of its slices were lost or had no room, and we have yet to ask for them
+	refused  need   // of its next slice, if the disks had no space for that
 
 	dirty, unlogged, urgent bool
 }
@@ -259,7 +262,7 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	c.takeSlices(k, h, &r)
 	// A poll is answered with a request if there is any room, so that busier links can't starve this one.
 	switch full := c.r.limits.MaxQueuedBytes.Reached(c.l.queuedBytes); {
-	case k.missed && c.l.caughtUp() && (c.l.hasSpareRoom() || h.Poll && !full):
+	case k.missed && c.l.hasSpaceFor(k.refused) && c.l.caughtUp() && (c.l.hasSpareRoom() || h.Poll && !full):
 		c.askAgain(k)
 	case h.Poll || repeated || newLeader:
 		c.sendWith(k, stream.Header{})
@@ -290,6 +293,8 @@ func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 	for number := h.First; r.More() && number <= k.queued+1; number++ {
 		switch data := r.Bytes(); {
 		case r.Err() != nil || number <= k.queued:
+		case c.refuses(k, data):
+			c.r.cfg.Event("no disk space for a slice")
 		case c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }):
 			k.queued, k.missed, k.untold = number, false, k.untold+len(data)
 			c.recordSlices(timeline.Received, k, number)
@@ -301,6 +306,18 @@ func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 	}
 }
 
+// refuses reports whether a slice must stay in its stream, which is the last thing that a group with full disks does before
+// it would stop. All that is behind the slice waits too. It is asked for again at one of the peer's polls.
+func (c *courier) refuses(k *link, slice []byte) bool {
+	if k.refused = (need{}); c.l.hasSpaceFor(need{diskspace.Outcome, len(slice)}) {
+		return false
+	}
+	if n := (need{host.RankOf(slice), len(slice)}); !c.l.hasSpaceFor(n) {
+		k.refused = n
+	}
+	return k.refused != need{}
+}
+
 // askForMissed asks for the slices that were missed, as soon as they can be taken.
 func (c *courier) askForMissed() {
 	if !c.missing || !c.l.caughtUp() || !c.l.hasSpareRoom() {
@@ -308,7 +325,7 @@ func (c *courier) askForMissed() {
 	}
 	c.missing = false
 	for _, k := range c.all {
-		if k.missed {
+		if k.missed && c.l.hasSpaceFor(k.refused) {
 			c.askAgain(k)
 		}
 	}

@@ -47,12 +47,12 @@ func (f *facts) reviewCredit() {
 		}
 	}
 	credit, hoped := f.majorityCredit(live), f.majorityCredit(lately)
-	binds := f.r.cfg.Self.Group != grid.Registry
-	f.creditInDoubt = binds && credit != nil && !usageOf(credit).Allows(diskspace.Growth) && usageOf(hoped).Allows(diskspace.Growth)
+	mayWait := f.r.cfg.Self.Group != grid.Registry // services that are frozen wait for the registry
+	f.creditInDoubt = mayWait && credit != nil && !usageOf(credit).Allows(diskspace.Growth) && usageOf(hoped).Allows(diskspace.Growth)
 	if credit == nil || f.creditInDoubt {
 		return
 	}
-	if f.available = credit.Available; binds && differs(credit, f.credit) {
+	if f.available = credit.Available; differs(credit, f.credit) {
 		f.credit, f.note().Disk = credit, credit
 	}
 }
@@ -81,4 +81,17 @@ func (f *facts) majorityCredit(given []*control.DiskCredit) *control.DiskCredit 
 func (f *facts) short(index int) bool {
 	own := f.standings[index].GetDisk()
 	return own != nil && !usageOf(own).Allows(diskspace.LogBacklog) && f.available > 2*max(own.Available, own.Reserve/16)
+}
+
+// A need is what an input asks of the disks.
+type need struct {
+	rank  diskspace.Rank
+	bytes int
+}
+
+// hasSpaceFor reports whether a majority's disks could take an input, those ahead of it, and all that waits already.
+// Each is there twice while a checkpoint is written.
+func (l *leader) hasSpaceFor(n need) bool {
+	usage := diskspace.Usage{Available: l.facts.available, Reserve: l.facts.credit.GetReserve()}
+	return n.rank == diskspace.Essential || l.facts.credit == nil || usage.Spare(n.rank) >= 2*(l.r.disk.waiting+int64(l.queuedBytes+n.bytes))
 }

@@ -17,6 +17,7 @@ type diskState struct {
 	credit      *control.DiskCredit // nil while there is no state machine
 	reported    *control.DiskCredit // the last that the leader was told
 	storedBytes int64               // by the group's services
+	waiting     int64               // see applier.waitingBytes
 	starved     bool                // a checkpoint is waiting for space
 	erasure
 }
@@ -31,13 +32,13 @@ func (r *Replica) measureDisk() {
 	a := r.applier
 	a.lane.Do(func() {
 		written, unsaved, known := a.countWrites()
-		starved, stored := a.starved, int64(0)
+		starved, waiting, stored := a.starved || a.crowded(), a.waitingBytes(), int64(0)
 		if a.host != nil {
 			stored = a.host.StoredBytes()
 		}
 		r.chore.Do(func() {
 			next, borrowed, pinned := r.store.CompactionSpace()
-			r.space.ExpectCompaction(next)
+			r.space.ExpectCompaction(next + waiting)
 			usage := r.space.Measure()
 			r.store.RetryCompactions()
 			if usage.Low() || pinned > stored+usage.Batch() {
@@ -49,6 +50,7 @@ func (r *Replica) measureDisk() {
 			}
 			r.control.Do(func() {
 				r.disk.measuring, r.disk.credit, r.disk.starved, r.disk.storedBytes = false, credit, starved, stored
+				r.disk.waiting = waiting
 				r.onDiskMeasured(usage)
 			})
 		})
@@ -67,10 +69,29 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 			a.maybeCheckpoint()
 		}
 	}
-	if a.host != nil {
-		written = a.host.Written()
+	return a.totalWritten(), int64(a.r.store.Dirty()) + a.writingBytes, true
+}
+
+// waitingBytes returns the size of the messages that wait, which every checkpoint writes again beside their last copy.
+func (a *applier) waitingBytes() (bytes int64) {
+	if a.machine == nil {
+		return 0
+	} else if a.host != nil {
+		bytes = a.host.WaitingBytes()
 	}
-	return written, int64(a.r.store.Dirty()) + a.writingBytes, true
+	return bytes + int64(a.machine.StreamBytes())
+}
+
+// crowded reports whether those messages alone keep a checkpoint from fitting, as when they were there before the disk
+// filled. One that is cut can never shrink, so it is better cut once some of them have gone. But that
+// takes entries, so when the log is about to wait for it, it is cut all the same.
+func (a *applier) crowded() bool {
+	usage := a.r.space.Usage()
+	if a.machine == nil || a.writing || a.machine.Index() == a.saved || !usage.Allows(diskspace.LogBacklog) {
+		return false
+	}
+	spare, waiting := usage.Spare(diskspace.Checkpoint)-int64(a.r.store.Dirty()), a.waitingBytes()
+	return waiting > usage.Batch() && spare > 0 && waiting > spare-usage.Batch()
 }
 
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {

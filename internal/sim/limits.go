@@ -123,7 +123,7 @@ func (s *simulation) overRecordLimit(reason string) bool {
 func (s *simulation) overRegistryLimit(err error) bool {
 	switch {
 	case refused(err, request.Response_FULL):
-		return s.ranInto("Registry.MaxServices", "Registry.MaxActiveMoves", "Registry.MaxPending", "Registry.MaxModuleBytes",
+		return s.diskFull(err.Error()) || s.ranInto("Registry.MaxServices", "Registry.MaxActiveMoves", "Registry.MaxPending", "Registry.MaxModuleBytes",
 			"Registry.MaxTokens", "Registry.MaxBacklogBytes")
 	case refused(err, request.Response_INVALID):
 		return s.ranInto("Registry.MaxBatch")

@@ -198,6 +198,16 @@ func (s *Set) Backlog(to grid.GroupID) int {
 	return 0
 }
 
+// Bytes returns the backlogs toward all groups.
+func (s *Set) Bytes() (bytes int) {
+	for _, e := range &s.peers {
+		if e != nil {
+			bytes += e.bytes + e.senders.bytes
+		}
+	}
+	return bytes
+}
+
 // Waited returns for how long a group has acknowledged nothing, though it had something to acknowledge.
 func (s *Set) Waited(to grid.GroupID) time.Duration {
 	if e := s.peers[to]; e != nil && len(e.unacked) > 0 {

@@ -67,7 +67,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Progress_Stage int32
@@ -119,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -283,6 +283,8 @@ type Message struct {
 	//	*Message_Retire
 	//	*Message_Mirror
 	//	*Message_Held
+	//	*Message_DropModule
+	//	*Message_ModuleGone
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,6 +498,24 @@ func (x *Message) GetHeld() *Held {
 	return nil
 }
 
+func (x *Message) GetDropModule() *DropModule {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_DropModule); ok {
+			return x.DropModule
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetModuleGone() *ModuleGone {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_ModuleGone); ok {
+			return x.ModuleGone
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -576,6 +596,14 @@ type Message_Held struct {
 	Held *Held `protobuf:"bytes,18,opt,name=held,proto3,oneof"`
 }
 
+type Message_DropModule struct {
+	DropModule *DropModule `protobuf:"bytes,50,opt,name=drop_module,json=dropModule,proto3,oneof"`
+}
+
+type Message_ModuleGone struct {
+	ModuleGone *ModuleGone `protobuf:"bytes,51,opt,name=module_gone,json=moduleGone,proto3,oneof"`
+}
+
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -613,6 +641,10 @@ func (*Message_Retire) isMessage_Kind() {}
 func (*Message_Mirror) isMessage_Kind() {}
 
 func (*Message_Held) isMessage_Kind() {}
+
+func (*Message_DropModule) isMessage_Kind() {}
+
+func (*Message_ModuleGone) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -929,6 +961,104 @@ func (x *ModuleReady) GetHash() []byte {
 	return nil
 }
 
+// DropModule takes back a module that none of the group's services has, or is about to have.
+type DropModule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropModule) Reset() {
+	*x = DropModule{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropModule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropModule) ProtoMessage() {}
+
+func (x *DropModule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
+func (*DropModule) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DropModule) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// ModuleGone answers DropModule, or a Module that the group's disks have no space for.
+type ModuleGone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Refused       bool                   `protobuf:"varint,2,opt,name=refused,proto3" json:"refused,omitempty"` // it answers a Module
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModuleGone) Reset() {
+	*x = ModuleGone{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModuleGone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModuleGone) ProtoMessage() {}
+
+func (x *ModuleGone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
+func (*ModuleGone) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ModuleGone) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ModuleGone) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 type Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -940,7 +1070,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1082,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1095,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -1000,7 +1130,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1142,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1155,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -1064,7 +1194,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1206,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1219,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Expect) GetMove() uint64 {
@@ -1153,7 +1283,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1295,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1308,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -1213,7 +1343,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1355,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1368,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -1267,7 +1397,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1409,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1422,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -1334,7 +1464,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1476,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1489,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -1430,7 +1560,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1572,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1585,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -1492,7 +1622,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1634,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1647,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -1559,7 +1689,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1701,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1714,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1619,7 +1749,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1761,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1774,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -1678,7 +1808,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1820,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1833,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -1730,7 +1860,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1872,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1885,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -1782,7 +1912,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1924,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1937,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -1828,7 +1958,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1970,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1983,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -1885,7 +2015,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2027,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2040,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -1989,7 +2119,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2131,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2144,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2149,7 +2279,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2291,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2304,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -2211,7 +2341,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2353,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2366,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2308,7 +2438,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2450,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2463,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2531,7 +2661,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2673,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2686,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2592,7 +2722,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2734,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2747,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2752,7 +2882,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2894,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2907,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2818,7 +2948,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2960,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2973,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2870,7 +3000,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3012,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3025,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2924,7 +3054,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3066,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3079,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -2992,7 +3122,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3134,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3147,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3057,7 +3187,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3199,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3212,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Report) GetError() string {
@@ -3161,7 +3291,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3303,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3316,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Health) GetRole() string {
@@ -3335,7 +3465,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3477,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3490,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3401,7 +3531,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3543,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3556,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3455,7 +3585,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3597,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3610,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3544,7 +3674,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3686,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3699,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3746,7 +3876,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3888,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3901,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -3814,7 +3944,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3956,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3969,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3876,7 +4006,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4018,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +4031,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Refused) GetAddress() string {
@@ -3944,7 +4074,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4086,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4099,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4007,7 +4137,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4149,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4162,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4087,7 +4217,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4229,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4242,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4191,7 +4321,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4333,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4346,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4258,7 +4388,7 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xee\a\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xf0\b\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -4279,7 +4409,11 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
 	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
 	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12,\n" +
-	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04heldB\x06\n" +
+	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04held\x12?\n" +
+	"\vdrop_module\x182 \x01(\v2\x1c.meridian.control.DropModuleH\x00R\n" +
+	"dropModule\x12?\n" +
+	"\vmodule_gone\x183 \x01(\v2\x1c.meridian.control.ModuleGoneH\x00R\n" +
+	"moduleGoneB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -4301,7 +4435,14 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\"!\n" +
 	"\vModuleReady\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"W\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\" \n" +
+	"\n" +
+	"DropModule\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\":\n" +
+	"\n" +
+	"ModuleGone\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"W\n" +
 	"\x05Begin\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
@@ -4637,7 +4778,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4649,109 +4790,113 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Retire)(nil),            // 7: meridian.control.Retire
 	(*Module)(nil),            // 8: meridian.control.Module
 	(*ModuleReady)(nil),       // 9: meridian.control.ModuleReady
-	(*Begin)(nil),             // 10: meridian.control.Begin
-	(*Begun)(nil),             // 11: meridian.control.Begun
-	(*Expect)(nil),            // 12: meridian.control.Expect
-	(*Pace)(nil),              // 13: meridian.control.Pace
-	(*Ready)(nil),             // 14: meridian.control.Ready
-	(*Mirror)(nil),            // 15: meridian.control.Mirror
-	(*Changes)(nil),           // 16: meridian.control.Changes
-	(*Held)(nil),              // 17: meridian.control.Held
-	(*Seal)(nil),              // 18: meridian.control.Seal
-	(*Prepared)(nil),          // 19: meridian.control.Prepared
-	(*Left)(nil),              // 20: meridian.control.Left
-	(*Settled)(nil),           // 21: meridian.control.Settled
-	(*Release)(nil),           // 22: meridian.control.Release
-	(*Abort)(nil),             // 23: meridian.control.Abort
-	(*Failed)(nil),            // 24: meridian.control.Failed
-	(*Progress)(nil),          // 25: meridian.control.Progress
-	(*Facts)(nil),             // 26: meridian.control.Facts
-	(*Overtime)(nil),          // 27: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 28: meridian.control.DiskCredit
-	(*Standing)(nil),          // 29: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 30: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 31: meridian.control.Question
-	(*TimelineQuestion)(nil),  // 32: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 33: meridian.control.Timeline
-	(*Addresses)(nil),         // 34: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 35: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 36: meridian.control.ExportQuestion
-	(*Report)(nil),            // 37: meridian.control.Report
-	(*Health)(nil),            // 38: meridian.control.Health
-	(*Clock)(nil),             // 39: meridian.control.Clock
-	(*GatewayClock)(nil),      // 40: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 41: meridian.control.Backlog
-	(*Load)(nil),              // 42: meridian.control.Load
-	(*LongWait)(nil),          // 43: meridian.control.LongWait
-	(*Pool)(nil),              // 44: meridian.control.Pool
-	(*Refused)(nil),           // 45: meridian.control.Refused
-	(*CalendarLead)(nil),      // 46: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 47: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 48: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 49: meridian.control.ExportPage
+	(*DropModule)(nil),        // 10: meridian.control.DropModule
+	(*ModuleGone)(nil),        // 11: meridian.control.ModuleGone
+	(*Begin)(nil),             // 12: meridian.control.Begin
+	(*Begun)(nil),             // 13: meridian.control.Begun
+	(*Expect)(nil),            // 14: meridian.control.Expect
+	(*Pace)(nil),              // 15: meridian.control.Pace
+	(*Ready)(nil),             // 16: meridian.control.Ready
+	(*Mirror)(nil),            // 17: meridian.control.Mirror
+	(*Changes)(nil),           // 18: meridian.control.Changes
+	(*Held)(nil),              // 19: meridian.control.Held
+	(*Seal)(nil),              // 20: meridian.control.Seal
+	(*Prepared)(nil),          // 21: meridian.control.Prepared
+	(*Left)(nil),              // 22: meridian.control.Left
+	(*Settled)(nil),           // 23: meridian.control.Settled
+	(*Release)(nil),           // 24: meridian.control.Release
+	(*Abort)(nil),             // 25: meridian.control.Abort
+	(*Failed)(nil),            // 26: meridian.control.Failed
+	(*Progress)(nil),          // 27: meridian.control.Progress
+	(*Facts)(nil),             // 28: meridian.control.Facts
+	(*Overtime)(nil),          // 29: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 30: meridian.control.DiskCredit
+	(*Standing)(nil),          // 31: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 32: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 33: meridian.control.Question
+	(*TimelineQuestion)(nil),  // 34: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 35: meridian.control.Timeline
+	(*Addresses)(nil),         // 36: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 37: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 38: meridian.control.ExportQuestion
+	(*Report)(nil),            // 39: meridian.control.Report
+	(*Health)(nil),            // 40: meridian.control.Health
+	(*Clock)(nil),             // 41: meridian.control.Clock
+	(*GatewayClock)(nil),      // 42: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 43: meridian.control.Backlog
+	(*Load)(nil),              // 44: meridian.control.Load
+	(*LongWait)(nil),          // 45: meridian.control.LongWait
+	(*Pool)(nil),              // 46: meridian.control.Pool
+	(*Refused)(nil),           // 47: meridian.control.Refused
+	(*CalendarLead)(nil),      // 48: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 49: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 50: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 51: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
 	8,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
 	9,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	10, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	11, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	12, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	14, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	16, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	19, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	20, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	21, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	22, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	23, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	24, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	25, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	12, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	13, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	14, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	16, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	18, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	21, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	22, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	23, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	24, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	25, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	26, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	27, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	15, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	17, // 18: meridian.control.Message.held:type_name -> meridian.control.Held
-	6,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	18, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	18, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	18, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	25, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	28, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	27, // 27: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	25, // 28: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	28, // 29: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	30, // 30: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	34, // 31: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	35, // 32: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	36, // 33: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	32, // 34: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 35: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	38, // 36: meridian.control.Report.health:type_name -> meridian.control.Health
-	42, // 37: meridian.control.Report.load:type_name -> meridian.control.Load
-	49, // 38: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	33, // 39: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	41, // 40: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	39, // 41: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	40, // 42: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	43, // 43: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	43, // 44: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	39, // 45: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	48, // 46: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	47, // 47: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	46, // 48: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	44, // 49: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	44, // 50: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	44, // 51: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	45, // 52: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	43, // 53: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 54: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 55: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	17, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	19, // 18: meridian.control.Message.held:type_name -> meridian.control.Held
+	10, // 19: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	11, // 20: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	6,  // 21: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 22: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	20, // 23: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	20, // 24: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	20, // 25: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 26: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	27, // 27: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	30, // 28: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	29, // 29: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	27, // 30: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	30, // 31: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	32, // 32: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	36, // 33: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	37, // 34: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	38, // 35: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	34, // 36: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 37: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	40, // 38: meridian.control.Report.health:type_name -> meridian.control.Health
+	44, // 39: meridian.control.Report.load:type_name -> meridian.control.Load
+	51, // 40: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	35, // 41: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	43, // 42: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	41, // 43: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	42, // 44: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	45, // 45: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	45, // 46: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	41, // 47: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	50, // 48: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	49, // 49: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	48, // 50: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	46, // 51: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	46, // 52: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	46, // 53: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	47, // 54: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	45, // 55: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 56: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 57: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4779,10 +4924,12 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Retire)(nil),
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),
+		(*Message_DropModule)(nil),
+		(*Message_ModuleGone)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[29].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4791,14 +4938,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[39].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

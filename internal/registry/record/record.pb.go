@@ -40,14 +40,20 @@ type State struct {
 	LastPending      uint64                 `protobuf:"varint,12,opt,name=last_pending,json=lastPending,proto3" json:"last_pending,omitempty"`
 	LastMemo         uint64                 `protobuf:"varint,13,opt,name=last_memo,json=lastMemo,proto3" json:"last_memo,omitempty"`
 	// What the store holds, for its bounds.
-	EndedMoves    uint64 `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
-	Memos         uint64 `protobuf:"varint,15,opt,name=memos,proto3" json:"memos,omitempty"`
-	MemoBytes     int64  `protobuf:"varint,16,opt,name=memo_bytes,json=memoBytes,proto3" json:"memo_bytes,omitempty"`
-	ModuleBytes   int64  `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
-	Tokens        uint32 `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	LastFiled     uint64 `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedMoves  uint64 `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
+	Memos       uint64 `protobuf:"varint,15,opt,name=memos,proto3" json:"memos,omitempty"`
+	MemoBytes   int64  `protobuf:"varint,16,opt,name=memo_bytes,json=memoBytes,proto3" json:"memo_bytes,omitempty"`
+	ModuleBytes int64  `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
+	Tokens      uint32 `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	LastFiled   uint64 `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
+	LastModule  uint64 `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	// The credit of the registry's own disks: see control.DiskCredit.
+	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
+	DiskLimit      int64 `protobuf:"zigzag64,42,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
+	DiskReserve    int64 `protobuf:"varint,43,opt,name=disk_reserve,json=diskReserve,proto3" json:"disk_reserve,omitempty"` // 0 until a leader has measured the disks
+	DiskCompaction int64 `protobuf:"varint,44,opt,name=disk_compaction,json=diskCompaction,proto3" json:"disk_compaction,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -213,6 +219,41 @@ func (x *State) GetLastFiled() uint64 {
 	return 0
 }
 
+func (x *State) GetLastModule() uint64 {
+	if x != nil {
+		return x.LastModule
+	}
+	return 0
+}
+
+func (x *State) GetWritten() int64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
+}
+
+func (x *State) GetDiskLimit() int64 {
+	if x != nil {
+		return x.DiskLimit
+	}
+	return 0
+}
+
+func (x *State) GetDiskReserve() int64 {
+	if x != nil {
+		return x.DiskReserve
+	}
+	return 0
+}
+
+func (x *State) GetDiskCompaction() int64 {
+	if x != nil {
+		return x.DiskCompaction
+	}
+	return 0
+}
+
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -326,6 +367,7 @@ type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
+	Dropping      bool                   `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"` // it has been taken back, and the group has yet to say that it is gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +416,74 @@ func (x *Delivery) GetReady() bool {
 	return false
 }
 
+func (x *Delivery) GetDropping() bool {
+	if x != nil {
+		return x.Dropping
+	}
+	return false
+}
+
+// A Module is one that the registry holds.
+type Module struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // in the order in which they were stored
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Module) Reset() {
+	*x = Module{}
+	mi := &file_internal_registry_record_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Module) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Module) ProtoMessage() {}
+
+func (x *Module) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_record_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Module.ProtoReflect.Descriptor instead.
+func (*Module) Descriptor() ([]byte, []int) {
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Module) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Module) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Module) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type Service struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -391,7 +501,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[3]
+	mi := &file_internal_registry_record_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +513,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[3]
+	mi := &file_internal_registry_record_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +526,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Service) GetId() uint32 {
@@ -502,7 +612,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[4]
+	mi := &file_internal_registry_record_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +624,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[4]
+	mi := &file_internal_registry_record_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +637,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetView() *v1.Move {
@@ -630,7 +740,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[5]
+	mi := &file_internal_registry_record_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +752,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[5]
+	mi := &file_internal_registry_record_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +765,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Order) GetId() uint64 {
@@ -729,7 +839,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[6]
+	mi := &file_internal_registry_record_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +851,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[6]
+	mi := &file_internal_registry_record_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +864,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pending) GetNumber() uint64 {
@@ -844,7 +954,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[7]
+	mi := &file_internal_registry_record_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +966,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[7]
+	mi := &file_internal_registry_record_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +979,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Asker) GetGateway() uint32 {
@@ -896,7 +1006,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[8]
+	mi := &file_internal_registry_record_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1018,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[8]
+	mi := &file_internal_registry_record_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1031,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mark) GetGroup() uint32 {
@@ -949,7 +1059,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[9]
+	mi := &file_internal_registry_record_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1071,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[9]
+	mi := &file_internal_registry_record_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1084,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Memo) GetResponse() *request.Response {
@@ -1003,7 +1113,7 @@ type Autopilot struct {
 
 func (x *Autopilot) Reset() {
 	*x = Autopilot{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_registry_record_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1125,7 @@ func (x *Autopilot) String() string {
 func (*Autopilot) ProtoMessage() {}
 
 func (x *Autopilot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_registry_record_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1138,7 @@ func (x *Autopilot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Autopilot.ProtoReflect.Descriptor instead.
 func (*Autopilot) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Autopilot) GetView() *v1.Autopilot {
@@ -1070,7 +1180,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_registry_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1192,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_registry_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1205,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Spending) GetAt() int64 {
@@ -1123,7 +1233,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\xf9\x04\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\x9f\x06\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1149,7 +1259,14 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\fmodule_bytes\x18\x11 \x01(\x03R\vmoduleBytes\x12\x16\n" +
 	"\x06tokens\x18\x12 \x01(\rR\x06tokens\x12\x1d\n" +
 	"\n" +
-	"last_filed\x18\x13 \x01(\x04R\tlastFiled\"\x8c\x02\n" +
+	"last_filed\x18\x13 \x01(\x04R\tlastFiled\x12\x1f\n" +
+	"\vlast_module\x18( \x01(\x04R\n" +
+	"lastModule\x12\x18\n" +
+	"\awritten\x18) \x01(\x03R\awritten\x12\x1d\n" +
+	"\n" +
+	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
+	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\x8c\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -1161,10 +1278,15 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\vowing_since\x18\b \x01(\x03R\n" +
 	"owingSince\x12\x1f\n" +
 	"\vmissed_from\x18\t \x01(\x04R\n" +
-	"missedFrom\"4\n" +
+	"missedFrom\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05ready\x18\x02 \x01(\bR\x05ready\"\xde\x01\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\"J\n" +
+	"\x06Module\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xde\x01\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1242,43 +1364,44 @@ func file_internal_registry_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_registry_record_record_proto_rawDescData
 }
 
-var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_registry_record_record_proto_goTypes = []any{
 	(*State)(nil),            // 0: meridian.record.State
 	(*Group)(nil),            // 1: meridian.record.Group
 	(*Delivery)(nil),         // 2: meridian.record.Delivery
-	(*Service)(nil),          // 3: meridian.record.Service
-	(*Move)(nil),             // 4: meridian.record.Move
-	(*Order)(nil),            // 5: meridian.record.Order
-	(*Pending)(nil),          // 6: meridian.record.Pending
-	(*Asker)(nil),            // 7: meridian.record.Asker
-	(*Mark)(nil),             // 8: meridian.record.Mark
-	(*Memo)(nil),             // 9: meridian.record.Memo
-	(*Autopilot)(nil),        // 10: meridian.record.Autopilot
-	(*Spending)(nil),         // 11: meridian.record.Spending
-	(*v1.Replica)(nil),       // 12: meridian.v1.Replica
-	(*v1.Move)(nil),          // 13: meridian.v1.Move
-	(*v1.Explanation)(nil),   // 14: meridian.v1.Explanation
-	(*v1.Refusal)(nil),       // 15: meridian.v1.Refusal
-	(*request.Command)(nil),  // 16: meridian.request.Command
-	(*request.Response)(nil), // 17: meridian.request.Response
-	(*v1.Autopilot)(nil),     // 18: meridian.v1.Autopilot
+	(*Module)(nil),           // 3: meridian.record.Module
+	(*Service)(nil),          // 4: meridian.record.Service
+	(*Move)(nil),             // 5: meridian.record.Move
+	(*Order)(nil),            // 6: meridian.record.Order
+	(*Pending)(nil),          // 7: meridian.record.Pending
+	(*Asker)(nil),            // 8: meridian.record.Asker
+	(*Mark)(nil),             // 9: meridian.record.Mark
+	(*Memo)(nil),             // 10: meridian.record.Memo
+	(*Autopilot)(nil),        // 11: meridian.record.Autopilot
+	(*Spending)(nil),         // 12: meridian.record.Spending
+	(*v1.Replica)(nil),       // 13: meridian.v1.Replica
+	(*v1.Move)(nil),          // 14: meridian.v1.Move
+	(*v1.Explanation)(nil),   // 15: meridian.v1.Explanation
+	(*v1.Refusal)(nil),       // 16: meridian.v1.Refusal
+	(*request.Command)(nil),  // 17: meridian.request.Command
+	(*request.Response)(nil), // 18: meridian.request.Response
+	(*v1.Autopilot)(nil),     // 19: meridian.v1.Autopilot
 }
 var file_internal_registry_record_record_proto_depIdxs = []int32{
 	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
-	12, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
-	10, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
+	13, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
+	11, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
 	2,  // 3: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	13, // 4: meridian.record.Move.view:type_name -> meridian.v1.Move
-	14, // 5: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	15, // 6: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	7,  // 7: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	16, // 8: meridian.record.Pending.command:type_name -> meridian.request.Command
-	17, // 9: meridian.record.Pending.response:type_name -> meridian.request.Response
-	8,  // 10: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	17, // 11: meridian.record.Memo.response:type_name -> meridian.request.Response
-	18, // 12: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	11, // 13: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	14, // 4: meridian.record.Move.view:type_name -> meridian.v1.Move
+	15, // 5: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	16, // 6: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	8,  // 7: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	17, // 8: meridian.record.Pending.command:type_name -> meridian.request.Command
+	18, // 9: meridian.record.Pending.response:type_name -> meridian.request.Response
+	9,  // 10: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	18, // 11: meridian.record.Memo.response:type_name -> meridian.request.Response
+	19, // 12: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	12, // 13: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1297,7 +1420,7 @@ func file_internal_registry_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_registry_record_record_proto_rawDesc), len(file_internal_registry_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

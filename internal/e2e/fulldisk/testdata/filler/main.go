@@ -5,7 +5,9 @@ import (
 	"meridian/sdk"
 )
 
-func init() { sdk.Serve(sdk.Service{Calls: sdk.Calls{"put": put, "get": get}}) }
+func init() {
+	sdk.Serve(sdk.Service{Calls: sdk.Calls{"put": put, "get": get, "gather": gather}, Outcomes: sdk.Outcomes{"keep": keep}})
+}
 func main() {}
 
 // put stores its body under a key that is made of the body's first 8 bytes.
@@ -17,4 +19,19 @@ func put(c *sdk.Context, body []byte) ([]byte, error) {
 func get(c *sdk.Context, key []byte) ([]byte, error) {
 	value, _ := c.Get(string(key))
 	return value, nil
+}
+
+// gather asks the service "far" for a key 400 times, and keeps each reply.
+func gather(c *sdk.Context, key []byte) ([]byte, error) {
+	for range 400 {
+		if err := c.Call("far", "get", key, "keep", nil); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func keep(c *sdk.Context, o sdk.Outcome) error {
+	c.Put("kept", o.Body)
+	return nil
 }
