@@ -101,6 +101,8 @@ The log now decides [which modules are loaded](loaded-modules.md), so this rule 
 
 ## Dependent loads
 
+This choice was later reversed: [S2](S2-handlers-that-outlast-their-fuel.md) has the model that is now in use.
+
 A load costs 3 fuel, and takes 150 to 200 ns if it misses the processor's cache and the next one needs its result. No static price tells that from
 honest code that follows pointers. Overtime makes the share fair, and after a step that is 100 ms over, the service rests for up to a minute. But
 that one step holds up its group. Two cures were built, in which the rewritten module keeps a model of a direct-mapped cache and pays for its misses.
@@ -119,7 +121,6 @@ well prefer `c8eff43`. Running long handlers beside the log, with their results 
 
 ## What is left
 
-- **[Dependent loads](#dependent-loads)** can hold up a group for seconds, once a minute for each service.
 - **Single phases that were paid ahead.** With overtime, a later search of 167 trials (seed 707) found at worst 1.5 times the charge over a whole attack, 3.7 times the counted memory,
   and a step of 103 ms, for deep recursion. It also looked for the worst single phase. Two are far over 5: the first scan over keys deleted in the cache (22 ms, 41 times), and the deletion of
   a service whose 130,000 sessions have just expired (52 to 82 ms, about 2,000 times). Both step over deleted keys, whose deletion was charged for that. Finding outcomes by their sessions

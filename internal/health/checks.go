@@ -50,10 +50,15 @@ func (g *group) effectOfOutage() string {
 	return "It is not known to own a service"
 }
 
-// checkLog finds a leader that can't commit or apply entries, as when a majority's disks hang.
+// checkLog finds a leader that can't commit or apply entries, as when a majority's disks hang, or that is held up by
+// handlers. The checks of a group's load would miss that, since it is too busy to tell them.
 func checkLog(_ *view, g *group) {
-	if leader := g.leader(); g.HasQuorum() && leader.GetStalledNanos() >= int64(stallAfter) {
-		g.report(apiv1.Problem_PROBLEM_CALLS_STALLED, "its leader has had work for %v, and has applied no entry", seconds(leader.StalledNanos))
+	switch waited := g.leader().GetStalledNanos(); {
+	case !g.HasQuorum():
+	case waited >= int64(stallAfter):
+		g.report(apiv1.Problem_PROBLEM_CALLS_STALLED, "its leader has had work for %v, and has not got through it", seconds(waited))
+	case waited >= int64(time.Second) && g.Load == nil:
+		g.report(apiv1.Problem_PROBLEM_CALLS_SLOW, "its leader has had work for %v, and is too busy to answer for its load", seconds(waited))
 	}
 }
 

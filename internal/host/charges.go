@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"time"
 
 	"meridian/internal/grid"
@@ -14,8 +15,8 @@ import (
 //
 //  1. Prices. A handler pays the sandbox's. What the host does for a service beside that is charged here, by counts and
 //     sizes that are replicated, and is cut into steps of about ChoreWork.
-//  2. Overtime. No price can say whether a key is in this replica's cache, or a guest's memory in the processor's. So the
-//     leader times each step. If a service takes far longer than it is charged, the leader logs that. The service then
+//  2. Overtime. No price can say whether a key is in this replica's cache, or a guest's code in the processor's. So each
+//     step is timed. If a service takes far longer than it is charged, the leader logs that. The service then
 //     owes the difference, and for a few seconds its charges are multiplied.
 //  3. Long steps. A handler can't be interrupted. So a service that has had a long step counts as slow for a while, only
 //     one crew runs slow services in a round, and none does until the entries have made up for the last overrun.
@@ -166,8 +167,38 @@ func (w *crew) time(s *service, used, charge int64) {
 	}
 	// One hitch in a service that has hardly run says little about its next step, so the factor is damped.
 	factor := t.took / (t.priced + least.Get()/4 + 1)
-	w.overtime = append(w.overtime, &control.Overtime{Service: uint32(s.id), Nanos: int64(t.took - t.charged), Factor: uint32(min(factor, maxFactor))})
+	o := &control.Overtime{Service: uint32(s.id), Nanos: int64(t.took - t.charged), Factor: uint32(min(factor, maxFactor))}
+	if w.overtime = append(w.overtime, o); w.limits.LongHoldUp.Reached(t.took - t.charged) {
+		s.unlogged = holdUp{o, w.env.Now}
+	}
 	t.charged = t.took
+}
+
+// A holdUp is a step so long that the leader may have lost its office before it could log that. So every replica that has
+// run the step remembers it, until the log has overtime for its service.
+type holdUp struct {
+	overtime *control.Overtime // or nil
+	at       grid.Time
+}
+
+// UnloggedOvertime returns the recent hold-ups that no leader has logged, for a new one to do so.
+func (h *Host) UnloggedOvertime() (all []*control.Overtime) {
+	for s := range h.services {
+		if u := s.unlogged; u.overtime != nil && h.env.Now.Sub(u.at) < h.limits.LongestRest.Get() {
+			all = append(all, u.overtime)
+		}
+	}
+	return all
+}
+
+// restingServices names those that have lately held up the group, for its status.
+func (h *Host) restingServices() (lines []string) {
+	for s := range h.services {
+		if left := s.restUntil.Sub(h.env.Now); left >= time.Second && !s.deleted && len(lines) < maxBlockedReported {
+			lines = append(lines, fmt.Sprintf("%s has held up the group, and rests for up to %v more", h.rows[s.id].address, left.Round(time.Second)))
+		}
+	}
+	return lines
 }
 
 // Overtime returns what has been measured since it was last called, for the leader to put in the log.
@@ -185,11 +216,11 @@ func (h *Host) onOvertime(o *control.Overtime) {
 	}
 	h.env.Note("overtime")
 	s := h.rows[id].service
-	s.debt = max(s.debt, 0) + fuel(over)
+	s.debt, s.unlogged = max(s.debt, 0)+fuel(over), holdUp{}
 	s.factor, s.factorAt = min(int64(o.Factor), maxFactor), h.env.Now
 	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
 	// this gets a share of the time that falls as its steps get longer.
-	if holdUp := &h.limits.HoldUp; holdUp.Reached(over) {
-		s.restUntil = max(s.restUntil, h.env.Now.Add(h.limits.LongestRest.Clamp(over*(over/holdUp.Get()))))
+	if least := &h.limits.HoldUp; least.Reached(over) {
+		s.restUntil = max(s.restUntil, h.env.Now.Add(h.limits.LongestRest.Clamp(over*(over/least.Get()))))
 	}
 }

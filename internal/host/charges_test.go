@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -267,6 +268,32 @@ func TestAServiceThatHeldUpItsGroupRests(t *testing.T) {
 	g.expect(g.told(), "2 replied 1")
 }
 
+// The leader that ran the step has lost its office before it could log that.
+func TestAHoldUpIsRememberedUntilItIsLoggedAndThenNamed(t *testing.T) {
+	g := newBench(t)
+	g.machine.Lead(false)
+	g.host.Time(func() Stopwatch { return steadyWatch(3 * time.Second) })
+	g.client(1, g.now, "set")
+	g.host.Overtime() // which a follower drops
+	g.host.Time(nil)
+	g.facts = &control.Facts{Overtime: g.host.UnloggedOvertime()}
+	g.wait(time.Millisecond)
+	g.expect(len(g.host.UnloggedOvertime()), "0")
+	g.expect(g.host.describeLoad(new(control.LoadQuestion)).Stuck, "[a has held up the group, and rests for up to 1m0s more]")
+}
+
+func TestAnElectionsEntryRunsNoHandler(t *testing.T) {
+	g := newBench(t)
+	g.calls(20_000, inOneSession)
+	ran := len(g.ran)
+	for range 10 {
+		if out, err := g.machine.Apply(machine.Opened{}); err != nil || out.Wake > out.Now {
+			t.Fatalf("with calls waiting, it wants an entry in %v: %v", out.Wake.Sub(out.Now), err)
+		}
+	}
+	g.expect(len(g.ran)-ran, "0")
+}
+
 // A heavyProgram stands for an instance that holds much memory.
 type heavyProgram struct {
 	sandbox.Program
@@ -341,4 +368,21 @@ func TestOnlyHeavyWritersWaitWhileTheStoreIsBehind(t *testing.T) {
 	g.facts = nil
 	g.wait(time.Millisecond)
 	g.expect(g.told(), "4 replied")
+}
+
+func TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored(t *testing.T) {
+	g, told := newBench(t), []int(nil)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		told = append(told, m.Largest)
+		size, _ := strconv.Atoi(string(m.Method))
+		if err := h.Put([]byte("k"), make([]byte, size)); err != nil || size == 9000 {
+			return sandbox.ErrTrap
+		}
+		return h.Reply(nil)
+	}
+	for i, size := range []string{"500", "9000", "3", "3"} {
+		g.client(uint64(i+1), g.now, size)
+		g.restart()
+	}
+	g.expect(told, "[0 500 500 500]")
 }

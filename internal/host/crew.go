@@ -52,7 +52,7 @@ type crew struct {
 	// The rest is this replica's own.
 	handler       handler
 	heldBytes     int       // of outcomes that wait for a checkpoint
-	ownWatch      Stopwatch // nil unless it is leading
+	ownWatch      Stopwatch // or nil
 	watch         Stopwatch // that times the round which it is in
 	overtime      []*control.Overtime
 	loans         []loan
@@ -177,6 +177,9 @@ func (h *Host) Time(newStopwatch func() Stopwatch) {
 // workInOrder has some crews work one after another. They share a stopwatch, which is dear to start.
 func workInOrder(crews []*crew) {
 	watch := crews[0].ownWatch
+	if crews[0].host.mode == reading {
+		watch = nil // it runs no handler
+	}
 	if watch != nil {
 		watch.Start()
 		defer watch.Stop()

@@ -157,7 +157,11 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	h.storeBehind = facts.GetStoreBehind()
 	h.ringAlarms()
 	h.recheckHeld()
-	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
+	budget := max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond)
+	if h.env.Blank {
+		budget = 0 // nothing paces elections, and a long handler can cause them
+	}
+	wake := h.takeTurns(budget)
 	h.merge(h.desk())
 	h.reloadModule()
 	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)

@@ -175,7 +175,7 @@ func (h *Host) stuck() (reasons []string) {
 	if trouble := h.diskTrouble(); trouble != "" {
 		reasons = append(reasons, trouble)
 	}
-	return reasons
+	return append(reasons, h.restingServices()...)
 }
 
 // SpaceOf returns the space of a service that runs here, for an export.

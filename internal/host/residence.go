@@ -57,7 +57,7 @@ func (r *residence) compareAge(o *residence) int {
 }
 
 // loadedPerByte is about the memory that a Go module takes with one instance, for each byte of its code.
-const loadedPerByte = 11
+const loadedPerByte = 14
 
 // memoryOf is the same on all replicas, unlike what they measure. It leaves some room for further instances.
 func (h *Host) memoryOf(r *residence) int {

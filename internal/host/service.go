@@ -54,6 +54,7 @@ type service struct {
 	unsavedRecords int
 	meter          meter
 	sampled        sampledCall
+	unlogged       holdUp
 	heldSince      grid.Time // it has held its clients, or 0
 }
 
@@ -71,6 +72,7 @@ type head struct {
 	lastTicket uint64
 	data       store.Sum // of its own keys
 	savedBytes int64     // of clients' outcomes
+	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
 	deleted    bool
 }
@@ -87,7 +89,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.lastCall), d.lastTicket)
-	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
+	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
 func readHead(r *wire.Reader) head {
@@ -95,7 +97,7 @@ func readHead(r *wire.Reader) head {
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
-		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
+		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }
 

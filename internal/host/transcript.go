@@ -82,7 +82,9 @@ func (t *handler) runProgram() (used int64, err error) {
 	if err == nil {
 		t.recording = mode == recording
 		used, err = program.Run(t, &t.message, sandbox.MaxFuel)
-		used, t.recording = used+int64(t.replaced)*undoByteWork, false
+		if t.recording = false; err != sandbox.ErrTooDeep { // which takes all the fuel, however far the handler got here
+			used += int64(t.replaced) * undoByteWork
+		}
 	}
 	switch {
 	case mode != recording:
@@ -180,7 +182,7 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 	} else {
 		write.value = r.Bytes()
 	}
-	t.stored += len(key) + len(write.value)
+	t.stored, t.largest = t.stored+len(key)+len(write.value), max(t.largest, len(write.value))
 	if m := s.mirrored(); m != nil {
 		m.record(key, write.value, op != opUnset)
 	}

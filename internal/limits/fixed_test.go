@@ -23,7 +23,7 @@ var fixed = map[string]string{
 		replica.ticksPerSecond replica.leastStolen router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.keptBufferBytes host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead`,
-	"it shapes only what is reported": `host.maxBlockedReported host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
+	"it shapes only what is reported": `host.maxBlockedReported host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.gentleShare host.stepWork host.calleeWork

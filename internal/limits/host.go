@@ -104,6 +104,8 @@ type Host struct {
 	FactorHalfLife Duration `default:"1s" draw:"1ms.."`
 	// HoldUp is the overtime of one step from which its service also rests: for as long again, for each HoldUp in that.
 	HoldUp Duration `default:"100ms" draw:"20ms.."`
+	// LongHoldUp is the overtime that every replica remembers until it is logged, in case the leader changes first.
+	LongHoldUp Duration `default:"1s" draw:"20ms.."`
 	// LongestRest is how long it rests at most.
 	LongestRest Duration `default:"1m" draw:"1ms.."`
 

@@ -31,7 +31,7 @@ type Replica struct {
 
 	// Giving up leadership.
 
-	// StuckAfter is how long a leader may apply nothing before another replica should lead. It must outlast an entry.
+	// StuckAfter is how long a leader may apply nothing before a replica that has applied more should lead.
 	StuckAfter Duration `default:"2s" draw:"100ms.."`
 	// SlowFlush is the flush time from which a replica's disk is compared with its peers'.
 	SlowFlush Duration `default:"100ms" draw:"1us.."`

@@ -50,13 +50,14 @@ func (r *Replica) publishHealth() {
 	r.health.Store(h)
 }
 
-// stalledFor returns for how long the replica has had something to apply, and has applied nothing. It is called
-// at every tick, and goes on counting through changes of leader.
+// stalledFor returns for how long the replica has been at the work that it had when it last got through all of that.
+// So it goes on counting while entries are applied only now and then, and through changes of leader.
+// It is called at every tick.
 func (r *Replica) stalledFor() time.Duration {
 	now, applied := r.world.Elapsed(), r.state.applied
 	idle := r.log.Last() <= applied && (r.leader == nil || r.leader.queuedBytes == 0)
-	if idle || applied != r.advanced.index {
-		r.advanced.index, r.advanced.at = applied, now
+	if idle || applied >= r.advanced.index {
+		r.advanced.index, r.advanced.at = max(r.log.Last(), applied+1), now
 	}
 	return now - r.advanced.at
 }

@@ -55,10 +55,10 @@ func newLeader(r *Replica) *leader {
 	return l
 }
 
-// begin takes the streams as the machine has them.
-func (l *leader) begin(streams []stream.Update) {
+// begin takes the streams as the machine has them, and the overtime that earlier leaders have failed to log.
+func (l *leader) begin(streams []stream.Update, overtime []*control.Overtime) {
 	l.courier.begin(streams)
-	l.wake = 0
+	l.wake, l.overtime = 0, append(l.overtime, overtime...)
 }
 
 func (l *leader) onOutput(out *machine.Output) {
@@ -331,8 +331,7 @@ func (l *leader) tick() {
 	l.facts.review()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
-	stuck := r.state.fed > r.state.applied && r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt)
-	if !r.fit() || stuck || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
+	if !r.fit() || l.stuck() || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
 	} else if holder, ok := l.facts.copyHolder(); ok {
 		l.handOverTo(holder)
@@ -340,6 +339,17 @@ func (l *leader) tick() {
 		r.cfg.Log.Warn("this leader's machine is denied CPU time", "stolen_percent", r.steal.percent(), "follower", successor)
 		l.handOverTo(successor)
 	}
+}
+
+// stuck reports whether we have long applied nothing, though a follower has got further. One that hasn't is probably held
+// up by the same entry, and would only hand over in its turn.
+func (l *leader) stuck() bool {
+	r := l.r
+	if r.state.fed <= r.state.applied || !r.limits.StuckAfter.Exceeded(r.world.Elapsed()-r.state.appliedAt) {
+		return false
+	}
+	best, ok := l.facts.bestFollower()
+	return ok && l.facts.standings[best].Applied > r.state.applied
 }
 
 // overtaken reports whether a follower has applied the entries of earlier terms, while we have many left. After

@@ -69,7 +69,7 @@ type Replica struct {
 	ticks      int
 
 	timelineLane world.Lane // made for the first question about the timeline
-	advanced     struct {   // when it last applied an entry, or had none to apply
+	advanced     struct {   // the entry that it is working toward, and since when: see stalledFor
 		index uint64
 		at    time.Duration
 	}

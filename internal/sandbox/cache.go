@@ -114,7 +114,7 @@ func compileIn(dir string, rewritten []byte) *compiled {
 		return nil
 	}
 	// An error may be the disk's. If it is the module's, it will come again without the cache.
-	c, _ := compile(rewritten, wazero.NewRuntimeConfig().WithCompilationCache(files))
+	c, _ := compile(rewritten, wazero.NewRuntimeConfigCompiler().WithCompilationCache(files))
 	return c
 }
 

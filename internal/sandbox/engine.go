@@ -82,7 +82,10 @@ func (e *Engine) Load(code []byte) (Program, error) {
 // Check reports whether Load accepts a module. As that is deterministic, every
 // replica will accept it too.
 func (e *Engine) Check(code []byte) error {
-	_, err := e.Load(code)
+	p, err := e.Load(code)
+	if err == nil {
+		p.(Resident).Close() // its memory is outside Go's heap, and brings no collection nearer
+	}
 	return err
 }
 
@@ -138,7 +141,7 @@ func (e *Engine) build(hash [sha256.Size]byte, code []byte) (*compiled, error) {
 	if err != nil {
 		return nil, invalid(err)
 	}
-	return compile(code, wazero.NewRuntimeConfig())
+	return compile(code, wazero.NewRuntimeConfigCompiler())
 }
 
 // prepare returns the rewritten module.
@@ -159,9 +162,15 @@ func prepare(code []byte) ([]byte, error) {
 // compile validates and compiles a rewritten module. It does so on one goroutine,
 // though several would be faster, so that a module that makes the compiler panic
 // is refused and doesn't stop the process.
+//
+// The config must name the compiler. Left to choose, the engine falls back on its
+// interpreter where it can't map code, and that gives other outcomes.
 func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) {
 	defer func() {
-		if r := recover(); r != nil {
+		r := recover()
+		if cause, ok := r.(error); ok {
+			err = blame(fmt.Errorf("the compiler failed on it: %w", cause))
+		} else if r != nil {
 			err = invalid(fmt.Errorf("the compiler failed on it: %v", r))
 		}
 	}()
@@ -172,9 +181,17 @@ func compile(code []byte, config wazero.RuntimeConfig) (_ *compiled, err error) 
 	}
 	module, err := r.CompileModule(ctx, code)
 	if err != nil {
-		return nil, invalid(err)
+		return nil, blame(err)
 	}
 	return &compiled{r, module, compiledPerByte * len(code)}, nil
+}
+
+// blame calls the engine's error the module's fault, unless the system has refused something.
+func blame(err error) error {
+	if errors.As(err, new(syscall.Errno)) {
+		return fmt.Errorf("this machine can't map compiled code: %w", err)
+	}
+	return invalid(err)
 }
 
 func invalid(why error) error { return fmt.Errorf("%w: %w", ErrInvalidModule, why) }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,7 +81,22 @@ func (p *instance) accessPrice() int64 {
 	if p.accesses++; p.accesses <= cachedAccesses && p.message != nil && !p.message.Uncached {
 		return priceCached
 	}
-	return priceUncached
+	return max(priceUncached, p.largest()/bytesPerAccessPrice)
+}
+
+// seekPrice returns the price of one more next. One that goes on from the last finds its blocks in hand.
+func (p *instance) seekPrice(from, to []byte) int64 {
+	if s := &p.scan; s.open && bytes.Equal(from, s.from) && bytes.Equal(to, s.to) {
+		return priceSeek
+	}
+	return max(priceSeek, p.largest()/bytesPerSeekPrice)
+}
+
+func (p *instance) largest() int64 {
+	if p.message == nil {
+		return 0
+	}
+	return int64(p.message.Largest)
 }
 
 // input returns the bytes named by the first two of args, an address and a size.
@@ -176,11 +192,12 @@ func (p *instance) delete(args []uint64) {
 func (p *instance) next(args []uint64) {
 	// A bound may be one byte longer than a key, to name the key's successor.
 	from, to := p.limited(args, "a bound", MaxKey+1), p.limited(args[2:], "a bound", MaxKey+1)
-	key, value, ok := p.use(priceSeek, len(from)+len(to)).Next(from, to)
-	if !ok {
+	key, value, ok := p.use(p.seekPrice(from, to), len(from)+len(to)).Next(from, to)
+	if p.scan.open = ok; !ok {
 		args[0] = notFound
 		return
 	}
+	p.scan.from, p.scan.to = append(append(p.scan.from[:0], key...), 0), append(p.scan.to[:0], to...)
 	size := 4 + len(key) + len(value)
 	if b, ok := p.offer(args[4:], size); ok {
 		copy(b[4:], key) // first, as it may alias the guest's own bound

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -47,6 +48,13 @@ type run struct {
 	owed     int64  // fuel for the host's work, not yet taken from the guest's counter
 	ticks    uint64 // readings of the monotonic clock
 	stderr   []byte
+	scan     scan
+}
+
+// A scan has the bounds of a next that would go on from the last.
+type scan struct {
+	open     bool
+	from, to []byte
 }
 
 // newInstance instantiates a module, initialises it and takes its image.
@@ -59,7 +67,7 @@ func newInstance(c *compiled) (*instance, error) {
 	module, err := c.runtime.InstantiateModule(ctx, c.module, wazero.NewModuleConfig().WithName("").WithStartFunctions())
 	if err != nil {
 		mem.unmap()
-		return nil, invalid(err)
+		return nil, blame(err)
 	}
 	mem.engine = module.Memory()
 	p := &instance{
@@ -126,12 +134,15 @@ func (p *instance) initialise() error {
 // Run implements Program.
 func (p *instance) Run(h Host, m *Message, fuel int64) (used int64, err error) {
 	fuel = max(0, min(fuel, initFuel))
-	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, stderr: p.stderr[:0]}
+	p.run = run{host: h, message: m, random: m.Seed, ticks: p.imageTicks, stderr: p.stderr[:0], scan: scan{from: p.scan.from, to: p.scan.to}}
 	p.fuel.Set(uint64(fuel))
 	err = p.deliver()
 	p.host, p.message = nil, nil
 	left := int64(p.fuel.Get()) - p.owed - p.memory.reset()
-	runtime.KeepAlive(p) // or its memory could be unmapped during the reset
+	runtime.KeepAlive(p)   // or its memory could be unmapped during the reset
+	if err == ErrTooDeep { // how far it got must make no difference: see overflowed
+		return fuel, err
+	}
 	if left < 0 {
 		return fuel, ErrOutOfFuel
 	}
@@ -170,6 +181,9 @@ func (p *instance) deliver() error {
 // enter calls f with p.args, and says why the run must be discarded, if it must.
 func (p *instance) enter(f api.Function) error {
 	err := f.CallWithStack(p, p.args[:])
+	if p.overflowed(err) {
+		return ErrTooDeep
+	}
 	if err == nil {
 		return p.failure
 	}
@@ -195,10 +209,26 @@ func (p *instance) trapOf(err error) error {
 		return ErrOutOfFuel
 	case int64(p.stack.Get()) < 0:
 		p.renewHandle()
-		p.pay(rewrite.MaxStack)
 		return ErrTooDeep
 	}
 	return p.trap(errors.Unwrap(err).Error())
+}
+
+// overflowed reports whether the guest has used more than maxNativeStack, as it can only if package rewrite has counted
+// some frame too small. The engine's own error won't do: it comes between 50 and 100 MB, depending on how earlier runs have
+// grown the stack. So the judge is what this run has written below the limit, even if the engine let it go on.
+func (p *instance) overflowed(err error) bool {
+	full := err != nil && err.Error() == "stack overflow"
+	if !full && (p.nativeStack.Kind() != reflect.Slice || p.nativeStack.Len() <= maxNativeStack) {
+		return false
+	}
+	defer p.renewHandle() // so no run finds what another has written there
+	if full {
+		return true
+	}
+	stack := p.nativeStack.Bytes()
+	beyond := stack[:(len(stack)-1)&^15-maxNativeStack] // it grows down, from an aligned top
+	return bytes.Count(beyond, []byte{0}) < len(beyond)
 }
 
 // trap prefers the guest's last words, such as a Go panic's, to the bare cause.

@@ -14,6 +14,9 @@ const (
 	MaxModule  = 16 << 20
 	MaxMemory  = rewrite.MaxMemory
 	maxReason  = 1024 // the guest's words in an error are cut here
+
+	// maxNativeStack is more than the engine's stack can grow to while frames are counted rightly, and less than it allows.
+	maxNativeStack = 2*rewrite.MaxStack + 8<<20
 )
 
 // A unit of fuel is about one simple instruction.
@@ -39,6 +42,11 @@ const (
 	priceByteOut   = 10                      // kept by the host; so a run's effects are under 10 MB
 	priceDirty     = rewrite.BlockSize / 4   // a block to put back
 	blocksPerPrice = 16                      // marks scanned for one unit
+
+	// A table's block ends with a whole value, so a look-up may read the service's largest one in vain: a seek in each
+	// table that covers its key, and a get or a put in one. These are the bytes of that value for one unit.
+	bytesPerSeekPrice   = 2
+	bytesPerAccessPrice = 8
 
 	cachedAccesses = 8                       // see instance.accessPrice
 	maxOwed        = 20 * FuelPerMicrosecond // see instance.pay

@@ -90,6 +90,9 @@ func (m *memory) write(address, n uint32) ([]byte, bool) {
 
 func (m *memory) liveMarks() []byte { return m.marks[:len(m.guest)/rewrite.BlockSize+1] }
 
+// tags are those of the guest's model of a cache, which each run must find empty.
+func (m *memory) tags() []byte { return m.marks[rewrite.Tags:][:rewrite.TagsBytes] }
+
 // saveImage makes the present contents the image.
 func (m *memory) saveImage() {
 	zero := make([]byte, os.Getpagesize())
@@ -100,6 +103,7 @@ func (m *memory) saveImage() {
 	}
 	m.imageSize = len(m.guest)
 	clear(m.liveMarks())
+	clear(m.tags())
 }
 
 // residentBytes is the most that the system holds for the memory, after a reset.
@@ -123,6 +127,7 @@ func (m *memory) reset() (price int64) {
 		to := i*rewrite.BlockSize + rewrite.Overhang
 		copy(guest[from:to], m.image[from:to])
 	}
+	clear(m.tags())
 	if len(m.guest) > m.imageSize {
 		m.shrink()
 	}

@@ -44,6 +44,7 @@ type Message struct {
 	Now      int64  // Unix nanoseconds
 	Seed     uint64 // of all the randomness that the handler sees
 	Uncached bool   // the service stores more than a cache holds, so each use of its store costs more fuel
+	Largest  int    // the size of the largest value that the service has ever stored, which seeks may have to read
 }
 
 // A Host is one service's view of its group. It buffers effects, and discards

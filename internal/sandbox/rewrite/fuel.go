@@ -6,6 +6,9 @@ import "meridian/internal/sandbox/wasm"
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
 
+// priceStretch is the fuel for entering a stretch, whose code the processor may have to fetch from memory.
+const priceStretch = 10
+
 // price is the fuel for one instruction, with the code that is added to it.
 func price(in wasm.Instruction) uint32 {
 	switch op := in.Op; {
@@ -16,7 +19,9 @@ func price(in wasm.Instruction) uint32 {
 	case op == wasm.CallIndirect:
 		return 40 + uint32(in.Width)
 	case op == wasm.BrTable:
-		return 8
+		return 16
+	case op == wasm.Br, op == wasm.BrIf, op == wasm.If:
+		return 3
 	case op.IsLoad():
 		return 3
 	case op.IsStore():
@@ -24,7 +29,8 @@ func price(in wasm.Instruction) uint32 {
 	case op.In(wasm.I32DivS, wasm.I32RemU), op.In(wasm.I64DivS, wasm.I64RemU),
 		op == wasm.F32Div, op == wasm.F64Div, op == wasm.F32Sqrt, op == wasm.F64Sqrt:
 		return 30
-	case op.In(wasm.F32Abs, wasm.F64Max), op.In(wasm.I32TruncSatF32S, wasm.I64TruncSatF64U):
+	case op.In(wasm.F32Abs, wasm.F64Max), op.In(wasm.I32TruncSatF32S, wasm.I64TruncSatF64U),
+		op.In(wasm.I32TruncF32S, wasm.I32TruncF64U), op.In(wasm.I64TruncF32S, wasm.F64PromoteF32):
 		return 10
 	case op == wasm.MemoryCopy, op == wasm.MemoryFill:
 		return 100
@@ -41,8 +47,12 @@ func price(in wasm.Instruction) uint32 {
 type stretch struct {
 	number int // within its function
 	begun  bool
-	price  uint32
-	blank  wasm.Blank
+}
+
+// A payment is the price of a stretch, and its place in the code. The last is the current stretch's, if that has begun.
+type payment struct {
+	price uint32
+	blank wasm.Blank
 }
 
 // longStretch is the price above which a stretch ends at the next branch.
@@ -50,43 +60,73 @@ const longStretch = 96
 
 // A scope is an open block, loop or if.
 type scope struct {
-	op      wasm.Op
-	width   int
-	stretch int // the number of the one in which it opened
+	op       wasm.Op
+	width    int
+	stretch  int  // the number of the one in which it opened
+	assigned int  // the function's count when it opened
+	payment  int  // of a loop: that of its head
+	joins    bool // several paths lead to its end, or to a loop's head
 }
 
 // beginStretch emits the payment for the current stretch.
 func (f *function) beginStretch() {
-	f.out, f.stretch.blank = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
+	p := payment{price: priceStretch}
+	f.out, p.blank = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
 	f.out = f.out.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
-	f.stretch.begun = true
+	f.stretch.begun, f.payments = true, append(f.payments, p)
 }
 
-func (f *function) endStretch() {
-	if f.stretch.begun {
-		f.out.Fill(f.stretch.blank, f.stretch.price)
-	}
-	f.stretch = stretch{number: f.stretch.number + 1}
-}
+func (f *function) endStretch() { f.stretch = stretch{number: f.stretch.number + 1} }
 
-// payFor adds an instruction that is about to be emitted to the current stretch.
-func (f *function) payFor(in wasm.Instruction) {
-	p := price(in)
-	if p > 0 && !f.stretch.begun {
+// pay adds to the price of the current stretch.
+func (f *function) pay(price uint32) {
+	if price > 0 && !f.stretch.begun {
 		f.beginStretch()
 	}
-	f.stretch.price += p
+	f.payments[len(f.payments)-1].price += price
+}
+
+// followEdges notes the paths that an instruction opens, and the variables that it sets.
+func (f *function) followEdges(in wasm.Instruction) {
+	switch in.Op {
+	case wasm.LocalSet, wasm.LocalTee, wasm.GlobalSet:
+		f.assigned++
+	case wasm.Call, wasm.CallIndirect, wasm.MemoryCopy, wasm.MemoryFill, wasm.MemoryGrow:
+		f.assigned += f.size.mutableGlobals // which are read again after a call
+	case wasm.Br, wasm.BrIf, wasm.BrTable:
+		f.addEdge(in.Index)
+		for _, depth := range in.Targets {
+			f.addEdge(depth)
+		}
+	}
+}
+
+func (f *function) addEdge(depth uint32) {
+	if uint64(depth) < uint64(len(f.scopes)) { // or the engine will refuse it
+		s := &f.scopes[len(f.scopes)-1-int(depth)]
+		s.joins = true
+		f.size.addEdge(s.op == wasm.Loop, s.width)
+	}
+}
+
+// joinPrice is the fuel for arriving where the paths through a scope join. The engine moves each variable that the scope
+// may have set. A few are in registers, and the others in memory.
+func (f *function) joinPrice(s scope) uint32 {
+	const inRegisters = 24
+	moves := min(f.assigned-s.assigned, f.size.locals+f.size.mutableGlobals) + s.width
+	return uint32(1 + moves/4 + 2*max(0, moves-inRegisters))
 }
 
 // followBranches ends the stretch if the instruction just emitted calls for it.
 func (f *function) followBranches(in wasm.Instruction) {
+	var closed scope
 	switch in.Op {
 	case wasm.Block, wasm.Loop, wasm.If:
-		f.scopes = append(f.scopes, scope{in.Op, in.Width, f.stretch.number})
+		f.scopes = append(f.scopes, scope{in.Op, in.Width, f.stretch.number, f.assigned, len(f.payments), in.Op == wasm.If})
 	case wasm.Else, wasm.End:
 		s := f.scopes[len(f.scopes)-1]
 		if in.Op == wasm.End {
-			f.scopes = f.scopes[:len(f.scopes)-1]
+			f.scopes, closed = f.scopes[:len(f.scopes)-1], s
 		}
 		// A branch may land here from another stretch. If only branches lead
 		// here, ending the stretch spares the cases of a switch each other's price.
@@ -99,11 +139,17 @@ func (f *function) followBranches(in wasm.Instruction) {
 	}
 	if in.Op == wasm.Loop {
 		f.endStretch()
-		f.beginStretch()
-		f.stretch.price = 1 + uint32(len(f.locals)/8) // a turn tests the fuel, and may have to move every local
+		f.pay(1) // a turn tests the fuel
 		f.out = trapIfNegative(f.out.Op(wasm.GlobalGet, f.fuel))
-	} else if f.stretch.price > longStretch {
+	} else if f.payments[len(f.payments)-1].price > longStretch && f.stretch.begun {
 		f.endStretch()
+	}
+	switch {
+	case !closed.joins || len(f.scopes) == 0:
+	case closed.op == wasm.Loop:
+		f.payments[closed.payment].price += f.joinPrice(closed)
+	default:
+		f.pay(f.joinPrice(closed))
 	}
 }
 

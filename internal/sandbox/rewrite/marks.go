@@ -13,7 +13,7 @@ const reach = Overhang - 8
 // store has checked the address, so the mark lies among the marks.
 func (f *function) store(in wasm.Instruction) {
 	address, offset := f.tracker.peek(1), shiftedOffset(in.Index)
-	if f.tracker.covered(address, in.Index) {
+	if near(f.tracker.marked, address, in.Index) {
 		f.out = f.out.Access(in.Op, offset)
 		return
 	}
@@ -24,7 +24,7 @@ func (f *function) store(in wasm.Instruction) {
 		address.plus += in.Index
 	}
 	f.out = setMark(blockOf(f.out))
-	f.tracker.mark(address)
+	f.tracker.marked = remember(f.tracker.marked, address)
 }
 
 func storedType(op wasm.Op) wasm.Type {
@@ -58,20 +58,22 @@ const (
 type tracker struct {
 	operands []sum // the top of the operand stack
 	marked   []sum // addresses that have been marked, and so are in bounds
+	loaded   []sum // addresses that have been looked up: see misses.go
 }
 
-// covered reports whether a store is within reach of a marked address.
-func (t *tracker) covered(address sum, offset uint32) bool {
-	return slices.ContainsFunc(t.marked, func(m sum) bool {
-		// Should the address have wrapped around, the store traps and needs no mark.
+// near reports whether an access is within reach of one of some addresses.
+func near(known []sum, address sum, offset uint32) bool {
+	return slices.ContainsFunc(known, func(m sum) bool {
+		// Should the address have wrapped around, the access traps and needs no mark.
 		return m.local == address.local && address.plus+offset-m.plus <= reach
 	})
 }
 
-func (t *tracker) mark(address sum) {
-	if address.local != unknown {
-		t.marked = appendBounded(t.marked, address)
+func remember(known []sum, address sum) []sum {
+	if address.local == unknown {
+		return known
 	}
+	return appendBounded(known, address)
 }
 
 func (t *tracker) follow(in wasm.Instruction) {
@@ -100,7 +102,7 @@ func (t *tracker) follow(in wasm.Instruction) {
 	case op.Operands() > 0:
 		t.replace(op.Operands(), sum{local: unknown})
 	case op == wasm.Loop, op == wasm.Else, op == wasm.End: // where branches land
-		t.operands, t.marked = t.operands[:0], t.marked[:0]
+		t.operands, t.marked, t.loaded = t.operands[:0], t.marked[:0], t.loaded[:0]
 	default:
 		t.operands = t.operands[:0]
 	}
@@ -110,7 +112,7 @@ func (t *tracker) follow(in wasm.Instruction) {
 // constant, as with a stack pointer, what is known in terms of it moves the other way.
 func (t *tracker) assign(local int) {
 	value := t.peek(0)
-	for _, known := range [][]sum{t.operands, t.marked} {
+	for _, known := range [][]sum{t.operands, t.marked, t.loaded} {
 		for i, s := range known {
 			if s.local == local && value.local == local {
 				known[i].plus -= value.plus
@@ -119,7 +121,8 @@ func (t *tracker) assign(local int) {
 			}
 		}
 	}
-	t.marked = slices.DeleteFunc(t.marked, func(s sum) bool { return s.local == unknown })
+	lost := func(s sum) bool { return s.local == unknown }
+	t.marked, t.loaded = slices.DeleteFunc(t.marked, lost), slices.DeleteFunc(t.loaded, lost)
 }
 
 func (t *tracker) peek(depth int) sum {

@@ -4,6 +4,7 @@
 //
 //   - It pays for each instruction from the global Fuel before running it, and
 //     traps at the next call or loop once that is negative.
+//   - It also pays for the loads that would miss a small cache.
 //   - Each call takes an upper bound of its native frame from the global Stack,
 //     and traps if that is negative, long before the engine's stack is full. So
 //     the depth reached doesn't depend on the engine's compiler.
@@ -16,11 +17,12 @@
 // below Base, which is added to every address that the guest uses, in a way that
 // can't wrap around:
 //
-//	0       savedGlobals      Base
-//	| marks | saved globals   | the guest's memory, from its address 0 ...
+//	0       savedGlobals    Tags   Base
+//	| marks | saved globals | tags | the guest's memory, from its address 0 ...
 package rewrite
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,7 +43,7 @@ const (
 
 	blockShift   = 9
 	savedGlobals = MaxMemory/BlockSize + 8
-	basePages    = (savedGlobals+8*maxMutableGlobals)/wasm.PageSize + 1
+	basePages    = (Tags+TagsBytes)/wasm.PageSize + 1
 )
 
 // MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
@@ -74,6 +76,12 @@ func Module(m *wasm.Module, entry string) error {
 	save, restore, err := saveAndRestore(m.Globals)
 	if err != nil {
 		return err
+	}
+	if m.Start != nil {
+		// It becomes an export, so the engine won't check this.
+		if s := m.SignatureOf(*m.Start); len(s.Params)+len(s.Results) > 0 {
+			return errors.New("its start function has parameters or results")
+		}
 	}
 	// Until the bodies are done, m must have nothing that the guest may not name.
 	globals, funcs := uint32(len(m.Globals)), m.NumFuncs()

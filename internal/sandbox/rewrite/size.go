@@ -7,10 +7,12 @@ import (
 )
 
 // Limits on code, which bound the engine's stack and its work of compiling. A Go
-// module of 7 MB, with templates, XML and cryptography, is well within them.
+// module of 9 MB, with templates, XML and cryptography, takes under half of each.
 const (
 	maxFrame     = 2 << 20   // bytes
-	maxAllFrames = 96 << 20  // of all functions; it grows with the compiler's linear work
+	maxAllFrames = 128 << 20 // of all functions; it grows with the compiler's linear work
+	maxMoves     = 512 << 10 // of one function; each takes the compiler some hundreds of bytes
+	maxAllMoves  = 24 << 20
 	maxTangle    = 256 << 20 // of all functions; a few seconds of its quadratic work
 )
 
@@ -18,15 +20,30 @@ const (
 type size struct {
 	locals, mutableGlobals int
 	values                 int64 // that may need a slot in the frame
+	moves                  int64 // of variables, on the way to where paths join
 	branches, loops        int64
 }
 
-// add assumes a slot for each value that is computed, and for each local wherever two paths join.
+// variables counts what the engine may pass from one block to the next. Beside the function's locals and the module's
+// globals, that is Fuel, Stack, and the place and size of the memory.
+func (s *size) variables() int { return s.locals + s.mutableGlobals + 4 }
+
+// addEdge counts a branch, or one target of a table. The engine gives each its own moves, and on the way back to a loop's
+// head each of those its own temporary.
+func (s *size) addEdge(toLoop bool, width int) {
+	moves := int64(s.variables() + width)
+	if s.moves += moves; toLoop {
+		s.values += moves
+	}
+}
+
+// add assumes a slot for each value that is computed, and for each variable wherever two paths join.
 func (s *size) add(in wasm.Instruction) {
 	switch op := in.Op; {
 	case op.In(wasm.LocalGet, wasm.LocalTee):
 	case op.In(wasm.Block, wasm.If):
-		s.values += int64(s.locals + 2*in.Width + 4)
+		s.values += int64(s.variables() + 2*in.Width)
+		s.moves += int64(s.variables() + in.Width)
 		s.branches++
 		if op == wasm.Loop {
 			s.loops++
@@ -36,7 +53,7 @@ func (s *size) add(in wasm.Instruction) {
 		s.branches++
 	case op.IsLoad(), op.IsStore():
 		s.values += 3
-	case op == wasm.Call, op == wasm.CallIndirect:
+	case op == wasm.Call, op == wasm.CallIndirect, op == wasm.MemoryCopy, op == wasm.MemoryFill, op == wasm.MemoryGrow:
 		s.values += int64(4 + in.Width + s.mutableGlobals) // which are read again after a call
 	default:
 		s.values += int64(1 + len(in.Targets))
@@ -44,18 +61,19 @@ func (s *size) add(in wasm.Instruction) {
 }
 
 // frame is an upper bound of the native frame, in bytes.
-func (s *size) frame() int64 { return 8 * (s.values + int64(s.locals) + 32) }
+func (s *size) frame() int64 { return 8 * (s.values + int64(s.variables()) + 32) }
 
 // A budget is the sum of the sizes of a module's functions.
-type budget struct{ frames, tangle int64 }
+type budget struct{ frames, moves, tangle int64 }
 
 func (b *budget) spend(s size) error {
 	b.frames += s.frame()
+	b.moves += s.moves
 	b.tangle += s.branches * (s.branches + 10*s.loops)
 	switch {
-	case s.frame() > maxFrame:
+	case s.frame() > maxFrame || s.moves > maxMoves:
 		return errors.New("it is too large or too complex: split it")
-	case b.frames > maxAllFrames || b.tangle > maxTangle:
+	case b.frames > maxAllFrames || b.moves > maxAllMoves || b.tangle > maxTangle:
 		return errors.New("the code up to here is too complex to compile")
 	}
 	return nil

@@ -1,0 +1,159 @@
+package sandbox
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/tetratelabs/wazero"
+
+	"meridian/internal/sandbox/rewrite"
+	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
+)
+
+// Here the meter allows a thousand times the stack, as if it counted frames that much too small. Whether the engine's
+// stack is then full depends on how it has grown before, and the outcome must not.
+func TestAStackThatIsMiscountedIsTooDeepWhateverRanBefore(t *testing.T) {
+	// The handler keeps 500 values alive while it calls itself, as many times as its message has bytes.
+	const values = 500
+	body := Code{}.Get(localSize).Op(If)
+	for i := range uint32(values) {
+		body = body.I32(0).Access(I64Load, 8*i)
+	}
+	body = slices.Concat(body.Get(localSize).I32(1).Op(I32Sub).Op(Call, funcHandle), slices.Repeat(Code{}.Op(I64Add), values)).Op(Return).Op(End)
+	code, err := prepare(guest(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := Decode(bytes.Clone(code))
+	if err != nil {
+		t.Fatal(err)
+	}
+	entry := &m.Funcs[len(m.Funcs)-2]
+	entry.Body = bytes.Replace(entry.Body, Code{}.I64(rewrite.MaxStack), Code{}.I64(1000*rewrite.MaxStack), 1)
+	c, err := compile(m.Encode(), wazero.NewRuntimeConfigCompiler())
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(p Program, depth int) result {
+		used, err := p.Run(new(idle), callOf("m", string(make([]byte, depth))), initFuel)
+		if err != nil {
+			return result{err: err.Error(), used: used}
+		}
+		return result{used: used}
+	}
+	var outcomes []string
+	for _, depth := range []int{8_000, 9_500, 12_000, 18_000, 40_000} { // of 4 KB each
+		var first result
+		for i, earlier := range []int{0, 9_000, 20_000} {
+			p, err := newInstance(c)
+			if err != nil {
+				t.Fatal(err)
+			}
+			run(p, earlier)
+			if got := run(p, depth); i == 0 {
+				first = got
+			} else if got != first {
+				t.Errorf("%d calls deep gave %+v, and %+v after a run of %d", depth, first, got, earlier)
+			}
+			p.Close()
+		}
+		outcomes = append(outcomes, first.err)
+	}
+	if tooDeep := ErrTooDeep.Error(); outcomes[0] != "" || slices.ContainsFunc(outcomes[2:], func(err string) bool { return err != tooDeep }) {
+		t.Errorf("the outcomes were %q", outcomes)
+	}
+}
+
+// Mutable globals are passed from block to block as locals are.
+func TestRecursionWithManyGlobalsAndJoinsIsCountedInFull(t *testing.T) {
+	const globals, blocks = 63, 200
+	var change, use Code
+	for i := range uint32(globals) {
+		change = change.I32(0).Access(I32Load, 4*i).Op(GlobalSet, 1+i)
+		use = use.I32(0).Op(GlobalGet, 1+i).Access(I32Store, 4*i)
+	}
+	targets := []uint32{blocks - 1}
+	for i := range uint32(blocks) {
+		targets = append(targets, 1+i)
+	}
+	body := slices.Concat(use, slices.Repeat(Code{}.Op(Block), blocks), Code{}.Get(localScratch).Op(If), change,
+		Code{}.Get(localSize).Op(BrTable, targets...).Op(End), slices.Repeat(Code{}.Op(End), blocks), use,
+		Code{}.Get(localSize).I32(1).Op(I32Sub).Op(LocalTee, localSize).Op(If).Get(localSize).Op(Call, funcHandle).Op(Drop).Op(End))
+	p := load(t, guest(body, func(m *Module) {
+		for range globals {
+			m.AddGlobal(Global{Type: I32, Mutable: true, Init: Code{}.I32(0)})
+		}
+	})).(*instance)
+	for depth := 1; ; depth *= 2 {
+		if _, err := p.Run(new(idle), callOf("m", string(make([]byte, depth))), initFuel); err == ErrTooDeep {
+			return
+		} else if err != nil || p.nativeStack.Len() > 2*rewrite.MaxStack {
+			t.Fatalf("%d calls deep, the native stack has %d MiB: %v", depth, p.nativeStack.Len()>>20, err)
+		}
+	}
+}
+
+// chaser returns a module whose handler follows so many links, each in another line of a large ring.
+func chaser(links int) []byte {
+	const ringBytes = 16 << 20
+	link := Code{}.Op(Loop).Get(0).Get(0).I32(1664525).Op(I32Mul).I32(12345*64).Op(I32Add).I32(ringBytes-1).Op(I32And).
+		Op(LocalTee, 0).Access(I32Store, 60).Get(0).Op(BrIf, 0).Op(End)
+	return guest(slices.Concat(Code{}.I32(0), slices.Repeat(Code{}.Access(I32Load, 60), links)).Op(LocalSet, localScratch), func(m *Module) {
+		m.Memory.Min = ringBytes / PageSize
+		m.Start = new(m.AddFunc(Signature{}, []Type{I32}, link))
+	})
+}
+
+// Even a short run pays, since an entry may have thousands of them. And it pays the same each time.
+func TestALoadThatMissesTheCacheCostsWhatItTakes(t *testing.T) {
+	const links, leastPerLink = 100, FuelPerMicrosecond / 25
+	none, p := runCall(load(t, chaser(0)), "m", ""), load(t, chaser(links))
+	first, second := runCall(p, "m", ""), runCall(p, "m", "")
+	if first.err != "" || first != second || first.used-none.used < (links-1)*leastPerLink {
+		t.Errorf("%d links gave %+v, and then %+v; none gave %+v", links, first, second, none)
+	}
+}
+
+// An album is a Host with a pair after every key.
+type album struct {
+	idle
+	seeks int
+}
+
+func (a *album) Next(from, _ []byte) (key, value []byte, ok bool) {
+	a.seeks++
+	return append(bytes.Clone(from), 1), nil, true
+}
+
+func TestSeeksBesideLargeValuesCostMoreAndStepsDoNot(t *testing.T) {
+	const funcNext = funcGet
+	withNext := func(m *Module) {
+		m.Imports[funcNext].Name, m.Imports[funcNext].Signature = "next", m.AddSignature(serviceImports["next"].signature.parse())
+	}
+	// The key that was found is at 8, after its size, and a zero follows it.
+	next := Code{}.I32(8).Get(localScratch).I32(0).I32(0).I32(4).I32(1024).Op(Call, funcNext)
+	for name, c := range map[string]struct {
+		body        Code
+		least, most int
+	}{
+		"seeks": {forever(slices.Clone(next).Op(Drop)), 100, 200},
+		"steps": {forever(slices.Clone(next).I32(3).Op(I32Sub).Op(LocalSet, localScratch)), 250, 260}, // until the key is too long
+	} {
+		h, m := new(album), callOf("m", "")
+		m.Largest = MaxValue
+		if _, err := load(t, guest(c.body, withNext)).Run(h, m, MaxFuel); h.seeks < c.least || h.seeks > c.most {
+			t.Errorf("%s: there were %d, and then: %v", name, h.seeks, err)
+		}
+	}
+}
+
+// In megabytes of code, each jump may wait 100 ns for the next instruction.
+func TestJumpsOverColdCodeCostFuel(t *testing.T) {
+	const hops, leastPerHop = 100, FuelPerMicrosecond / 250
+	hop := Code{}.Op(Block).Op(Block).Get(localScratch).Op(BrIf, 0).Op(Br, 1).Op(End).I32(0).I32(0).Access(I32Store, 0).Op(End)
+	none, many := runCall(load(t, guest(nil)), "m", ""), runCall(load(t, guest(slices.Repeat(hop, hops))), "m", "")
+	if many.used-none.used < hops*leastPerHop*9/10 {
+		t.Errorf("%d jumps cost %d", hops, many.used-none.used)
+	}
+}

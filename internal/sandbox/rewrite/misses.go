@@ -1,0 +1,47 @@
+package rewrite
+
+import "meridian/internal/sandbox/wasm"
+
+// A load that misses the processor's cache takes a hundred times as long as one that hits, if the next load needs its
+// result. No fixed price fits both. So the module keeps a model of a direct-mapped cache, and pays for its misses in that.
+//
+// The model counts from a run's first load, since an entry may have thousands of short runs. It adds no branches, which
+// would multiply the compiler's work. journal/S2-handlers-that-outlast-their-fuel.md has what it costs.
+const (
+	// The model's tags are in memory at Tags. The host clears them after each run.
+	Tags      = savedGlobals + 8*maxMutableGlobals
+	TagsBytes = 1024 << tagShift
+	tagShift  = 2 // a tag has 4 bytes
+	lineShift = 6 // and a line 64
+
+	priceLookUp = 4
+	priceMiss   = 200
+)
+
+// load emits a load. Before it comes a look-up in the model, unless its address is near that of an earlier load.
+// The processor can begin such a load without waiting for another.
+func (f *function) load(in wasm.Instruction) {
+	if address := f.tracker.peek(0); !near(f.tracker.loaded, address, in.Index) {
+		base := f.local(localAddress)
+		f.out = f.out.Op(wasm.LocalTee, base).Get(base)
+		if in.Index > reach {
+			f.out = f.out.I32(int32(in.Index)).Op(wasm.I32Add)
+			address.plus += in.Index
+		}
+		f.lookUp()
+		f.tracker.loaded = remember(f.tracker.loaded, address)
+	}
+	f.out = f.out.Access(in.Op, shiftedOffset(in.Index))
+}
+
+// lookUp takes an address from the stack, pays for it, and puts its line in the model.
+func (f *function) lookUp() {
+	tag, slot := f.scratch(wasm.I32), f.local(localAddress)
+	c := f.out.I32(lineShift-tagShift).Op(wasm.I32ShrU).I32(-1<<tagShift).Op(wasm.I32And).Op(wasm.LocalTee, tag)
+	c = c.I32(TagsBytes-1).Op(wasm.I32And).Op(wasm.LocalSet, slot)
+	c = c.Op(wasm.GlobalGet, f.fuel).I64(0).I64(priceMiss)
+	c = c.Get(slot).Access(wasm.I32Load, Tags).Get(tag).Op(wasm.I32Eq).Op(wasm.Select).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
+	f.out = c.Get(slot).Get(tag).Access(wasm.I32Store, Tags)
+	f.pay(priceLookUp)
+	f.size.values += 2
+}
