@@ -1737,10 +1737,12 @@ func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
 }
 
 type SetReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation may not go down
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation must rise, unless the request is a repeat
+	// The request is refused if the directory has changed since it had this version. The default is its present one.
+	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetReplicaRequest) Reset() {
@@ -1778,6 +1780,13 @@ func (x *SetReplicaRequest) GetReplica() *Replica {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *SetReplicaRequest) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 type SetReplicaResponse struct {
@@ -2051,9 +2060,10 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\"\x15\n" +
-	"\x13RetireGroupResponse\"C\n" +
+	"\x13RetireGroupResponse\"p\n" +
 	"\x11SetReplicaRequest\x12.\n" +
-	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\"\x14\n" +
+	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\"\x14\n" +
 	"\x12SetReplicaResponse\")\n" +
 	"\x11TrustDisksRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +

@@ -86,6 +86,8 @@ type Config struct {
 	Key    token.Key
 	// Check reports whether the replicas would load a module: see sandbox.Engine.Check.
 	Check func(code []byte) error
+	// Learn, if set, returns when the Router no longer reaches any machine that the directory shows to be replaced.
+	Learn func(*apiv1.DirectoryResponse) error
 	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID
 	Replicas int // in every group

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
@@ -29,13 +31,60 @@ func (s *Server) AddGroup(ctx context.Context, r *connect.Request[apiv1.AddGroup
 	return command[apiv1.AddGroupResponse](ctx, s, &request.Command{Kind: &request.Command_AddGroup{AddGroup: r.Msg}})
 }
 
-// SetReplica records a replica's new machine.
+// SetReplica records a replica's new machine, which ends the old one. It refuses if the group can't spare that.
 func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetReplicaRequest]) (*connect.Response[apiv1.SetReplicaResponse], error) {
 	if replica := r.Msg.Replica; replica.GetGroup() != grid.Gateways.String() && int(replica.GetIndex()) >= s.cfg.Replicas {
 		return nil, invalid("a group's replicas are numbered from 0 to %d", s.cfg.Replicas-1)
 	}
+	listed := new(apiv1.DirectoryResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool { return proto.Equal(known, r.Msg.Replica) }) {
+		return connect.NewResponse(new(apiv1.SetReplicaResponse)), nil
+	}
+	if err := s.checkSpared(ctx, r.Msg.Replica, listed); err != nil {
+		return nil, err
+	}
+	// Two replacements must not each count on the replica that the other ends.
+	r.Msg.DirectoryVersion = cmp.Or(r.Msg.DirectoryVersion, listed.Version)
+	if r.Msg.DirectoryVersion > listed.Version {
+		return nil, unavailable("the registry has answered with an older directory than that")
+	}
 	return command[apiv1.SetReplicaResponse](ctx, s, &request.Command{Kind: &request.Command_SetReplica{SetReplica: r.Msg}})
 }
+
+// checkSpared refuses unless the other replicas of a group are a majority of it, and ready.
+func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
+	group, err := grid.ParseGroup(replica.GetGroup())
+	live := slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == uint32(group) && !g.Retired })
+	if err != nil || !live && group != grid.Registry {
+		return nil // a gateway keeps nothing, and of the rest the registry says why
+	}
+	// A machine that has been replaced says that it is ready until it hears of that.
+	if s.cfg.Learn != nil {
+		if err := s.cfg.Learn(listed); err != nil {
+			return unavailable("the gateway can't save the registry's directory: %v", err)
+		}
+	}
+	others := slices.DeleteFunc(s.replicasOf(group), func(node grid.NodeID) bool { return uint32(node.Index) == replica.Index })
+	for began := time.Now(); ; {
+		ready := len(slices.DeleteFunc(inParallel(others, func(node grid.NodeID) bool {
+			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
+			return report.GetHealth().GetReady()
+		}), func(ready bool) bool { return !ready }))
+		if ready >= grid.Majority(s.cfg.Replicas) {
+			return nil
+		}
+		if time.Since(began) > sparePatience || !process.Sleep(ctx, electionPoll) {
+			return errorf(connect.CodeFailedPrecondition, "only %d other replicas of %s are ready, and %d must be: bring them back first",
+				ready, nameOf(group), grid.Majority(s.cfg.Replicas))
+		}
+	}
+}
+
+// sparePatience allows for an election: the machine that has just died may have been the leader.
+const sparePatience = 3 * time.Second
 
 // TrustDisks goes straight to the replicas, since the group that needs it has no leader, and may be the registry.
 func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustDisksRequest]) (*connect.Response[apiv1.TrustDisksResponse], error) {

@@ -63,8 +63,10 @@ type Preparation struct {
 
 // Prepare adds a run for each workload to s, and writes all that hosts need for them to a new folder.
 func (s *Script) Prepare(ctx context.Context, dir string, p Preparation) (err error) {
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+	if entries, err := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty: remove it, or choose another folder", dir)
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err // a failure below would remove whatever it is
 	}
 	if p.Gateways < 0 {
 		return fmt.Errorf("a grid can't have %d gateways", p.Gateways)

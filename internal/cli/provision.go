@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/grid"
@@ -21,7 +22,7 @@ import (
 	"meridian/internal/topology"
 )
 
-const announcePatience = 10 * time.Second
+const announcePatience = 30 * time.Second
 
 // hostFlags take hosts from the command line, a file, or both.
 type hostFlags struct {
@@ -73,6 +74,14 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 			if len(spec.Hosts) < spec.Replicas {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Replicas of one group will share a host, so losing one machine loses several.")
 			}
+			if err := os.MkdirAll(gridDir(cmd), 0o700); err != nil {
+				return err
+			}
+			unlock, err := provision.Lock(gridDir(cmd))
+			if err != nil {
+				return err
+			}
+			defer unlock()
 			plan, err := provision.Create(gridDir(cmd), spec)
 			if err != nil {
 				return err
@@ -125,24 +134,68 @@ func handOut(cmd *cobra.Command, plan *provision.Plan, members []topology.Member
 		"%s\nCopy each folder to its host, and run \"meridian node FOLDER\" there.\n%s%s", &text, founding, then)
 }
 
-// announce tells a provisioned grid something, as its operator.
-func announce(cmd *cobra.Command, plan *provision.Plan, tell func(context.Context, apiv1connect.GridClient) error) error {
-	config := client.Config{Gateways: plan.Endpoints(), Token: cmp.Or(setting(cmd, "token", "MERIDIAN_TOKEN"), plan.Token())}
-	if endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT"); endpoints != "" {
-		config.Gateways = strings.Split(endpoints, ",")
-	}
-	var err error
-	if config.CA, err = os.ReadFile(cmp.Or(setting(cmd, "ca", "MERIDIAN_CA"), filepath.Join(gridDir(cmd), topology.AuthorityFile))); err != nil {
+// A hold is what one command has on a provisioned grid: on its plan, which no other command can change
+// meanwhile, and on its registry, with which the plan has caught up.
+type hold struct {
+	plan   *provision.Plan
+	api    apiv1connect.GridClient // nil if the grid can't be asked, and the operator has said to go on
+	listed *apiv1.DirectoryResponse
+}
+
+// changeGrid runs do on the provisioned grid in --dir, and on no other.
+func changeGrid(cmd *cobra.Command, do func(context.Context, hold) error, replacing ...grid.NodeID) error {
+	unlock, err := provision.Lock(gridDir(cmd))
+	if err != nil {
 		return err
 	}
-	c, err := client.New(config)
+	defer unlock()
+	plan, err := provision.Open(gridDir(cmd))
+	if err != nil {
+		return err
+	}
+	c, err := dialPlanned(cmd, plan)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(cmd.Context(), announcePatience)
 	defer cancel()
-	return tell(ctx, c.Grid())
+	listed, err := c.Grid().Directory(ctx, connect.NewRequest(new(apiv1.DirectoryRequest)))
+	unchecked, _ := cmd.Flags().GetBool("unchecked")
+	switch {
+	case connect.CodeOf(err) == connect.CodeUnauthenticated:
+		return provision.ErrNotOurs
+	case err != nil && unchecked && cmd.Context().Err() == nil:
+		fmt.Fprintf(cmd.ErrOrStderr(), "The grid could not be asked (%v), so nothing has been checked.\n", apiError{err})
+		return do(ctx, hold{plan: plan})
+	case err != nil:
+		return advise(fmt.Errorf("the grid can't be asked, so nothing was changed: %w", apiError{err}),
+			"Bring back a gateway and the registry, or name a gateway with --endpoint. See %q.", cmd.CommandPath()+" --help")
+	}
+	if err := plan.CatchUp(listed.Msg, replacing...); err != nil {
+		return err
+	}
+	return do(ctx, hold{plan, c.Grid(), listed.Msg})
+}
+
+// dialPlanned finds the gateways as dial does: --dir beats the environment. The token is always the plan's own,
+// so that no other grid obeys.
+func dialPlanned(cmd *cobra.Command, plan *provision.Plan) (c *client.Client, err error) {
+	config := client.Config{Gateways: plan.Endpoints(), CA: plan.Authority()}
+	if config.Token, err = plan.Pass(); err != nil {
+		return nil, err
+	}
+	if endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT"); endpoints != "" && (cmd.Flags().Changed("endpoint") || !cmd.Flags().Changed("dir")) {
+		config.Gateways = strings.Split(endpoints, ",")
+	}
+	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
+		other, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("--ca: %w", err)
+		}
+		config.CA = append(config.CA, other...)
+	}
+	return client.New(config)
 }
 
 func addGroupCommand() *cobra.Command {
@@ -154,7 +207,8 @@ func addGroupCommand() *cobra.Command {
 		Long: `For a local grid, add-group starts the new group and returns when it can take services.
 
 For a provisioned one it takes two steps, so that no service is placed on a group that
-isn't running: --hosts writes the new nodes' folders, and once they run, --join lets them in.`,
+isn't running: --hosts writes the new nodes' folders, and once they run, --join lets them in.
+Both ask the running grid first, so that no group's number is given out twice.`,
 		Example: `  meridian add-group
   meridian add-group --dir grid --hosts-file more-hosts
   meridian add-group --dir grid --join 3`,
@@ -173,11 +227,13 @@ isn't running: --hosts writes the new nodes' folders, and once they run, --join 
 			if err != nil {
 				return misuse(cmd, err)
 			}
-			group, err := plan.AddGroup(machines)
-			if err != nil {
-				return err
-			}
-			return handOut(cmd, plan, plan.Grid.Group(group), fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group))
+			return changeGrid(cmd, func(_ context.Context, c hold) error {
+				group, err := c.plan.AddGroup(machines)
+				if err != nil {
+					return err
+				}
+				return handOut(cmd, c.plan, c.plan.Grid.Group(group), fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group))
+			})
 		},
 	}
 	hosts.add(cmd)
@@ -211,9 +267,7 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 	if plan.Local() {
 		return advise(errors.New("a local grid's groups join by themselves"), `Run "meridian up" to start any that were interrupted.`)
 	}
-	err = announce(cmd, plan, func(ctx context.Context, api apiv1connect.GridClient) error {
-		return plan.AnnounceGroup(ctx, api, group)
-	})
+	err = changeGrid(cmd, func(ctx context.Context, c hold) error { return c.plan.AnnounceGroup(ctx, c.api, group) })
 	if err != nil {
 		return err
 	}
@@ -228,8 +282,15 @@ func replaceCommand() *cobra.Command {
 		Long: `Replace gives a node new credentials and an empty disk. Its peers then refuse the old
 machine for good, should it come back, and the new one catches up from its group.
 
+It refuses unless the other replicas of the group are a majority of it, and ready: the old
+machine is ended at once, and not when the new one starts. Whatever --dir holds of the
+old one is kept in set-aside/ there.
+
 On a local grid it returns when the replacement is ready. For a provisioned grid it writes
-the folder to run on the new machine. A majority of the group must be alive.`,
+the folder to run on the new machine. That needs a gateway and the registry to answer. If
+they can't, --unchecked goes on without them: you must then know yourself that the group can
+spare the machine, and that no other copy of the plan has replaced it. If you are wrong,
+confirmed calls can be lost.`,
 		Example: `  meridian replace 2/4
   meridian replace registry/0 --dir grid --host spare1`,
 		Args: arguments("NODE"),
@@ -245,21 +306,45 @@ the folder to run on the new machine. A majority of the group must be alive.`,
 			if plan.Local() {
 				return replaceLocal(cmd, id)
 			}
-			m, err := plan.Replace(id, host)
-			if err != nil {
-				return err
-			}
-			err = announce(cmd, plan, func(ctx context.Context, api apiv1connect.GridClient) error {
-				return provision.AnnounceReplacement(ctx, api, m)
-			})
-			if err != nil {
-				fmt.Fprintf(cmd.ErrOrStderr(), "The registry could not be told (%v). The new node introduces itself to its peers all the same.\n", err)
-			}
-			return handOut(cmd, plan, []topology.Member{m}, "It needs no --init: it catches up from its group.")
+			return changeGrid(cmd, func(ctx context.Context, c hold) error {
+				m, err := c.replace(ctx, id, host)
+				if err != nil {
+					return err
+				}
+				return handOut(cmd, c.plan, []topology.Member{m}, "It needs no --init: it catches up from its group.")
+			}, id)
 		},
 	}
 	cmd.Flags().StringVar(&host, "host", "", "the new machine (default: one with the old one's name)")
+	cmd.Flags().Bool("unchecked", false, "go on if no gateway or no registry answers")
 	return cmd
+}
+
+// replace issues credentials only once the registry has accepted them.
+func (c hold) replace(ctx context.Context, id grid.NodeID, host string) (topology.Member, error) {
+	if c.api == nil {
+		return c.plan.Replace(id, host, nil) // the new node introduces itself to its peers
+	}
+	// The machines that were replaced unchecked are not to be counted on either.
+	version := c.listed.Version
+	for _, m := range c.plan.Unannounced(c.listed, id.Group) {
+		if m.ID() == id {
+			continue
+		}
+		if err := provision.AnnounceReplacement(ctx, c.api, m, version); err != nil {
+			return m, fmt.Errorf("telling the registry of the earlier replacement of %v: %w", m.ID(), apiError{err})
+		}
+		version++
+	}
+	return c.plan.Replace(id, host, func(m topology.Member) error {
+		err := provision.AnnounceReplacement(ctx, c.api, m, version)
+		if mayHaveHappened(err) {
+			return advise(fmt.Errorf("the old machine may or may not have been ended, and no folder was written: %w", apiError{err}), "Run the command again.")
+		} else if err != nil {
+			return fmt.Errorf("node %v was not replaced: %w", id, apiError{err})
+		}
+		return nil
+	})
 }
 
 func replaceLocal(cmd *cobra.Command, id grid.NodeID) error {

@@ -27,6 +27,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/admin"
 	"meridian/internal/grid"
 	"meridian/internal/outcome"
@@ -46,6 +47,8 @@ type Config struct {
 	Replicas int
 	// Check reports whether the replicas would load a module.
 	Check func(code []byte) error
+	// Learn is admin.Config.Learn.
+	Learn func(*apiv1.DirectoryResponse) error
 
 	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down.
 	Dir string
@@ -97,7 +100,7 @@ func New(cfg Config) (*Gateway, error) {
 	g := &Gateway{cfg: cfg}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
-		Timeline: cfg.Timeline,
+		Timeline: cfg.Timeline, Learn: cfg.Learn,
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {

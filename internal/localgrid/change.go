@@ -18,10 +18,62 @@ import (
 	"meridian/internal/topology"
 )
 
+// claim keeps every other goroutine and program from changing the grid until release is called, and takes in
+// what they have changed so far.
+func (g *Grid) claim() (release func(), err error) {
+	g.planning.Lock()
+	unlock, err := provision.Lock(g.Dir())
+	if err != nil {
+		g.planning.Unlock()
+		return nil, err
+	}
+	release = func() { unlock(); g.planning.Unlock() }
+	if err = g.plan.Reload(); err == nil {
+		err = g.loadChanged()
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+func (g *Grid) loadChanged() error {
+	return g.load(slices.DeleteFunc(slices.Clone(g.plan.Grid.Members), func(m topology.Member) bool {
+		n := g.Node(m.ID())
+		return n != nil && n.generation == m.Generation || g.options.Host != "" && provision.Host(m) != g.options.Host
+	}))
+}
+
+// consult checks the plan against the registry. It does without one that doesn't answer: all of a local grid's
+// nodes are in its folder, where the plan looks before it writes.
+func (g *Grid) consult(ctx context.Context, replacing ...grid.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	defer cancel()
+	for _, gateway := range slices.DeleteFunc(g.Group(grid.Gateways), func(n *Node) bool { return !n.Running() }) {
+		listed, err := apiv1connect.NewGridClient(operator{g}, gateway.Admin()).Directory(ctx, connect.NewRequest(&apiv1.DirectoryRequest{}))
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			return provision.ErrNotOurs
+		} else if err == nil {
+			if err := g.plan.CatchUp(listed.Msg, replacing...); err != nil {
+				return err
+			}
+			return g.loadChanged()
+		}
+	}
+	return nil
+}
+
 // AddGroup starts one more group, and returns when it can be given services.
 func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
-	g.planning.Lock()
-	defer g.planning.Unlock()
+	release, err := g.claim()
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	if err := g.consult(ctx); err != nil {
+		return 0, err
+	}
 	group, err := g.plan.AddGroup([]string{provision.Host(g.plan.Grid.Members[0])})
 	if err != nil {
 		return 0, err
@@ -35,10 +87,16 @@ func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 }
 
 // Replace does what an operator does about a dead machine: it gives the node new credentials, a new
-// address and an empty disk. It returns the new Node when that has caught up.
+// address and an empty disk, and sets the old ones aside. It returns the new Node when that has caught up.
 func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
-	g.planning.Lock()
-	defer g.planning.Unlock()
+	release, err := g.claim()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := g.consult(ctx, id); err != nil {
+		return nil, err
+	}
 	old := g.Node(id)
 	if old == nil {
 		return nil, fmt.Errorf("the grid has no node %v", id)
@@ -46,10 +104,10 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 	if err := errors.Join(g.plan.CheckReplace(id), g.checkOthers(ctx, id)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(old.Wipe(), old.unmount()); err != nil {
+	if err := old.withdraw(); err != nil {
 		return nil, err
 	}
-	m, err := g.plan.Replace(id, "")
+	m, err := g.plan.Replace(id, "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -57,8 +115,19 @@ func (g *Grid) Replace(ctx context.Context, id grid.NodeID) (*Node, error) {
 		return nil, err
 	}
 	return g.Node(id), g.retry(ctx, func(ctx context.Context, api apiv1connect.GridClient) error {
-		return provision.AnnounceReplacement(ctx, api, m)
+		return provision.AnnounceReplacement(ctx, api, m, 0)
 	})
+}
+
+// withdraw ends a node for its replacement. A bounded disk is in memory, and can't be set aside.
+func (n *Node) withdraw() error {
+	n.changes.Lock()
+	bounded := n.volume != nil
+	n.changes.Unlock()
+	if bounded {
+		return errors.Join(n.Wipe(), n.unmount())
+	}
+	return n.Kill()
 }
 
 // electionPatience is how long a replacement waits for the other replicas to be ready. They aren't during an
@@ -136,23 +205,33 @@ func (g *Grid) retry(ctx context.Context, try func(context.Context, apiv1connect
 	}
 }
 
-// An operator sends requests with a grid's token.
+// An operator sends requests with a token of its own, since the grid's first may have been revoked.
 type operator struct{ grid *Grid }
 
 func (o operator) Do(request *http.Request) (*http.Response, error) {
-	request.Header.Set("Authorization", "Bearer "+o.grid.Token())
+	pass, err := o.grid.plan.Pass()
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+pass)
 	return o.grid.client.Do(request)
 }
 
 // Roll restarts nodes with the program at binary, or with the same one if that is empty. It stops one at
 // a time, and only in a group whose other nodes are all ready. It tells done of each.
 func (g *Grid) Roll(ctx context.Context, nodes []*Node, binary string, done func(*Node)) error {
+	release, err := g.claim()
+	if err != nil {
+		return err
+	}
+	defer release()
 	if binary != "" {
 		if err := g.installBinary(binary); err != nil {
 			return err
 		}
 	}
 	for _, n := range nodes {
+		n = g.Node(n.ID) // it may have been replaced
 		others := slices.DeleteFunc(g.Group(n.ID.Group), func(other *Node) bool { return other == n })
 		if n.Running() {
 			if err := waitReady(ctx, others); err != nil {

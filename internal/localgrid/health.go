@@ -41,7 +41,8 @@ func (n *Node) Fetch(ctx context.Context, path string, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	response, err := operator{n.grid}.Do(request)
+	request.Header.Set("Authorization", "Bearer "+n.grid.Token())
+	response, err := n.grid.client.Do(request)
 	if err != nil {
 		return err
 	}

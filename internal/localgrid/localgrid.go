@@ -67,7 +67,7 @@ type Grid struct {
 	elsewhere []*Node      // the nodes of other hosts
 	proxies   *proxies     // nil unless options.Proxied
 
-	planning sync.Mutex // held while a group is added or a node replaced
+	planning sync.Mutex // see claim
 	plan     *provision.Plan
 
 	mounting    sync.Mutex

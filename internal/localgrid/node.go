@@ -25,12 +25,13 @@ const (
 type Node struct {
 	ID grid.NodeID
 
-	grid    *Grid
-	folder  topology.Folder
-	data    string
-	cpus    []int
-	volume  *volume    // nil unless the disk is bounded; guarded by changes
-	changes sync.Mutex // held while the node is started or ended, or its disk is touched
+	grid       *Grid
+	folder     topology.Folder
+	data       string
+	generation uint32
+	cpus       []int
+	volume     *volume    // nil unless the disk is bounded; guarded by changes
+	changes    sync.Mutex // held while the node is started or ended, or its disk is touched
 
 	mu     sync.Mutex
 	admin  string

@@ -26,11 +26,14 @@ const dataFolder, cacheFolder = "../../data", "../../cache"
 
 // start starts whichever nodes aren't running. If that fails, it stops those again.
 func (g *Grid) start(ctx context.Context) error {
-	claim, err := g.claimDir()
+	if err := os.MkdirAll(g.Dir(), 0o700); err != nil {
+		return err
+	}
+	unlock, err := provision.Lock(g.Dir())
 	if err != nil {
 		return err
 	}
-	defer claim.Close()
+	defer unlock()
 	if g.options.Host != "" {
 		err = g.loadHost()
 	} else if err = g.provision(); err == nil {
@@ -50,22 +53,6 @@ func (g *Grid) start(ctx context.Context) error {
 		return errors.Join(err, each(idle, (*Node).Kill))
 	}
 	return nil
-}
-
-// claimDir keeps two programs from starting the same grid at once.
-func (g *Grid) claimDir() (*os.File, error) {
-	if err := os.MkdirAll(g.Dir(), 0o700); err != nil {
-		return nil, err
-	}
-	dir, err := os.Open(g.Dir())
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		dir.Close()
-		return nil, fmt.Errorf("another program is starting the grid in %s: %w", g.Dir(), err)
-	}
-	return dir, nil
 }
 
 func (g *Grid) provision() (err error) {
@@ -109,10 +96,10 @@ func (g *Grid) load(members []topology.Member) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, m := range members {
-		n := &Node{ID: m.ID(), grid: g, folder: g.plan.Folder(m.ID())}
+		n := &Node{ID: m.ID(), grid: g, folder: g.plan.Folder(m.ID()), generation: m.Generation}
 		config, err := n.folder.Config()
-		if err != nil {
-			return err
+		if err != nil { // it can't start, and says why when it is asked to, but it can be replaced
+			config = g.plan.Config(m)
 		}
 		if n.admin = "http://" + cmp.Or(config.Admin, config.Public); config.Data != "" {
 			n.data = n.folder.Path(config.Data)
@@ -218,8 +205,12 @@ func (n *Node) found() error {
 	if _, err := os.Stat(n.folder.Path(topology.FounderFile)); err != nil {
 		return nil
 	}
-	// The replica has never run, so whatever is on its disk is from a founding that was interrupted.
-	if err := n.emptyDisk(); err != nil {
+	// A founding makes no state. So this replica has run, and its folder is from a backup, or has been made again.
+	if _, err := os.Stat(filepath.Join(n.data, "state")); err == nil {
+		return nil
+	}
+	// Anything else on its disk is from a founding that was interrupted.
+	if err := n.grid.plan.SetDataAside(n.ID); err != nil {
 		return err
 	}
 	args := append(n.command(), "--init")

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/process"
+	"meridian/internal/provision"
 	"meridian/internal/registry/request"
 	"meridian/internal/topology"
 )
@@ -111,16 +111,10 @@ func decodeDirectory(answer []byte) (members []topology.Member, retired []grid.G
 	if _, err := request.Decode(report.Registry, listed); err != nil {
 		return nil, nil, false
 	}
-	for _, r := range listed.Replicas {
-		if group, err := grid.ParseGroup(r.Group); err == nil && r.Index <= math.MaxUint16 && r.Address != "" {
-			name := topology.Name{Group: group, Index: uint16(r.Index)}
-			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1)})
-		}
-	}
 	for _, g := range listed.Groups {
 		if g.Retired && g.Group < grid.MaxGroups {
 			retired = append(retired, grid.GroupID(g.Group))
 		}
 	}
-	return members, retired, true
+	return provision.Listed(listed), retired, true
 }

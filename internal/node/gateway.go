@@ -10,10 +10,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/console"
 	"meridian/internal/gateway"
 	"meridian/internal/grid"
 	"meridian/internal/process"
+	"meridian/internal/provision"
 	"meridian/internal/router"
 	"meridian/internal/sandbox"
 	"meridian/internal/token"
@@ -28,6 +30,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		return err
 	}
 	config.Check = engine.Check
+	config.Learn = func(listed *apiv1.DirectoryResponse) error { return n.directory.Learn(provision.Listed(listed)...) }
 	listener, err := listen("clients", n.config.Public)
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package provision
 import (
 	"cmp"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
@@ -11,13 +10,13 @@ import (
 	"meridian/internal/topology"
 )
 
-// writeFolder makes a member's folder afresh.
-func (p *Plan) writeFolder(m topology.Member) error {
+// writeFolder makes a member's folder afresh. It sets aside the old one, after whatever else is to go with it.
+func (p *Plan) writeFolder(m topology.Member, with ...string) error {
 	key, err := p.authority.Issue(m)
 	if err != nil {
 		return err
 	}
-	config := p.config(m)
+	config := p.Config(m)
 	files := map[string][]byte{topology.AuthorityFile: p.authority.Certificate(), topology.KeyFile: key}
 	if m.Node.Group == grid.Gateways {
 		files[topology.TokenKeyFile] = p.key.Encode()
@@ -30,7 +29,7 @@ func (p *Plan) writeFolder(m topology.Member) error {
 		}
 	}
 	folder := p.Folder(m.ID())
-	if err := os.RemoveAll(string(folder)); err != nil {
+	if err := p.setAside(append(with, string(folder))...); err != nil {
 		return err
 	}
 	if err := writeFiles(string(folder), files); err != nil {
@@ -39,7 +38,8 @@ func (p *Plan) writeFolder(m topology.Member) error {
 	return topology.WriteJSON(folder.Path(topology.ConfigFile), config)
 }
 
-func (p *Plan) config(m topology.Member) *topology.Config {
+// Config returns the configuration that a member's folder begins with.
+func (p *Plan) Config(m topology.Member) *topology.Config {
 	host, portText, _ := net.SplitHostPort(m.Address)
 	port, _ := strconv.Atoi(portText)
 	listenHost := cmp.Or(p.ListenHost, host)
@@ -74,7 +74,7 @@ func (p *Plan) Endpoints() (urls []string) {
 
 // AdminURL returns where a member serves its health, metrics and profiles, if it listens at its host's name.
 func (p *Plan) AdminURL(m topology.Member) string {
-	config, scheme := p.config(m), "http://"
+	config, scheme := p.Config(m), "http://"
 	if config.PublicKey != "" {
 		scheme = "https://"
 	}

@@ -6,9 +6,13 @@
 //	hosts.txt        a line for each node: its host and its folder
 //	nodes/3-0/       what to copy to that host
 //	authority/       the grid's keys and its plan, which stay with the operator
+//	set-aside/       the folders that others have taken the place of
+//
+// It removes nothing.
 package provision
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -31,6 +35,7 @@ const (
 	planFile      = "authority/plan.json"
 	authorityFile = "authority/authority.pem"
 	tokenKeyFile  = "authority/token.key"
+	nodesFolder   = "nodes"
 	publicFile    = "public.pem" // in a gateway's folder
 
 	// TokenFile holds the operator's token.
@@ -39,6 +44,7 @@ const (
 	HostsFile = "hosts.txt"
 
 	operatorTokenLife = 5 * 365 * 24 * time.Hour
+	passLife          = 24 * time.Hour // far more than a command needs, because a gateway's clock may be wrong
 )
 
 // Settings hold for every node of a grid, those added later too.
@@ -72,7 +78,7 @@ type Spec struct {
 	Settings
 }
 
-// A Plan is a provisioned grid, as its operator keeps it. It is for one goroutine, and one program, at a time.
+// A Plan is a provisioned grid, as its operator keeps it. It is for one goroutine at a time, and whoever changes it holds Lock.
 type Plan struct {
 	Settings
 	Grid topology.Topology `json:"grid"`
@@ -118,6 +124,9 @@ func Create(dir string, s Spec) (*Plan, error) {
 	if err := p.Grid.Check(); err != nil {
 		return nil, err
 	}
+	if err := p.checkVacant(); err != nil {
+		return nil, fmt.Errorf("%w, and a new grid is not made over another: choose another folder, or put back the other's authority/", err)
+	}
 	if err := p.makeKeys(); err != nil {
 		return nil, err
 	}
@@ -142,6 +151,9 @@ func (p *Plan) makeKeys() error {
 	if err != nil {
 		return err
 	}
+	if err := p.setAside(filepath.Join(p.dir, filepath.Dir(authorityFile)), filepath.Join(p.dir, topology.AuthorityFile), filepath.Join(p.dir, TokenFile)); err != nil {
+		return err
+	}
 	return writeFiles(p.dir, map[string][]byte{
 		authorityFile: authority, tokenKeyFile: p.key.Encode(),
 		topology.AuthorityFile: p.authority.Certificate(), TokenFile: []byte(p.token + "\n"),
@@ -151,7 +163,7 @@ func (p *Plan) makeKeys() error {
 // Open reads the plan in dir.
 func Open(dir string) (*Plan, error) {
 	if !Exists(dir) {
-		return nil, fmt.Errorf("there is no grid in %s: name the folder of `meridian up` or `meridian provision` with --dir", dir)
+		return nil, errNoGrid(dir)
 	}
 	p := &Plan{dir: dir}
 	planErr := topology.ReadJSON(filepath.Join(dir, planFile), p)
@@ -167,6 +179,23 @@ func Open(dir string) (*Plan, error) {
 	return p, errors.Join(authorityErr, keyErr, p.Grid.Check())
 }
 
+func errNoGrid(dir string) error {
+	return fmt.Errorf("there is no grid in %s: name the folder of `meridian up` or `meridian provision` with --dir", dir)
+}
+
+// Reload reads again what another program may have changed since Open: the grid's members.
+func (p *Plan) Reload() error {
+	now, err := Open(p.dir)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(now.Authority(), p.Authority()) {
+		return fmt.Errorf("%s now holds another grid", p.dir)
+	}
+	p.Grid.Members, p.Taken = now.Grid.Members, now.Taken
+	return nil
+}
+
 // Local reports whether the plan is that of a grid on this machine: no other has the fault switch and listens on loopback.
 func (p *Plan) Local() bool { return p.FaultSwitch && p.ListenHost == "" }
 
@@ -176,9 +205,15 @@ func (p *Plan) Authority() []byte { return p.authority.Certificate() }
 // Token returns the operator's token.
 func (p *Plan) Token() string { return p.token }
 
+// Pass returns a new, short-lived token of an operator. A gateway that accepts it is of this plan's grid,
+// which no token from elsewhere could show.
+func (p *Plan) Pass() (string, error) {
+	return p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(passLife)})
+}
+
 // Folder returns a node's folder.
 func (p *Plan) Folder(id grid.NodeID) topology.Folder {
-	return topology.Folder(filepath.Join(p.dir, "nodes", topology.FolderName(id)))
+	return topology.Folder(filepath.Join(p.dir, nodesFolder, topology.FolderName(id)))
 }
 
 // AddGroup provisions the founders of one more group, on hosts that are dealt its replicas in turn.
@@ -187,8 +222,15 @@ func (p *Plan) AddGroup(hosts []string) (grid.GroupID, error) {
 	if group >= grid.MaxGroups || len(hosts) == 0 {
 		return 0, fmt.Errorf("a new group needs hosts, and a number below %d", grid.MaxGroups)
 	}
+	var members []topology.Member
 	for i := range p.Grid.Replicas {
-		p.place(grid.NodeID{Group: group, Index: uint16(i)}, hosts[i%len(hosts)], 1)
+		members = append(members, topology.Member{Node: topology.Name{Group: group, Index: uint16(i)}})
+	}
+	if err := p.checkFree(members); err != nil {
+		return 0, fmt.Errorf("%w, though the plan has no group %v: bring back the newest %s, or move that away", err, group, planFile)
+	}
+	for i, m := range members {
+		p.place(m.ID(), hosts[i%len(hosts)], 1)
 	}
 	if err := p.Grid.Check(); err != nil {
 		return 0, err
@@ -211,12 +253,20 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 }
 
 // Replace provisions a node's next generation, on its old host unless another is given. The new folder
-// founds nothing: the replica fills its disk from its group.
-func (p *Plan) Replace(id grid.NodeID, host string) (topology.Member, error) {
+// founds nothing: the replica fills its disk from its group. Nothing is written unless approve, if there is
+// one, accepts the new member; after any error the plan must be read again.
+func (p *Plan) Replace(id grid.NodeID, host string, approve func(topology.Member) error) (topology.Member, error) {
 	if err := p.CheckReplace(id); err != nil {
 		return topology.Member{}, err
 	}
+	if err := checkIdle(p.Folder(id)); err != nil {
+		return topology.Member{}, fmt.Errorf("%w, where the new folder is to go: stop it first", err)
+	}
 	old, _ := p.Grid.Find(id)
+	if config, err := p.Folder(id).Config(); err == nil { // the plan may be from a backup
+		there, _ := config.Grid.Find(id)
+		old.Generation = max(old.Generation, there.Generation)
+	}
 	if host == "" {
 		host = Host(old)
 	}
@@ -224,11 +274,16 @@ func (p *Plan) Replace(id grid.NodeID, host string) (topology.Member, error) {
 	if err := p.Grid.Check(); err != nil {
 		return m, err
 	}
+	if approve != nil {
+		if err := approve(m); err != nil {
+			return m, err
+		}
+	}
 	// The plan comes first, so that no generation is ever issued twice.
 	if err := p.save(); err != nil {
 		return m, err
 	}
-	return m, p.writeFolder(m)
+	return m, p.writeFolder(m, p.dataBeside(id))
 }
 
 // Host returns the host that a member is on.
@@ -237,13 +292,17 @@ func Host(m topology.Member) string {
 	return host
 }
 
-func (p *Plan) place(id grid.NodeID, host string, generation uint32) topology.Member {
-	sharers := host
+// sharers names the nodes among which a host's take their ports.
+func (p *Plan) sharers(host string) string {
 	if p.DistinctPorts {
-		sharers = "*"
+		return "*"
 	}
-	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*p.Taken[sharers]), Generation: generation}
-	p.Taken[sharers]++
+	return host
+}
+
+func (p *Plan) place(id grid.NodeID, host string, generation uint32) topology.Member {
+	m := topology.Member{Node: topology.Name(id), Address: address(host, p.Port+2*p.Taken[p.sharers(host)]), Generation: generation}
+	p.Taken[p.sharers(host)]++
 	p.Grid.Put(m)
 	return m
 }
@@ -261,7 +320,7 @@ func (p *Plan) save() error {
 	return topology.WriteJSON(filepath.Join(p.dir, planFile), p)
 }
 
-// WriteFolders makes the folders of some members afresh.
+// WriteFolders makes the folders of some members afresh, and sets aside any that are there.
 func (p *Plan) WriteFolders(members []topology.Member) error {
 	var all errgroup.Group
 	all.SetLimit(16)

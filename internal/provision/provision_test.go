@@ -1,11 +1,14 @@
 package provision
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/topology"
 )
@@ -66,12 +69,92 @@ func TestEachReplacementHasANewGenerationAndFoundsNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		m, err := plan.Replace(id, "spare")
+		m, err := plan.Replace(id, "spare", nil)
 		if err != nil || m.Generation != generation || Host(m) != "spare" || has(plan.Folder(id), topology.FounderFile) {
 			t.Fatalf("got %+v, %v", m, err)
 		}
 	}
 	if _, err := Create(dir, example()); err == nil {
 		t.Error("a grid's keys were overwritten")
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func local() Spec {
+	s := example()
+	s.Data = "../../data"
+	return s
+}
+
+func TestNoNewNodeIsPutWhereAnotherHasBeen(t *testing.T) {
+	for _, trace := range []string{"nodes/2-0/data/log/label", "nodes/2-0/lock", "data/2-0/log/label"} {
+		dir, s := t.TempDir(), local()
+		plan, err := Create(dir, s)
+		check(t, errors.Join(err, writeFiles(dir, map[string][]byte{trace: nil})))
+		if _, err := plan.AddGroup(s.Hosts); err == nil {
+			t.Errorf("a group was added over %s", trace)
+		}
+		check(t, os.RemoveAll(filepath.Join(dir, "authority")))
+		s.Groups++
+		if _, err := Create(dir, s); err == nil || !has(topology.Folder(dir), trace) {
+			t.Errorf("a grid was made over %s", trace)
+		}
+	}
+}
+
+func TestWhatIsInTheWayIsSetAside(t *testing.T) {
+	dir, id := t.TempDir(), grid.NodeID{Group: 1, Index: 2}
+	_, err := Create(dir, local())
+	check(t, errors.Join(err, os.Remove(filepath.Join(dir, planFile)))) // as if it had been interrupted
+	plan, err := Create(dir, local())
+	check(t, errors.Join(err, writeFiles(dir, map[string][]byte{"data/1-2/log/label": nil})))
+	_, err = plan.Replace(id, "", nil)
+	check(t, err)
+	for _, name := range []string{authorityFile, "nodes/0-0/node.pem", "data/1-2/log/label"} {
+		if kept, _ := filepath.Glob(filepath.Join(dir, AsideFolder, "*", name)); len(kept) != 1 {
+			t.Errorf("%s is kept as %v", name, kept)
+		}
+	}
+	if has(topology.Folder(dir), "data/1-2") {
+		t.Error("the replacement has its predecessor's disk")
+	}
+}
+
+func TestABackupOfThePlanGivesNothingOutAgain(t *testing.T) {
+	dir, id, hosts := t.TempDir(), grid.NodeID{Group: 1, Index: 2}, example().Hosts
+	plan, err := Create(dir, example())
+	check(t, err)
+	var copies [2]*Plan
+	for i := range copies {
+		backup := t.TempDir()
+		check(t, os.CopyFS(backup, os.DirFS(dir)))
+		copies[i], err = Open(backup)
+		check(t, err)
+	}
+	_, err = plan.AddGroup(hosts)
+	check(t, err)
+	_, err = plan.Replace(id, "a", nil)
+	check(t, err)
+	listed := new(apiv1.DirectoryResponse)
+	for _, m := range plan.Grid.Members {
+		listed.Replicas = append(listed.Replicas, &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation})
+	}
+
+	check(t, copies[0].CatchUp(listed))
+	if m, err := copies[0].Replace(id, "a", nil); err != nil || m.Generation != 3 {
+		t.Errorf("got %+v, %v", m, err)
+	}
+	if group, err := copies[0].AddGroup(hosts); err != nil || group != 3 {
+		t.Errorf("got group %v, %v", group, err)
+	}
+	_, err = copies[1].AddGroup([]string{"x", "y", "z"})
+	if check(t, err); copies[1].CatchUp(listed) == nil {
+		t.Error("a plan with a second group 2 was accepted")
 	}
 }

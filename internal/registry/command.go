@@ -64,7 +64,7 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 	case *request.Command_RetireGroup:
 		return nil, r.retire(c, kind.RetireGroup)
 	case *request.Command_SetReplica:
-		return nil, r.setReplica(c, kind.SetReplica.Replica)
+		return nil, r.setReplica(c, kind.SetReplica)
 	case *request.Command_IssueToken:
 		return nil, r.issueToken(c, kind.IssueToken)
 	case *request.Command_RevokeToken:

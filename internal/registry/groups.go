@@ -121,6 +121,12 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 		if r.state.Groups[i].Retired && len(add.Addresses) > 0 {
 			return nil, conflict("group %d has been retired, and its number is not used again", add.Group)
 		}
+		for _, old := range r.state.Replicas {
+			founder := old.Generation <= 1 && old.Group == grid.GroupID(add.Group).String()
+			if founder && int(old.Index) < len(add.Addresses) && old.Address != add.Addresses[old.Index] {
+				return nil, conflict("the grid has a group %d already, on other machines: its replica %d is at %s", add.Group, old.Index, old.Address)
+			}
+		}
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	replicas := make([]*apiv1.Replica, len(add.Addresses))
@@ -146,7 +152,8 @@ func vetAddress(address string) error {
 	return nil
 }
 
-func (r *Registry) setReplica(c *request.Command, replica *apiv1.Replica) error {
+func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) error {
+	replica := set.GetReplica()
 	group, err := grid.ParseGroup(replica.GetGroup())
 	if err != nil {
 		return invalid("%.200s", err)
@@ -164,11 +171,19 @@ func (r *Registry) setReplica(c *request.Command, replica *apiv1.Replica) error 
 	}
 	replica.Group = group.String()
 	i := slices.IndexFunc(r.state.Replicas, func(old *apiv1.Replica) bool { return old.Group == replica.Group && old.Index == replica.Index })
+	generation := uint32(1) // which a founder has, whether it is listed or not
+	if i >= 0 {
+		generation = max(generation, r.state.Replicas[i].Generation)
+	}
 	switch {
+	case i >= 0 && replica.Generation == generation && replica.Address == r.state.Replicas[i].Address:
+		return nil
+	case replica.Generation <= generation: // two machines of one generation would both be counted
+		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, generation)
+	case set.DirectoryVersion != 0 && set.DirectoryVersion != r.state.DirectoryVersion:
+		return conflict("the grid's groups or replicas have changed meanwhile: try again")
 	case i < 0:
 		r.state.Replicas = append(r.state.Replicas, replica)
-	case replica.Generation < r.state.Replicas[i].Generation:
-		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, r.state.Replicas[i].Generation)
 	default:
 		r.state.Replicas[i] = replica
 	}

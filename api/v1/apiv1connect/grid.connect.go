@@ -153,7 +153,7 @@ type GridClient interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
 	RetireGroup(context.Context, *connect.Request[v1.RetireGroupRequest]) (*connect.Response[v1.RetireGroupResponse], error)
-	// SetReplica records that a replica has a new machine. Role: operate.
+	// SetReplica records that a replica has a new machine, if its other replicas are a majority, and ready. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
 	// TrustDisks vouches that the disks of a group's running replicas are current, so that a plain majority
 	// of them may go on after a restart. If that is wrong, saved data can be lost. Role: operate.
@@ -624,7 +624,7 @@ type GridHandler interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
 	RetireGroup(context.Context, *connect.Request[v1.RetireGroupRequest]) (*connect.Response[v1.RetireGroupResponse], error)
-	// SetReplica records that a replica has a new machine. Role: operate.
+	// SetReplica records that a replica has a new machine, if its other replicas are a majority, and ready. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
 	// TrustDisks vouches that the disks of a group's running replicas are current, so that a plain majority
 	// of them may go on after a restart. If that is wrong, saved data can be lost. Role: operate.

@@ -1,0 +1,65 @@
+//go:build slow
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// A machine that has been replaced goes on saying that it is ready, until it hears of that.
+func TestReplacingLiveMachinesLeavesTheirGroupAMajority(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, _ := u.provisionOnLoopback(3)
+	u.run("deploy examples/counter --address visits%s", reach)
+	u.run("call visits add 5%s", reach)
+	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "grid"))))
+	var both sync.WaitGroup
+	var replaced atomic.Int32
+	for _, line := range []string{"replace 0/1 --dir grid", "replace 0/2 --dir copy"} {
+		both.Go(func() {
+			if _, _, err := u.try(nil, line); err == nil {
+				replaced.Add(1)
+			}
+		})
+	}
+	if both.Wait(); replaced.Load() != 1 {
+		u.Fatalf("%d of two replacements at once were granted", replaced.Load())
+	}
+	u.fails("replace 0/0 --dir grid", "other replicas of group 0 are ready")
+	u.fails("replace 0/0 --dir copy --unchecked", "other replicas of group 0 are ready")
+	u.prints("call visits get"+reach, "5")
+
+	u.run("provision --dir staging --groups 1 --replicas 3 --hosts %s", drawLoopback())
+	u.fails("replace registry/0 --dir staging"+reach, "another grid's")
+	u.fails("replace 0/0 --dir staging", "can't be asked")
+	u.run("replace 0/0 --dir staging --unchecked")
+}
+
+func TestAGroupsNumberIsNotTakenTwice(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.provisionOnLoopback(1)
+	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "grid"))))
+	u.run("add-group --dir grid --hosts %s", drawLoopback())
+	u.run("add-group --dir copy --hosts %s", drawLoopback())
+	u.run("add-group --dir grid --join 1")
+	u.fails("add-group --dir copy --join 1", "another copy of the plan")
+}
+
+// The file that permits a founding comes back with a backup of the node's folder.
+func TestUpDoesNotFoundAReplicaThatHasRun(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.run("deploy examples/counter --address visits")
+	u.run("call visits add 5")
+	u.run("down")
+	u.must(os.WriteFile(filepath.Join(u.gridDir(), "nodes", "0-0", "founder"), nil, 0o600))
+	u.run("up --detach --port 0")
+	u.prints("call visits get", "5")
+}
