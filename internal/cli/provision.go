@@ -360,3 +360,62 @@ func replaceLocal(cmd *cobra.Command, id grid.NodeID) error {
 	}
 	return report(cmd, map[string]any{"node": id.String(), "pid": n.PID()}, "Node %v has been replaced, and has caught up.", id)
 }
+
+func tokenEndAllCommand() *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "end-all",
+		Short: "End every token, by drawing a new key",
+		Long: `End-all draws a new key for tokens in the grid's folder, and writes a new operator.token.
+It needs no token itself. A local grid's gateways are restarted with the key. On other
+machines the old tokens work until you have copied it to each gateway, and restarted that.`,
+		Example: "  meridian token end-all --yes",
+		Args:    arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			plan, err := provision.Open(gridDir(cmd))
+			switch {
+			case err != nil:
+				return err
+			case !yes:
+				return advise(errors.New("every client would need a new token"), "Give --yes to go on.")
+			case plan.Local():
+				err = endLocalTokens(cmd)
+			default:
+				err = endTokens(gridDir(cmd))
+			}
+			if err != nil {
+				return err
+			}
+			said, file := "All tokens have ended.", filepath.Join(gridDir(cmd), provision.TokenFile)
+			if !plan.Local() {
+				said = "The old tokens work until each gateway has the token.key of its folder in " + gridDir(cmd) + ", and has been restarted."
+			}
+			return report(cmd, map[string]any{"token_file": file, "ended": plan.Local()}, "%s\nThe operator's new token is in %s.", said, file)
+		},
+	}
+	cmd.Flags().BoolVar(&yes, "yes", false, "go on, though every client then needs a new token")
+	return cmd
+}
+
+func endLocalTokens(cmd *cobra.Command) error {
+	g, err := localgrid.Open(gridDir(cmd))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := readiness(cmd)
+	defer cancel()
+	return g.EndTokens(ctx)
+}
+
+func endTokens(dir string) error {
+	unlock, err := provision.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	plan, err := provision.Open(dir)
+	if err != nil {
+		return err
+	}
+	return plan.EndTokens()
+}

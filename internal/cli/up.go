@@ -44,7 +44,8 @@ func upCommand() *cobra.Command {
 		Short: "Start a grid on this machine, or restart it from its disks",
 		Long: `Up starts a grid on this machine, each replica a process of its own, and says when
 every group is ready. It makes all credentials, and writes grid.json into the grid's
-folder, where the other commands find it. Of a grid that is partly running, it starts the rest.`,
+folder, where the other commands find it. Of a grid that is partly running, it starts the rest,
+with the program that the grid has. If some nodes can't start, the others are left running.`,
 		Example: `  meridian up                          # until Ctrl-C
   meridian up --groups 8 --detach      # until "meridian down"`,
 		Args: cobra.NoArgs,
@@ -54,7 +55,7 @@ folder, where the other commands find it. Of a grid that is partly running, it s
 					return misuse(cmd, fmt.Errorf("--%s must be at least 1", flag))
 				}
 			}
-			o.Dir = gridDir(cmd)
+			o.Dir, o.Partly = gridDir(cmd), true
 			return up(cmd, o)
 		},
 	}
@@ -78,17 +79,16 @@ func up(cmd *cobra.Command, o localgrid.Options) error {
 	if !o.Detach {
 		defer g.Stop()
 	}
-	manifest, err := localgrid.ReadManifest(g.Dir())
-	if err != nil {
-		return err
+	if trouble := g.Trouble(); trouble == nil {
+		err = reportReady(cmd, g, o.Detach)
+	} else {
+		err = advise(fmt.Errorf("only part of the grid is ready: %w", trouble),
+			`The rest runs. See "meridian status", and mend or "meridian replace" what is broken.`)
+		if !o.Detach {
+			fmt.Fprintln(cmd.ErrOrStderr(), err)
+			err = nil
+		}
 	}
-	replicas, stop := len(g.Group(grid.Registry)), "Ctrl-C"
-	if o.Detach {
-		stop = `"meridian down"`
-	}
-	err = report(cmd, manifest, "The grid is ready: %s of %d, and a registry.\n  gateway  %s\n  console  %s\n  folder   %s\n%s stops it.",
-		counted(len(manifest.Replicas)/replicas-1, "group"), replicas,
-		manifest.Gateways[0], consoleURL(manifest.Gateways[0], manifest.Token), g.Dir(), stop)
 	if err != nil || o.Detach {
 		return err
 	}
@@ -99,6 +99,24 @@ func up(cmd *cobra.Command, o localgrid.Options) error {
 		return err
 	}
 	return g.Stop()
+}
+
+func reportReady(cmd *cobra.Command, g *localgrid.Grid, detached bool) error {
+	manifest, err := localgrid.ReadManifest(g.Dir())
+	if err != nil {
+		return err
+	}
+	replicas, stop := len(g.Group(grid.Registry)), "Ctrl-C"
+	if detached {
+		stop = `"meridian down"`
+	}
+	// The address holds the operator's token, which doesn't belong in a log.
+	console := `"meridian console" prints its address`
+	if openScreen(cmd.OutOrStdout()) != nil {
+		console = consoleURL(manifest.Gateways[0], manifest.Token)
+	}
+	return report(cmd, manifest, "The grid is ready: %s of %d, and a registry.\n  gateway  %s\n  console  %s\n  folder   %s\n%s stops it.",
+		counted(len(manifest.Replicas)/replicas-1, "group"), replicas, manifest.Gateways[0], console, g.Dir(), stop)
 }
 
 func downCommand() *cobra.Command {
@@ -129,7 +147,8 @@ func restartCommand() *cobra.Command {
 		Use:   "restart [NODE...]",
 		Short: "Restart a local grid's replicas one by one, with no call failing",
 		Long: `Restart stops one replica at a time, only when the rest of its group is ready, and
-waits for it to be ready again. A leader hands over first.
+waits for it to be ready again. A leader hands over first. If the first node doesn't become
+ready with a new program, the grid keeps its old one.
 
 Gateways are left alone unless they are asked for: a client rides out their restart only
 if it resends. For a grid on other machines, see docs/deploy.md.`,

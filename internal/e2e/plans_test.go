@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"meridian/internal/localgrid/gridtest"
 )
 
 // A machine that has been replaced goes on saying that it is ready, until it hears of that.
@@ -62,4 +64,50 @@ func TestUpDoesNotFoundAReplicaThatHasRun(t *testing.T) {
 	u.must(os.WriteFile(filepath.Join(u.gridDir(), "nodes", "0-0", "founder"), nil, 0o600))
 	u.run("up --detach --port 0")
 	u.prints("call visits get", "5")
+}
+
+func TestABackupOfTheAuthorityIsEnoughToReplaceAMachine(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, nodes := u.provisionOnLoopback(3)
+	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
+	u.must(nodes["0-1"].Process.Kill())
+	u.run("replace 0/1 --dir backup")
+	u.startNode("backup/nodes/0-1")
+	u.waitUntil("the replacement is ready", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })
+}
+
+func TestEndingAllTokensLeavesTheOperatorANewOne(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	ended := []string{u.manifest().Token, u.run("token create shop --role operate")}
+	u.run("token end-all --yes")
+	u.run("replace gateway/0")
+	for _, token := range ended {
+		u.fails("services --token "+token, "not issued")
+	}
+	u.run("token create shop")
+}
+
+func TestANodeWhoseFolderIsLostCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	u.fault("kill", "0/2")
+	u.must(os.RemoveAll(filepath.Join(u.gridDir(), "nodes", "0-2")))
+	u.fails("up --detach --port 0", "only part of the grid", "0-2")
+	u.run("replace 0/2")
+	u.waitUntil("the grid is healthy", u.healthy)
+}
+
+func TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	script := "#!/bin/sh\n[ \"$1\" = node ] || exec " + gridtest.Binary(u) + " \"$@\"\nexit 1\n"
+	u.must(os.WriteFile(filepath.Join(u.home, "next"), []byte(script), 0o700))
+	u.fails("restart --binary next", "keeps its old program")
+	u.waitUntil("the grid is healthy", u.healthy)
+	u.run("restart 0/1")
 }

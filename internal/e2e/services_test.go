@@ -22,7 +22,10 @@ func TestACounterGoesOnCounting(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.fails("status", "no grid", "meridian up")
-	u.mentions("up --detach --groups 1 --port 0", "ready", "/#token=")
+	if said := u.run("up --detach --groups 1 --port 0"); !strings.Contains(said, "ready") || strings.Contains(said, u.manifest().Token) {
+		t.Errorf("up should say that the grid is ready, and put no token into a pipe:\n%s", said)
+	}
+	u.mentions("console", "/#token=")
 	u.mentions("deploy examples/counter --address visits", "visits runs on group 0")
 
 	u.step("by the command line and by HTTP", func(u user) {

@@ -14,7 +14,7 @@ func TestAFolderOutsideAnyModuleBuildsTheSameEverywhere(t *testing.T) {
 	if err := os.CopyFS(dir, counter); err != nil {
 		t.Fatal(err)
 	}
-	if inModule(dir) {
+	if moduleOf(dir) != "" {
 		t.Skip("the temporary folder is inside a module")
 	}
 	fromDir, err := Dir(t.Context(), dir)

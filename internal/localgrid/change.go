@@ -218,19 +218,15 @@ func (o operator) Do(request *http.Request) (*http.Response, error) {
 }
 
 // Roll restarts nodes with the program at binary, or with the same one if that is empty. It stops one at
-// a time, and only in a group whose other nodes are all ready. It tells done of each.
+// a time, and only in a group whose other nodes are all ready. It tells done of each. If the first doesn't
+// become ready with a new program, the grid keeps its old one.
 func (g *Grid) Roll(ctx context.Context, nodes []*Node, binary string, done func(*Node)) error {
 	release, err := g.claim()
 	if err != nil {
 		return err
 	}
 	defer release()
-	if binary != "" {
-		if err := g.installBinary(binary); err != nil {
-			return err
-		}
-	}
-	for _, n := range nodes {
+	for i, n := range nodes {
 		n = g.Node(n.ID) // it may have been replaced
 		others := slices.DeleteFunc(g.Group(n.ID.Group), func(other *Node) bool { return other == n })
 		if n.Running() {
@@ -238,13 +234,56 @@ func (g *Grid) Roll(ctx context.Context, nodes []*Node, binary string, done func
 				return fmt.Errorf("not stopping node %v: %w", n.ID, err)
 			}
 		}
-		if err := errors.Join(n.Stop(), n.Restart()); err != nil {
-			return fmt.Errorf("node %v: %w", n.ID, err)
+		if i == 0 && binary != "" {
+			err = g.tryOn(ctx, n, binary)
+		} else {
+			err = n.cycle(ctx)
 		}
-		if err := waitReady(ctx, []*Node{n}); err != nil {
+		if err != nil {
 			return err
 		}
 		done(n)
 	}
 	return nil
+}
+
+func (n *Node) cycle(ctx context.Context) error {
+	if err := errors.Join(n.Stop(), n.Restart()); err != nil {
+		return fmt.Errorf("node %v: %w", n.ID, err)
+	}
+	return waitReady(ctx, []*Node{n})
+}
+
+// tryOn restarts a node with a new program and, if that fails, again with the old one.
+func (g *Grid) tryOn(ctx context.Context, n *Node, binary string) error {
+	undo, err := g.tryBinary(binary)
+	if err != nil {
+		return err
+	}
+	failure := n.cycle(ctx)
+	if failure == nil {
+		g.dropOldBinary()
+		return nil
+	}
+	if err := undo(); err != nil {
+		return errors.Join(failure, err)
+	}
+	g.dropOldBinary()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), restPatience) // the failure may be that time is up
+	defer cancel()
+	return errors.Join(failure, errors.New("the grid keeps its old program, with which that node has been started again"), n.cycle(ctx))
+}
+
+// EndTokens ends every token, and gives the grid a new operator's. Each gateway that runs is restarted.
+func (g *Grid) EndTokens(ctx context.Context) error {
+	release, err := g.claim()
+	if err != nil {
+		return err
+	}
+	defer release()
+	if err := g.plan.EndTokens(); err != nil {
+		return err
+	}
+	running := slices.DeleteFunc(g.Group(grid.Gateways), func(n *Node) bool { return !n.Running() })
+	return errors.Join(each(running, func(n *Node) error { return n.cycle(ctx) }), g.writeManifest())
 }

@@ -41,8 +41,12 @@ func (n *Node) Fetch(ctx context.Context, path string, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+n.grid.Token())
-	response, err := n.grid.client.Do(request)
+	do := operator{n.grid}.Do
+	if n.ID.Group != grid.Gateways {
+		request.Header.Set("Authorization", "Bearer "+n.grid.plan.AdminSecret())
+		do = n.grid.client.Do
+	}
+	response, err := do(request)
 	if err != nil {
 		return err
 	}

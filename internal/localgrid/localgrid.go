@@ -56,6 +56,8 @@ type Options struct {
 	Port int
 	// Detach lets the processes outlive this one.
 	Detach bool
+	// Partly lets Start succeed though some nodes aren't ready, if any replica runs. Trouble then says which.
+	Partly bool
 	// Proxied makes the nodes reach each other through this process, for CutLinks. Such a grid works only until Stop.
 	Proxied bool
 }
@@ -66,6 +68,7 @@ type Grid struct {
 	client    *http.Client // for the nodes' health and profiles
 	elsewhere []*Node      // the nodes of other hosts
 	proxies   *proxies     // nil unless options.Proxied
+	trouble   error
 
 	planning sync.Mutex // see claim
 	plan     *provision.Plan
@@ -123,6 +126,9 @@ func newGrid(o Options) (g *Grid, err error) {
 	o.Dir, err = filepath.Abs(o.Dir)
 	return &Grid{options: o, client: newClient(nil)}, err
 }
+
+// Trouble says why a grid has started only partly. It is nil if all of it has.
+func (g *Grid) Trouble() error { return g.trouble }
 
 // Dir returns the grid's folder.
 func (g *Grid) Dir() string { return g.options.Dir }
@@ -190,7 +196,7 @@ func each(nodes []*Node, do func(*Node) error) error {
 func (g *Grid) writeManifest() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	m := Manifest{Token: g.Token()}
+	m := Manifest{Token: g.Token(), AdminSecret: g.plan.AdminSecret()}
 	for _, n := range g.nodes {
 		e := Entry{
 			Group: n.ID.Group.String(), Index: int(n.ID.Index), PID: n.PID(),

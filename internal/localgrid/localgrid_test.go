@@ -219,7 +219,7 @@ func TestADetachedGridAsItsUserSeesIt(t *testing.T) {
 		t.Fatalf("manifest: %+v, %v, %v", manifest, info, err)
 	}
 	replica := manifest.Replicas[1]
-	checkAdminNeedsToken(t, replica.Admin, manifest.Token)
+	checkAdminNeedsToken(t, replica.Admin, manifest.AdminSecret, manifest.Token)
 	refuses(t, "already running", replica.Command...)
 	refuses(t, "another shape", gridtest.Binary(t), "up", "--groups", "2", "--dir", dir)
 
@@ -256,9 +256,9 @@ func checkPortInUse(t *testing.T, replica localgrid.Entry) {
 	refuses(t, config.Listen+", is in use", replica.Command...)
 }
 
-func checkAdminNeedsToken(t *testing.T, admin, token string) {
+func checkAdminNeedsToken(t *testing.T, admin, secret, token string) {
 	for _, path := range []string{"/health", "/debug/pprof/heap"} {
-		for bearer, want := range map[string]int{"": 401, token + "x": 401, token: 200} {
+		for bearer, want := range map[string]int{"": 401, secret + "x": 401, token: 401, secret: 200} {
 			request, _ := http.NewRequest(http.MethodGet, admin+path, nil)
 			request.Header.Set("Authorization", "Bearer "+bearer)
 			response, err := http.DefaultClient.Do(request)

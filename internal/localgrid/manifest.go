@@ -13,8 +13,9 @@ const ManifestFile = "grid.json"
 
 // A Manifest tells other programs how to reach a local grid, and how to restart its processes.
 type Manifest struct {
-	Gateways         []string `json:"gateways"` // URLs
-	Token            string   `json:"token"`    // an operator's
+	Gateways         []string `json:"gateways"`     // URLs
+	Token            string   `json:"token"`        // an operator's
+	AdminSecret      string   `json:"admin_secret"` // opens the replicas' health and profiles
 	Replicas         []Entry  `json:"replicas"`
 	GatewayProcesses []Entry  `json:"gateway_processes"`
 }

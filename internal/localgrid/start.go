@@ -9,7 +9,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +26,7 @@ const binaryFile = "meridian"
 // The replicas' disks and the compiled modules are in the grid's folder. These paths start at a node's.
 const dataFolder, cacheFolder = "../../data", "../../cache"
 
-// start starts whichever nodes aren't running. If that fails, it stops those again.
+// start starts whichever nodes aren't running. If that fails, it stops those again, but see Options.Partly.
 func (g *Grid) start(ctx context.Context) error {
 	if err := os.MkdirAll(g.Dir(), 0o700); err != nil {
 		return err
@@ -42,17 +44,53 @@ func (g *Grid) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := g.installBinary(g.options.Binary); err != nil {
-		return err
-	}
 	idle := slices.DeleteFunc(g.Nodes(), (*Node).Running)
+	undo := func() error { return nil }
+	// Only Roll changes the program of a grid that runs.
+	if _, err := os.Stat(filepath.Join(g.Dir(), binaryFile)); err != nil || len(idle) == len(g.Nodes()) {
+		if undo, err = g.tryBinary(g.options.Binary); err != nil {
+			return err
+		}
+		defer g.dropOldBinary()
+	}
 	if err = g.bringUp(ctx, idle); err == nil && g.Node(grid.NodeID{Group: grid.Gateways}) != nil {
 		err = g.announceGroups(ctx)
 	}
+	if err != nil && g.options.Partly && !errors.Is(ctx.Err(), context.Canceled) {
+		trouble := errors.Join(err, awaitRest(ctx, slices.DeleteFunc(slices.Clone(idle), func(n *Node) bool { return !n.Running() })))
+		if slices.ContainsFunc(g.Nodes(), func(n *Node) bool { return n.ID.Group != grid.Gateways && n.Running() }) {
+			g.trouble = trouble
+			return g.writeManifest()
+		}
+	}
 	if err != nil {
-		return errors.Join(err, each(idle, (*Node).Kill))
+		return errors.Join(err, each(idle, (*Node).Kill), undo())
 	}
 	return nil
+}
+
+// restPatience bounds the wait for the other nodes once one has failed, since they may be waiting for that one.
+const restPatience = 15 * time.Second
+
+// awaitRest gives each node time to be ready, and says why the first few are not.
+func awaitRest(ctx context.Context, nodes []*Node) error {
+	const mostNamed = 3
+	ctx, cancel := context.WithTimeout(ctx, restPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var failures []error
+	_ = each(nodes, func(n *Node) error {
+		if err := n.WaitReady(ctx); err != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			failures = append(failures, fmt.Errorf("node %v: %w", n.ID, err))
+		}
+		return nil
+	})
+	if len(failures) > mostNamed {
+		failures = append(failures[:mostNamed], fmt.Errorf("and %d more", len(failures)-mostNamed))
+	}
+	return errors.Join(failures...)
 }
 
 func (g *Grid) provision() (err error) {
@@ -118,15 +156,35 @@ func (g *Grid) load(members []topology.Member) error {
 	return nil
 }
 
-// installBinary puts the program where each node's command names it. Running nodes keep the old one.
-func (g *Grid) installBinary(binary string) error {
+// tryBinary puts a program where each node's command names it. Running nodes keep the old one, and until
+// dropOldBinary, undo puts that back.
+func (g *Grid) tryBinary(binary string) (undo func() error, err error) {
 	path := filepath.Join(g.Dir(), binaryFile)
+	undo = func() error { return nil }
 	if binary == path {
-		return nil
+		return undo, nil
 	}
 	if err := g.checkFormats(binary); err != nil {
-		return err
+		return nil, err
 	}
+	if _, err := os.Stat(path); err == nil {
+		if err := install(path, path+oldSuffix); err != nil {
+			return nil, err
+		}
+		undo = func() error { return install(path+oldSuffix, path) }
+	}
+	if err := install(binary, path); err != nil {
+		g.dropOldBinary()
+		return nil, err
+	}
+	return undo, nil
+}
+
+const oldSuffix = ".old"
+
+func (g *Grid) dropOldBinary() { _ = os.Remove(filepath.Join(g.Dir(), binaryFile+oldSuffix)) }
+
+func install(binary, path string) error {
 	source, err := filepath.EvalSymlinks(binary)
 	if err != nil {
 		return err
@@ -152,14 +210,20 @@ func (g *Grid) bringUp(ctx context.Context, nodes []*Node) error {
 	defer ports.release()
 	var all errgroup.Group
 	all.SetLimit(16)
-	for _, n := range nodes {
-		all.Go(func() error { return n.prepare(&ports) })
+	failures := make([]error, len(nodes))
+	for i, n := range nodes {
+		all.Go(func() error {
+			failures[i] = n.prepare(&ports)
+			return failures[i]
+		})
 	}
-	if err := all.Wait(); err != nil {
-		return err
+	unprepared := all.Wait()
+	if unprepared != nil && !g.options.Partly {
+		return unprepared
 	}
 	g.assignCPUs()
-	if err := errors.Join(each(nodes, (*Node).launch), g.writeManifest()); err != nil {
+	prepared := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return failures[slices.Index(nodes, n)] != nil })
+	if err := errors.Join(unprepared, each(prepared, (*Node).launch), g.writeManifest()); err != nil {
 		return err
 	}
 	return waitReady(ctx, nodes)

@@ -45,7 +45,7 @@ func (k *keeper) forOperator(next http.HandlerFunc) http.HandlerFunc {
 		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		if subtle.ConstantTimeCompare([]byte(topology.Digest(token)), []byte(k.config.OperatorDigest)) != 1 {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(w, "this needs the operator's token that the grid was made with", http.StatusUnauthorized)
+			http.Error(w, "this needs the secret in the grid's authority/admin.secret", http.StatusUnauthorized)
 			return
 		}
 		next(w, r)

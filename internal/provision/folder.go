@@ -54,7 +54,7 @@ func (p *Plan) Config(m topology.Member) *topology.Config {
 		}
 		return c
 	}
-	c.Admin, c.OperatorDigest, c.Data = address(p.AdminHost, port+1), topology.Digest(p.token), "data"
+	c.Admin, c.OperatorDigest, c.Data = address(p.AdminHost, port+1), topology.Digest(p.admin), "data"
 	if p.Data != "" {
 		c.Data = filepath.Join(p.Data, topology.FolderName(m.ID()))
 	}

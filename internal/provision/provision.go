@@ -13,6 +13,8 @@ package provision
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -35,6 +37,7 @@ const (
 	planFile      = "authority/plan.json"
 	authorityFile = "authority/authority.pem"
 	tokenKeyFile  = "authority/token.key"
+	adminFile     = "authority/admin.secret"
 	nodesFolder   = "nodes"
 	publicFile    = "public.pem" // in a gateway's folder
 
@@ -89,6 +92,7 @@ type Plan struct {
 	authority *pki.Authority
 	key       token.Key
 	token     string
+	admin     string
 }
 
 // Exists reports whether dir holds a plan.
@@ -146,21 +150,44 @@ func (p *Plan) makeKeys() error {
 	if p.authority, err = pki.ParseAuthority(authority); err != nil {
 		return err
 	}
-	p.key = token.NewKey()
-	p.token, err = p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(operatorTokenLife)})
-	if err != nil {
+	if err := p.drawTokenKey(); err != nil {
 		return err
 	}
+	p.admin = rand.Text()
 	if err := p.setAside(filepath.Join(p.dir, filepath.Dir(authorityFile)), filepath.Join(p.dir, topology.AuthorityFile), filepath.Join(p.dir, TokenFile)); err != nil {
 		return err
 	}
 	return writeFiles(p.dir, map[string][]byte{
-		authorityFile: authority, tokenKeyFile: p.key.Encode(),
+		authorityFile: authority, tokenKeyFile: p.key.Encode(), adminFile: []byte(p.admin + "\n"),
 		topology.AuthorityFile: p.authority.Certificate(), TokenFile: []byte(p.token + "\n"),
 	})
 }
 
-// Open reads the plan in dir.
+func (p *Plan) drawTokenKey() (err error) {
+	p.key = token.NewKey()
+	p.token, err = p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(operatorTokenLife)})
+	return err
+}
+
+// EndTokens draws a new key for tokens, and signs a new operator's token. A gateway refuses all earlier tokens
+// once it is started from its folder.
+func (p *Plan) EndTokens() error {
+	if err := p.drawTokenKey(); err != nil {
+		return err
+	}
+	// The authority's comes first, so that no gateway is ever given the old key again.
+	if err := writeFiles(p.dir, map[string][]byte{tokenKeyFile: p.key.Encode(), TokenFile: []byte(p.token + "\n")}); err != nil {
+		return err
+	}
+	for _, m := range p.Grid.Group(grid.Gateways) {
+		if err := writeFiles(string(p.Folder(m.ID())), map[string][]byte{topology.TokenKeyFile: p.key.Encode()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Open reads the plan in dir. It needs only the folder authority.
 func Open(dir string) (*Plan, error) {
 	if !Exists(dir) {
 		return nil, errNoGrid(dir)
@@ -169,14 +196,20 @@ func Open(dir string) (*Plan, error) {
 	planErr := topology.ReadJSON(filepath.Join(dir, planFile), p)
 	authority, authorityErr := os.ReadFile(filepath.Join(dir, authorityFile))
 	key, keyErr := os.ReadFile(filepath.Join(dir, tokenKeyFile))
-	operator, tokenErr := os.ReadFile(filepath.Join(dir, TokenFile))
-	if err := errors.Join(planErr, authorityErr, keyErr, tokenErr); err != nil {
+	if err := errors.Join(planErr, authorityErr, keyErr); err != nil {
 		return nil, err
 	}
-	p.token = strings.TrimSpace(string(operator))
 	p.authority, authorityErr = pki.ParseAuthority(authority)
 	p.key, keyErr = token.ParseKey(key)
-	return p, errors.Join(authorityErr, keyErr, p.Grid.Check())
+	pass, passErr := p.Pass()
+	p.token, p.admin = p.readSecret(TokenFile, pass), p.readSecret(adminFile, rand.Text())
+	return p, cmp.Or(errors.Join(authorityErr, keyErr, p.Grid.Check()), passErr)
+}
+
+// readSecret does without a file that has been lost or emptied.
+func (p *Plan) readSecret(name, otherwise string) string {
+	text, _ := os.ReadFile(filepath.Join(p.dir, name))
+	return cmp.Or(strings.TrimSpace(string(text)), otherwise)
 }
 
 func errNoGrid(dir string) error {
@@ -192,6 +225,9 @@ func (p *Plan) Reload() error {
 	if !bytes.Equal(now.Authority(), p.Authority()) {
 		return fmt.Errorf("%s now holds another grid", p.dir)
 	}
+	if !bytes.Equal(now.key.Encode(), p.key.Encode()) {
+		return fmt.Errorf("the tokens of the grid in %s have been ended meanwhile: try again", p.dir)
+	}
 	p.Grid.Members, p.Taken = now.Grid.Members, now.Taken
 	return nil
 }
@@ -204,6 +240,10 @@ func (p *Plan) Authority() []byte { return p.authority.Certificate() }
 
 // Token returns the operator's token.
 func (p *Plan) Token() string { return p.token }
+
+// AdminSecret returns what opens the replicas' health and profiles. It is no token: a replica couldn't tell
+// when that was revoked, and its port is plain HTTP.
+func (p *Plan) AdminSecret() string { return p.admin }
 
 // Pass returns a new, short-lived token of an operator. A gateway that accepts it is of this plan's grid,
 // which no token from elsewhere could show.
@@ -248,6 +288,12 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 	}
 	if id.Group != grid.Gateways && p.Grid.Replicas < 3 {
 		return errors.New("in a group of fewer than 3 replicas the others are no majority, and can't vouch for a replacement")
+	}
+	for _, m := range p.Grid.Group(grid.Gateways) {
+		text, _ := os.ReadFile(p.Folder(m.ID()).Path(topology.TokenKeyFile))
+		if key, err := token.ParseKey(text); id.Group == grid.Gateways && err == nil && !bytes.Equal(key.Encode(), p.key.Encode()) {
+			return ErrNotOurs // the replacement would bring ended tokens back
+		}
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ type Config struct {
 	// PublicCertificate and PublicKey are PEM files. A gateway needs them off loopback.
 	PublicCertificate string `json:"public_certificate,omitempty"`
 	PublicKey         string `json:"public_key,omitempty"`
-	// OperatorDigest is the SHA-256, in hex, of the token that opens a replica's profiles. A replica
+	// OperatorDigest is the SHA-256, in hex, of the secret that opens a replica's profiles. A replica
 	// doesn't hold the key to tokens, with which it could make its own.
 	OperatorDigest string `json:"operator_digest,omitempty"`
 

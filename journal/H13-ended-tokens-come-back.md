@@ -1,0 +1,16 @@
+# H13: ended tokens came back, ending them locked the operator out, and the first one outlived its revocation
+
+**How it showed.** After `token.key` had been replaced on the gateways, no command could make a token, and `replace gateway/0` brought the old key
+back. After the first token had been revoked, `up` failed and killed all nodes, while that token still opened the replicas' profiles.
+
+**The cause.** The documented way to end all tokens left the old key in `authority/`. And the first token did three jobs: it was the operator's,
+the commands' own, and the password of the replicas' ports.
+
+**The fix.** `token end-all` draws the key in `authority/`, writes it to the gateways' folders, and signs a new `operator.token`. `replace` refuses if
+the gateways have another key than the plan, whether it sees that in their folders or they refuse its token. `up`, `replace` and `add-group` sign a
+token of their own, for a day. The replicas' ports take `authority/admin.secret`, which is no token, so the strongest token never goes to plain HTTP.
+
+**The tests.** In `internal/e2e`: `TestTokensThatWereEndedDoNotComeBackWithAReplacedGateway`, `TestEndingAllTokensLeavesTheOperatorANewOne` and
+`TestALocalGridStartsAfterItsFirstTokenIsRevoked`. In `internal/e2e/misuse`: `TestARevokedFirstTokenOpensNoReplica`.
+
+**What it costs.** Whatever reads a replica's `/health` or profiles needs the new secret, which is `admin_secret` in a local grid's `grid.json`.

@@ -1,0 +1,12 @@
+# P7: a service in its author's own Go module couldn't be built
+
+**How it showed.** `deploy shop/counter`, with a `go.mod` in `shop`, failed with "package meridian/sdk is not in std".
+
+**The cause.** Only a folder in no module was given the SDK that the program carries.
+
+**The fix.** If the module can't find `meridian/sdk`, it is built with a temporary copy of its `go.mod` that names the SDK, and an overlay that
+supplies the files. So it can use its other packages and its dependencies, none of its files changes, and the same source still gives the same bytes.
+
+**The tests.** `TestAServiceInItsAuthorsOwnModuleIsBuilt` in `internal/e2e`, and `TestAModuleOfItsAuthorsGetsTheSDKAndIsLeftAsItWas` in `internal/guestbuild`.
+
+**What it costs.** One `go list` for each build in a module. Such a build uses neither a `vendor` folder nor a workspace.
