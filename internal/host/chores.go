@@ -40,9 +40,10 @@ type Copy struct {
 type Offer struct {
 	Space    store.SpaceID
 	Since    uint64
-	Bytes    int64  // about
-	InRounds bool   // its changes are kept too
-	Mirrored uint64 // the index at which its mirror started; 0 before that, and if the whole service goes as Changes
+	Bytes    int64        // about
+	InRounds bool         // its changes are kept too
+	Mirrored uint64       // the index at which its mirror started; 0 before that, and if the whole service goes as Changes
+	Reader   grid.GroupID // the destination, and no other group may read it
 }
 
 // A Check says what this replica has of a move's copy.

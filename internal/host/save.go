@@ -257,11 +257,12 @@ func (h *Host) readMoves(r *wire.Reader) {
 }
 
 func (o Offer) append(b []byte) []byte {
-	return wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, o.Space), o.Since), o.Bytes), o.InRounds), o.Mirrored)
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, o.Space), o.Since), o.Bytes), o.InRounds), o.Mirrored)
+	return wire.Uint(b, o.Reader)
 }
 
 func readOffer(r *wire.Reader) Offer {
-	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint()}
+	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint(), grid.GroupID(r.Uint())}
 }
 
 func (d *departure) append(b []byte) []byte {

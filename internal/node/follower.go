@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,7 +33,7 @@ type follower struct {
 	replicas  int
 	id        uint64 // of all its questions; an answer that comes late is as good as any
 	answers   chan []byte
-	retired   func() // called if this node's group turns out to be retired
+	retired   func([]grid.GroupID) // told of the groups that are retired
 }
 
 func newFollower(d *directory, network process.Network, replicas int) *follower {
@@ -89,9 +88,7 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	select {
 	case answer := <-f.answers:
 		members, retired, ok := decodeDirectory(answer)
-		if slices.Contains(retired, f.directory.self.ID().Group) {
-			f.retired()
-		}
+		f.retired(retired)
 		if err := f.directory.Learn(members...); err != nil {
 			f.directory.log.Error("can't save the registry's directory", "error", err)
 		}

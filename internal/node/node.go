@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -137,10 +138,17 @@ func (n *node) connect(stop func(error)) error {
 	if err != nil {
 		return err
 	}
-	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Node: n, Log: n.log})
+	gone := openRetirees(n.folder, n.log)
+	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Retired: gone.has, Node: n, Log: n.log})
 	n.directory.changed, n.directory.replaced = n.transport.Refresh, stop
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
-	n.follower.retired = func() { stop(errors.Join(errRetired, topology.WriteFile(n.folder.Path(topology.RetiredFile), nil))) }
+	n.follower.retired = func(groups []grid.GroupID) {
+		if slices.Contains(groups, n.self.ID().Group) {
+			stop(errors.Join(errRetired, topology.WriteFile(n.folder.Path(topology.RetiredFile), nil)))
+		} else if gone.add(groups) {
+			n.transport.Refresh()
+		}
+	}
 	n.readCut()
 	n.readClockOffset()
 	n.readFlushDelay()

@@ -5,9 +5,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
+	"meridian/internal/registry/request"
 	"meridian/internal/store"
 )
 
@@ -61,14 +63,16 @@ func (r *Replica) stalledFor() time.Duration {
 	return now - r.advanced.at
 }
 
+var lookUp = (&request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}).Question()
+
 func (r *Replica) onAsk(from sender, content []byte) {
 	id, body, err := grid.DecodeExchange(content)
 	q := new(control.Question)
 	if err != nil || proto.Unmarshal(body, q) != nil {
 		return
 	}
-	// Replicas look each other up, but only a gateway speaks for an operator.
-	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
+	// Replicas look each other up, and ask nothing else: only a gateway speaks for someone with a token.
+	if from.Group != grid.Gateways && !proto.Equal(q, lookUp) {
 		return
 	}
 	r.ask(q, func(report *control.Report) {

@@ -27,6 +27,8 @@ const (
 	FounderFile = "founder"
 	// PeersFile holds the members that the node has learned of since it was provisioned.
 	PeersFile = "peers.json"
+	// RetiredGroupsFile lists the other groups that have left the grid, whose keys the node refuses.
+	RetiredGroupsFile = "retired-groups.json"
 	// AdmittedFile says that the group has accepted this replacement in place of its predecessor.
 	AdmittedFile = "admitted"
 	// RetiredFile says that the replica's group has left the grid, so that it never starts again.

@@ -71,7 +71,12 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	}
 	switch {
 	case f.move != 0:
-		s.sendPages(from, f, s.serveMove)
+		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {
+			if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
+				return page{verdict: unknown}
+			}
+			return s.serveMove(f, shelf)
+		})
 	case from.Group != s.Self.Group:
 		s.sendPages(from, f, func(*fetch, Shelf) page { return page{verdict: unknown} })
 	case f.pages == 0:

@@ -148,6 +148,9 @@ func (l *link) greet(c *conn) error {
 		return err
 	case answer.kind == kindMembers:
 		return t.learnMembers(l.peer, answer.data)
+	case answer.kind == kindReplaced && l.peer.Group != t.self.Group && l.peer.Group != grid.Registry:
+		// On another group's word, one stolen key could end any node for good. The registry is asked instead.
+		return errors.New("the peer says that this node has been replaced")
 	case answer.kind == kindReplaced:
 		return errors.Join(errors.New("this node has been replaced"), t.learnMembers(t.self, answer.data))
 	}
@@ -215,10 +218,13 @@ func (t *Transport) handshake(tcp *net.TCPConn, side func(net.Conn, *tls.Config)
 	return c, err
 }
 
-// admit accepts a peer, for good, unless a later generation has been.
+// admit accepts a peer, for good, unless a later generation has been, or its group is retired.
 func (t *Transport) admit(c *conn) error {
 	if c.peer.ID() == t.self {
 		return errors.New("the peer claims to be this node")
+	}
+	if t.retired(c.peer) {
+		return fmt.Errorf("the group of node %v has been retired", c.peer.ID())
 	}
 	if err := t.config.Directory.Learn(c.peer); err != nil {
 		return err

@@ -78,6 +78,8 @@ type Directory interface {
 type Config struct {
 	Credentials *pki.Credentials
 	Directory   Directory
+	// Retired, if set, names the groups whose keys are no longer accepted. Call Refresh when they change.
+	Retired func(grid.GroupID) bool
 	// Node is called on the goroutines that read, so it must not block.
 	Node world.Node
 	Log  *slog.Logger
@@ -185,7 +187,7 @@ func (t *Transport) Refresh() {
 	news := packet{kindMembers, t.appendMembers(nil)}
 	for _, l := range t.allLinks() {
 		l.mu.Lock()
-		if c := l.conn; c != nil && (t.replaced(c.peer) || len(news.data) > 0 && !l.enqueue(news)) {
+		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || len(news.data) > 0 && !l.enqueue(news)) {
 			l.detach()
 		}
 		l.mu.Unlock()
@@ -195,6 +197,11 @@ func (t *Transport) Refresh() {
 func (t *Transport) replaced(m topology.Member) bool {
 	newest, _ := t.config.Directory.Find(m.ID())
 	return m.Generation < newest.Generation
+}
+
+// retired is never true at the registry, which has to tell a retired group to stop, and tells it nothing else.
+func (t *Transport) retired(m topology.Member) bool {
+	return t.self.Group != grid.Registry && t.config.Retired != nil && t.config.Retired(m.Node.Group)
 }
 
 // SetCut makes the transport lose all frames to and from some peers, for tests. The connections stay up,

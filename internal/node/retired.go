@@ -1,0 +1,57 @@
+package node
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+
+	"meridian/internal/grid"
+	"meridian/internal/topology"
+)
+
+// retirees are the groups that have left the grid. Their machines get handed back with their keys on them.
+// The list only grows, and outlasts a restart while the registry is down.
+type retirees struct {
+	path string
+	log  *slog.Logger
+
+	mu     sync.Mutex
+	groups []grid.GroupID
+	saved  int // how many of them the file holds; used by add alone
+}
+
+func openRetirees(folder topology.Folder, log *slog.Logger) *retirees {
+	r := &retirees{path: folder.Path(topology.RetiredGroupsFile), log: log}
+	if !exists(r.path) {
+		return r
+	}
+	if err := topology.ReadJSON(r.path, &r.groups); err != nil {
+		log.Warn("can't read the list of retired groups, which the registry will give again", "error", err)
+		r.groups = nil
+	}
+	r.saved = len(r.groups)
+	return r
+}
+
+func (r *retirees) has(group grid.GroupID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.groups, group)
+}
+
+// add reports whether any of the groups is news. It is for one goroutine.
+func (r *retirees) add(groups []grid.GroupID) bool {
+	news := slices.DeleteFunc(slices.Clone(groups), r.has)
+	r.mu.Lock()
+	r.groups = append(r.groups, news...)
+	all := r.groups
+	r.mu.Unlock()
+	if len(all) > r.saved {
+		if err := topology.WriteJSON(r.path, all); err != nil {
+			r.log.Warn("can't save the list of retired groups", "error", err)
+		} else {
+			r.saved = len(all)
+		}
+	}
+	return len(news) > 0
+}
