@@ -10,7 +10,8 @@ Two `replace` at once wiped a majority. An `add-group` during a `replace` was fo
 - `up`, `provision`, `add-group`, `replace` and `restart` hold one lock on the grid's folder, and read the plan under it. A second command is refused.
 - Before anything is issued, the plan catches up with the registry's directory (`Plan.CatchUp`). Refusing an old plan would have made the backup
   useless just when it is needed. A plan that *contradicts* the registry is refused.
-- The registry refuses a generation that doesn't rise, and a known group on other machines.
+- The registry refuses a generation that doesn't rise, and a known group on other machines. `add-group --hosts` reserves its
+  number there before it issues credentials: two sets of founders would each have introduced themselves as that group, even before `--join`.
 - These commands sign a token of their own with the plan's key. Only the plan's grid accepts that, whatever the environment or the flags say.
   And `--dir` beats the environment, as it does elsewhere.
 
@@ -20,6 +21,3 @@ In `internal/provision`: `TestABackupOfThePlanGivesNothingOutAgain`.
 
 **What it costs.** `add-group --hosts` needs the grid to answer. These commands ignore `--token`, so the audit trail names `operator`.
 The registry's entries do something else (`entryFormat`).
-
-**What is left.** The registry hears of a group at `--join`. Two copies of a plan can each write folders for the same number before either has
-joined. The second `--join` is refused, and says to stop its nodes; until then they hold valid credentials for that group.

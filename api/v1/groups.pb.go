@@ -1430,9 +1430,11 @@ func (x *Replica) GetGeneration() uint32 {
 }
 
 type AddGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Addresses []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
+	// Only keep the number for these addresses, before their credentials are issued. This succeeds once for each number.
+	Reserve       bool `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *AddGroupRequest) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *AddGroupRequest) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
 }
 
 type AddGroupResponse struct {
@@ -2042,10 +2051,11 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"E\n" +
+	"generation\"_\n" +
 	"\x0fAddGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"(\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x18\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"(\n" +
 	"\x10AddGroupResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\bR\x05added\"8\n" +
 	"\fDrainRequest\x12\x14\n" +

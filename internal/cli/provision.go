@@ -227,10 +227,10 @@ Both ask the running grid first, so that no group's number is given out twice.`,
 			if err != nil {
 				return misuse(cmd, err)
 			}
-			return changeGrid(cmd, func(_ context.Context, c hold) error {
-				group, err := c.plan.AddGroup(machines)
+			return changeGrid(cmd, func(ctx context.Context, c hold) error {
+				group, err := c.plan.AddGroup(machines, func(group grid.GroupID) error { return c.plan.ReserveGroup(ctx, c.api, group) })
 				if err != nil {
-					return err
+					return fmt.Errorf("no group was added: %w", apiError{err})
 				}
 				return handOut(cmd, c.plan, c.plan.Grid.Group(group), fmt.Sprintf("When they run: meridian add-group --dir %s --join %v", gridDir(cmd), group))
 			})

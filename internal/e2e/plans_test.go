@@ -47,10 +47,10 @@ func TestAGroupsNumberIsNotTakenTwice(t *testing.T) {
 	u := newUser(t)
 	u.provisionOnLoopback(1)
 	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "grid"))))
-	u.run("add-group --dir grid --hosts %s", drawLoopback())
-	u.run("add-group --dir copy --hosts %s", drawLoopback())
+	u.mentions("add-group --dir grid --hosts "+drawLoopback(), "--join 1")
+	u.mentions("add-group --dir copy --hosts "+drawLoopback(), "--join 2")
 	u.run("add-group --dir grid --join 1")
-	u.fails("add-group --dir copy --join 1", "another copy of the plan")
+	u.run("add-group --dir copy --join 2")
 }
 
 // The file that permits a founding comes back with a backup of the node's folder.

@@ -74,7 +74,7 @@ func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 	if err := g.consult(ctx); err != nil {
 		return 0, err
 	}
-	group, err := g.plan.AddGroup([]string{provision.Host(g.plan.Grid.Members[0])})
+	group, err := g.plan.AddGroup([]string{provision.Host(g.plan.Grid.Members[0])}, nil)
 	if err != nil {
 		return 0, err
 	}

@@ -24,6 +24,14 @@ func AddGroupRequest(t *topology.Topology, group grid.GroupID) *apiv1.AddGroupRe
 	return request
 }
 
+// ReserveGroup has the registry keep a group's number, so that no other copy of the plan issues credentials for it.
+func (p *Plan) ReserveGroup(ctx context.Context, api apiv1connect.GridClient, group grid.GroupID) error {
+	request := AddGroupRequest(&p.Grid, group)
+	request.Reserve = true
+	_, err := api.AddGroup(ctx, connect.NewRequest(request))
+	return err
+}
+
 // AnnounceGroup makes a group that is running part of the grid. It may be repeated.
 func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, group grid.GroupID) error {
 	if len(p.Grid.Group(group)) == 0 {

@@ -256,8 +256,9 @@ func (p *Plan) Folder(id grid.NodeID) topology.Folder {
 	return topology.Folder(filepath.Join(p.dir, nodesFolder, topology.FolderName(id)))
 }
 
-// AddGroup provisions the founders of one more group, on hosts that are dealt its replicas in turn.
-func (p *Plan) AddGroup(hosts []string) (grid.GroupID, error) {
+// AddGroup provisions the founders of one more group, on hosts that are dealt its replicas in turn. As with
+// Replace, nothing is written unless approve accepts it.
+func (p *Plan) AddGroup(hosts []string, approve func(grid.GroupID) error) (grid.GroupID, error) {
 	group := slices.Max(p.Grid.Groups()) + 1
 	if group >= grid.MaxGroups || len(hosts) == 0 {
 		return 0, fmt.Errorf("a new group needs hosts, and a number below %d", grid.MaxGroups)
@@ -274,6 +275,11 @@ func (p *Plan) AddGroup(hosts []string) (grid.GroupID, error) {
 	}
 	if err := p.Grid.Check(); err != nil {
 		return 0, err
+	}
+	if approve != nil {
+		if err := approve(group); err != nil {
+			return 0, err
+		}
 	}
 	if err := p.WriteFolders(p.Grid.Group(group)); err != nil {
 		return 0, err

@@ -30,7 +30,7 @@ func TestNodesShareNoPortAndAGroupsReplicasNoHost(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := plan.AddGroup([]string{"b", "c", "e"}); err != nil {
+	if _, err := plan.AddGroup([]string{"b", "c", "e"}, nil); err != nil {
 		t.Fatal(err)
 	}
 	taken := map[string]bool{}
@@ -97,7 +97,7 @@ func TestNoNewNodeIsPutWhereAnotherHasBeen(t *testing.T) {
 		dir, s := t.TempDir(), local()
 		plan, err := Create(dir, s)
 		check(t, errors.Join(err, writeFiles(dir, map[string][]byte{trace: nil})))
-		if _, err := plan.AddGroup(s.Hosts); err == nil {
+		if _, err := plan.AddGroup(s.Hosts, nil); err == nil {
 			t.Errorf("a group was added over %s", trace)
 		}
 		check(t, os.RemoveAll(filepath.Join(dir, "authority")))
@@ -137,7 +137,7 @@ func TestABackupOfThePlanGivesNothingOutAgain(t *testing.T) {
 		copies[i], err = Open(backup)
 		check(t, err)
 	}
-	_, err = plan.AddGroup(hosts)
+	_, err = plan.AddGroup(hosts, nil)
 	check(t, err)
 	_, err = plan.Replace(id, "a", nil)
 	check(t, err)
@@ -150,10 +150,10 @@ func TestABackupOfThePlanGivesNothingOutAgain(t *testing.T) {
 	if m, err := copies[0].Replace(id, "a", nil); err != nil || m.Generation != 3 {
 		t.Errorf("got %+v, %v", m, err)
 	}
-	if group, err := copies[0].AddGroup(hosts); err != nil || group != 3 {
+	if group, err := copies[0].AddGroup(hosts, nil); err != nil || group != 3 {
 		t.Errorf("got group %v, %v", group, err)
 	}
-	_, err = copies[1].AddGroup([]string{"x", "y", "z"})
+	_, err = copies[1].AddGroup([]string{"x", "y", "z"}, nil)
 	if check(t, err); copies[1].CatchUp(listed) == nil {
 		t.Error("a plan with a second group 2 was accepted")
 	}

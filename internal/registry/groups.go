@@ -117,16 +117,19 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 		return nil, invalid("a group has a number below %d, and at most %d replicas", grid.MaxGroups, grid.MaxReplicas)
 	}
 	i, known := r.findGroup(add.Group)
+	listed := slices.DeleteFunc(slices.Clone(r.state.Replicas), func(old *apiv1.Replica) bool { return old.Group != grid.GroupID(add.Group).String() })
+	switch {
+	case known && r.state.Groups[i].Retired && len(add.Addresses) > 0:
+		return nil, conflict("group %d has been retired, and its number is not used again", add.Group)
+	case add.Reserve && (known || len(listed) > 0):
+		return nil, conflict("the number %d has been given to another group meanwhile: try again", add.Group)
+	}
+	for _, old := range listed {
+		if founder := old.Generation <= 1; founder && int(old.Index) < len(add.Addresses) && old.Address != add.Addresses[old.Index] {
+			return nil, conflict("the grid has a group %d already, on other machines: its replica %d is at %s", add.Group, old.Index, old.Address)
+		}
+	}
 	if known {
-		if r.state.Groups[i].Retired && len(add.Addresses) > 0 {
-			return nil, conflict("group %d has been retired, and its number is not used again", add.Group)
-		}
-		for _, old := range r.state.Replicas {
-			founder := old.Generation <= 1 && old.Group == grid.GroupID(add.Group).String()
-			if founder && int(old.Index) < len(add.Addresses) && old.Address != add.Addresses[old.Index] {
-				return nil, conflict("the grid has a group %d already, on other machines: its replica %d is at %s", add.Group, old.Index, old.Address)
-			}
-		}
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	replicas := make([]*apiv1.Replica, len(add.Addresses))
@@ -136,10 +139,16 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 			return nil, err
 		}
 	}
+	if len(listed) == 0 {
+		r.state.Replicas = append(r.state.Replicas, replicas...)
+	}
+	r.state.DirectoryVersion++
+	if add.Reserve {
+		r.audit(c, 0, "reserve-group", "%d", add.Group)
+		return &apiv1.AddGroupResponse{}, nil
+	}
 	r.sendRows() // or the new group would get this entry's rows twice
 	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
-	r.state.Replicas = append(r.state.Replicas, replicas...)
-	r.state.DirectoryVersion++
 	r.sendTable(add.Group, 0)
 	r.audit(c, 0, "add-group", "%d", add.Group)
 	return &apiv1.AddGroupResponse{Added: true}, nil
