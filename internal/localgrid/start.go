@@ -9,7 +9,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,13 +26,16 @@ const binaryFile = "meridian"
 // The replicas' disks and the compiled modules are in the grid's folder. These paths start at a node's.
 const dataFolder, cacheFolder = "../../data", "../../cache"
 
-// start starts whichever nodes aren't running. If that fails, it stops those again.
+// start starts whichever nodes aren't running. If that fails, it stops those again, but see Options.Partly.
 func (g *Grid) start(ctx context.Context) error {
-	claim, err := g.claimDir()
+	if err := os.MkdirAll(g.Dir(), 0o700); err != nil {
+		return err
+	}
+	unlock, err := provision.Lock(g.Dir())
 	if err != nil {
 		return err
 	}
-	defer claim.Close()
+	defer unlock()
 	if g.options.Host != "" {
 		err = g.loadHost()
 	} else if err = g.provision(); err == nil {
@@ -39,33 +44,53 @@ func (g *Grid) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := g.installBinary(g.options.Binary); err != nil {
-		return err
-	}
 	idle := slices.DeleteFunc(g.Nodes(), (*Node).Running)
+	undo := func() error { return nil }
+	// Only Roll changes the program of a grid that runs.
+	if _, err := os.Stat(filepath.Join(g.Dir(), binaryFile)); err != nil || len(idle) == len(g.Nodes()) {
+		if undo, err = g.tryBinary(g.options.Binary); err != nil {
+			return err
+		}
+		defer g.dropOldBinary()
+	}
 	if err = g.bringUp(ctx, idle); err == nil && g.Node(grid.NodeID{Group: grid.Gateways}) != nil {
 		err = g.announceGroups(ctx)
 	}
+	if err != nil && g.options.Partly && !errors.Is(ctx.Err(), context.Canceled) {
+		trouble := errors.Join(err, awaitRest(ctx, slices.DeleteFunc(slices.Clone(idle), func(n *Node) bool { return !n.Running() })))
+		if slices.ContainsFunc(g.Nodes(), func(n *Node) bool { return n.ID.Group != grid.Gateways && n.Running() }) {
+			g.trouble = trouble
+			return g.writeManifest()
+		}
+	}
 	if err != nil {
-		return errors.Join(err, each(idle, (*Node).Kill))
+		return errors.Join(err, each(idle, (*Node).Kill), undo())
 	}
 	return nil
 }
 
-// claimDir keeps two programs from starting the same grid at once.
-func (g *Grid) claimDir() (*os.File, error) {
-	if err := os.MkdirAll(g.Dir(), 0o700); err != nil {
-		return nil, err
+// restPatience bounds the wait for the other nodes once one has failed, since they may be waiting for that one.
+const restPatience = 15 * time.Second
+
+// awaitRest gives each node time to be ready, and says why the first few are not.
+func awaitRest(ctx context.Context, nodes []*Node) error {
+	const mostNamed = 3
+	ctx, cancel := context.WithTimeout(ctx, restPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var failures []error
+	_ = each(nodes, func(n *Node) error {
+		if err := n.WaitReady(ctx); err != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			failures = append(failures, fmt.Errorf("node %v: %w", n.ID, err))
+		}
+		return nil
+	})
+	if len(failures) > mostNamed {
+		failures = append(failures[:mostNamed], fmt.Errorf("and %d more", len(failures)-mostNamed))
 	}
-	dir, err := os.Open(g.Dir())
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		dir.Close()
-		return nil, fmt.Errorf("another program is starting the grid in %s: %w", g.Dir(), err)
-	}
-	return dir, nil
+	return errors.Join(failures...)
 }
 
 func (g *Grid) provision() (err error) {
@@ -112,10 +137,10 @@ func (g *Grid) load(members []topology.Member) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, m := range members {
-		n := &Node{ID: m.ID(), grid: g, folder: g.plan.Folder(m.ID())}
+		n := &Node{ID: m.ID(), grid: g, folder: g.plan.Folder(m.ID()), generation: m.Generation}
 		config, err := n.folder.Config()
-		if err != nil {
-			return err
+		if err != nil { // it can't start, and says why when it is asked to, but it can be replaced
+			config = g.plan.Config(m)
 		}
 		if n.admin = "http://" + cmp.Or(config.Admin, config.Public); config.Data != "" {
 			n.data = n.folder.Path(config.Data)
@@ -134,15 +159,35 @@ func (g *Grid) load(members []topology.Member) error {
 	return nil
 }
 
-// installBinary puts the program where each node's command names it. Running nodes keep the old one.
-func (g *Grid) installBinary(binary string) error {
+// tryBinary puts a program where each node's command names it. Running nodes keep the old one, and until
+// dropOldBinary, undo puts that back.
+func (g *Grid) tryBinary(binary string) (undo func() error, err error) {
 	path := filepath.Join(g.Dir(), binaryFile)
+	undo = func() error { return nil }
 	if binary == path {
-		return nil
+		return undo, nil
 	}
 	if err := g.checkFormats(binary); err != nil {
-		return err
+		return nil, err
 	}
+	if _, err := os.Stat(path); err == nil {
+		if err := install(path, path+oldSuffix); err != nil {
+			return nil, err
+		}
+		undo = func() error { return install(path+oldSuffix, path) }
+	}
+	if err := install(binary, path); err != nil {
+		g.dropOldBinary()
+		return nil, err
+	}
+	return undo, nil
+}
+
+const oldSuffix = ".old"
+
+func (g *Grid) dropOldBinary() { _ = os.Remove(filepath.Join(g.Dir(), binaryFile+oldSuffix)) }
+
+func install(binary, path string) error {
 	source, err := filepath.EvalSymlinks(binary)
 	if err != nil {
 		return err
@@ -168,14 +213,20 @@ func (g *Grid) bringUp(ctx context.Context, nodes []*Node) error {
 	defer ports.release()
 	var all errgroup.Group
 	all.SetLimit(16)
-	for _, n := range nodes {
-		all.Go(func() error { return n.prepare(&ports) })
+	failures := make([]error, len(nodes))
+	for i, n := range nodes {
+		all.Go(func() error {
+			failures[i] = n.prepare(&ports)
+			return failures[i]
+		})
 	}
-	if err := all.Wait(); err != nil {
-		return err
+	unprepared := all.Wait()
+	if unprepared != nil && !g.options.Partly {
+		return unprepared
 	}
 	g.assignCPUs()
-	if err := errors.Join(each(nodes, (*Node).launch), g.writeManifest()); err != nil {
+	prepared := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return failures[slices.Index(nodes, n)] != nil })
+	if err := errors.Join(unprepared, each(prepared, (*Node).launch), g.writeManifest()); err != nil {
 		return err
 	}
 	return waitReady(ctx, nodes)
@@ -224,8 +275,12 @@ func (n *Node) found() error {
 	if _, err := os.Stat(n.folder.Path(topology.FounderFile)); err != nil {
 		return nil
 	}
-	// The replica has never run, so whatever is on its disk is from a founding that was interrupted.
-	if err := n.emptyDisk(); err != nil {
+	// A founding makes no state. So this replica has run, and its folder is from a backup, or has been made again.
+	if _, err := os.Stat(filepath.Join(n.data, "state")); err == nil {
+		return nil
+	}
+	// Anything else on its disk is from a founding that was interrupted.
+	if err := n.grid.plan.SetDataAside(n.ID); err != nil {
 		return err
 	}
 	args := append(n.command(), "--init")
