@@ -121,6 +121,7 @@ func New(cfg Config) *Server {
 
 // Run flies the autopilot and records the moves' longest waits, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
+	ctx = watching(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { s.fly(ctx) })
 	running.Go(func() { s.recordLongestWaits(ctx) })
@@ -188,10 +189,20 @@ func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Mess
 	return err
 }
 
-// query asks the registry's leader outside the log.
+type watchingKey struct{}
+
+// watching marks the queries of one who asks again and again, and so loses only time by an answer that is a little old.
+// They cost the registry no log entry.
+func watching(ctx context.Context) context.Context {
+	return context.WithValue(ctx, watchingKey{}, true)
+}
+
+// query asks the registry's leader. Unless the asker is watching, the answer has every change that was made before.
 func (s *Server) query(ctx context.Context, q *request.Query, body proto.Message, timeout time.Duration) (*request.Response, error) {
 	q.MinIndex = max(q.MinIndex, s.seen.Load())
-	report, err := s.ask(ctx, grid.Registry, q.Question(), timeout)
+	question := q.Question()
+	question.Confirmed = ctx.Value(watchingKey{}) == nil
+	report, err := s.ask(ctx, grid.Registry, question, timeout)
 	if err != nil {
 		return nil, err
 	}

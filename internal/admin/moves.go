@@ -97,6 +97,9 @@ const (
 func (s *Server) ListMoves(ctx context.Context, r *connect.Request[apiv1.ListMovesRequest]) (*connect.Response[apiv1.ListMovesResponse], error) {
 	q := &request.Query{Kind: &request.Query_Moves{Moves: r.Msg}}
 	until := time.Now().Add(min(r.Msg.Wait.AsDuration(), maxWait))
+	if r.Msg.ChangedSince != nil {
+		ctx = watching(ctx)
+	}
 	for {
 		q.MinIndex = r.Msg.GetChangedSince()
 		list := new(apiv1.ListMovesResponse)

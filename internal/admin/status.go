@@ -59,7 +59,7 @@ func (s *Server) loads(ctx context.Context, groups []uint32, question func(group
 
 // knownGroups does without the registry if it has to, since that is when an operator most needs to look.
 func (s *Server) knownGroups(ctx context.Context) ([]*apiv1.Group, *request.Survey) {
-	survey, _ := s.survey(ctx, false, glanceTimeout)
+	survey, _ := s.survey(watching(ctx), false, glanceTimeout)
 	return *s.groups.Load(), survey
 }
 
@@ -78,7 +78,7 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 		return o
 	})
 	if survey == nil && observed[len(groups)].HasQuorum() { // the registry was electing a leader
-		survey, _ = s.survey(ctx, false, glanceTimeout)
+		survey, _ = s.survey(watching(ctx), false, glanceTimeout)
 	}
 	return connect.NewResponse(health.Judge(observed, survey)), nil
 }
@@ -113,7 +113,28 @@ func (s *Server) observe(ctx context.Context, g *apiv1.Group) health.Observation
 	}
 }
 
-// groupStatus judges one group by itself.
+// groupStatus judges one group by itself. What it holds decides whether a group may go, so that is as its log has
+// confirmed it: a leader that is new, or has been deposed, may not know of the last calls. If it isn't, there is no Leader.
 func (s *Server) groupStatus(ctx context.Context, g *apiv1.Group) *apiv1.GroupStatus {
-	return health.Judge([]health.Observation{s.observe(ctx, g)}, nil).Groups[0]
+	status := health.Judge([]health.Observation{s.observe(ctx, g)}, nil).Groups[0]
+	if status.Leader == nil {
+		return status
+	}
+	confirmed := func(q *control.Question) *control.Report {
+		q.Confirmed = true
+		report, _ := s.ask(ctx, grid.GroupID(g.Group), q, queryTimeout)
+		return report
+	}
+	// A call goes from a mailbox to a stream, so they are read in that order.
+	load := confirmed(&control.Question{Kind: &control.Question_Load{Load: new(control.LoadQuestion)}}).GetLoad()
+	leader := confirmed(&control.Question{Kind: healthQuestion.Kind}).GetHealth()
+	if load == nil || status.Load == nil || leader == nil {
+		status.Leader = nil
+		return status
+	}
+	status.Load.Waiting, status.Load.OldCopies, status.Backlog = load.Waiting, load.OldCopies, nil
+	for _, b := range leader.Streams {
+		status.Backlog = append(status.Backlog, &apiv1.Backlog{To: grid.GroupID(b.Group).String(), Bytes: b.Bytes})
+	}
+	return status
 }

@@ -71,6 +71,9 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
 		return
 	}
+	if needsConfirming(q) && r.leader == nil {
+		r.tellLeadership(from)
+	}
 	r.ask(q, func(report *control.Report) {
 		r.reply(from, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
 	})
@@ -82,6 +85,14 @@ func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 }
 
 func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
+	if needsConfirming(q) {
+		r.confirm(q, done)
+	} else {
+		r.answer(q, done)
+	}
+}
+
+func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 	a := r.applier
 	switch {
 	case q.GetTrustDisks():

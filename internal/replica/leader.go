@@ -24,6 +24,7 @@ type leader struct {
 	facts   facts
 	scribes scribes
 	times   proposalTimes
+	reads   reads
 
 	batches         []machine.Inputs // each for one entry
 	queuedBytes     int
@@ -264,7 +265,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 
 // due says when the next entry is wanted, if at all.
 func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool) {
-	if l.queuedBytes > 0 || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
+	if l.queuedBytes > 0 || l.reads.needEntry(last) || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
 		return now, true
 	}
 	at, due = l.courier.acksDue, len(l.courier.unlogged) > 0

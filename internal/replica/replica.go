@@ -274,6 +274,7 @@ func (r *Replica) followLeadership() {
 	}
 	r.known = now
 	if r.leader != nil {
+		r.leader.reads.abandon()
 		r.leader = nil
 		r.applier.lane.Do(func() { r.applier.lead(nil) })
 	}
@@ -406,6 +407,7 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
+		r.leader.reads.settle(p.applied)
 	}
 	if news {
 		r.stand()

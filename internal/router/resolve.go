@@ -107,7 +107,8 @@ func (r *Router) forgetIfUnknown(s *service) {
 
 // A search looks for rows, widening as it fails. Every group has the table, so one of them is asked first,
 // which keeps the registry off the path of calls. But a group may be behind, so an address is certain to
-// be unknown only if the registry says so or, while that is down, every group does.
+// be unknown only if the registry says so or, while that is down, every group does. Those answers are confirmed
+// by their logs, or a leader that has been deposed could deny an address that its successor has created.
 type search struct {
 	missing []string
 	found   func(*control.Row)
@@ -115,14 +116,14 @@ type search struct {
 
 func (r *Router) search(addresses []string, found func(*control.Row), done func(missing []string, certain bool)) {
 	s := &search{addresses, found}
-	r.consult(s, r.nextInTurn(), func(bool) {
-		r.consult(s, []*group{r.group(grid.Registry)}, func(certain bool) {
+	r.consult(s, r.nextInTurn(), false, func(bool) {
+		r.consult(s, []*group{r.group(grid.Registry)}, true, func(certain bool) {
 			if certain {
 				done(s.missing, true)
 				return
 			}
 			hosts := slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry || g.retired })
-			r.consult(s, hosts, func(certain bool) { done(s.missing, certain) })
+			r.consult(s, hosts, true, func(certain bool) { done(s.missing, certain) })
 		})
 	})
 }
@@ -139,15 +140,19 @@ func (r *Router) nextInTurn() []*group {
 }
 
 // consult asks groups for what is missing, and tells done whether all of them answered.
-func (r *Router) consult(s *search, groups []*group, done func(all bool)) {
+func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(all bool)) {
 	if len(s.missing) == 0 || len(groups) == 0 {
 		done(len(s.missing) == 0)
 		return
 	}
-	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}}
+	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}, Confirmed: confirmed}
 	left, all := len(groups), true
 	for _, g := range groups {
-		r.ask(&exchange{leaderOf: g}, q, r.limits.LookupTimeout.Get(), func(report *control.Report, err error) {
+		timeout := r.limits.LookupTimeout.Get()
+		if confirmed && g.usable() {
+			timeout *= 4 // for a commit as well
+		}
+		r.ask(&exchange{leaderOf: g}, q, timeout, func(report *control.Report, err error) {
 			if errors.Is(err, ErrTimeout) {
 				r.limits.LookupTimeout.Use()
 			}

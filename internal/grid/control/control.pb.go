@@ -2585,7 +2585,10 @@ type Question struct {
 	//	*Question_TrustDisks
 	//	*Question_Registry
 	//	*Question_Timeline
-	Kind          isQuestion_Kind `protobuf_oneof:"kind"`
+	Kind isQuestion_Kind `protobuf_oneof:"kind"`
+	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
+	// a log entry. An export always begins so.
+	Confirmed     bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2688,6 +2691,13 @@ func (x *Question) GetTimeline() *TimelineQuestion {
 		}
 	}
 	return nil
+}
+
+func (x *Question) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type isQuestion_Kind interface {
@@ -4455,7 +4465,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xe0\x02\n" +
+	"fallBehind\"\xfe\x02\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -4464,7 +4474,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vtrust_disks\x18\x05 \x01(\bH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
-	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimelineB\x06\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1c\n" +
+	"\tconfirmed\x18\x14 \x01(\bR\tconfirmedB\x06\n" +
 	"\x04kindJ\x04\b\x1e\x10\x1f\"q\n" +
 	"\x10TimelineQuestion\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +

@@ -704,7 +704,7 @@ func (x *Note) GetDetail() string {
 	return ""
 }
 
-// A Query is answered by one replica, outside the log, so the answer may be stale.
+// A Query is answered by one replica, outside the log, so the answer may be stale unless its Question is confirmed.
 type Query struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"` // a replica that has applied less refuses

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"meridian/internal/grid/control"
+)
+
+// A replica's state may lack what clients have been told, even if it leads: it may have been deposed without knowing,
+// or have yet to apply the last entries of an earlier term. So a question that must not be answered from such a state
+// waits until the leader has applied an entry that it made after the question came. A majority has then taken that
+// entry, so no other leader had committed anything that it lacks. Questions that wait together share one entry.
+
+// A read is a question that waits for such an entry.
+type read struct {
+	after  uint64 // the log's last index when it came
+	bytes  int
+	answer func()
+	refuse func(*control.Report)
+}
+
+// readBytes is about what one costs besides its question.
+const readBytes = 256
+
+type reads struct {
+	waiting []read
+	bytes   int
+}
+
+// needsConfirming is true of every export's beginning, whoever asks.
+func needsConfirming(q *control.Question) bool {
+	return q.Confirmed || q.GetExport() != nil && q.GetExport().Image == 0
+}
+
+// confirm answers a question once the state is known to hold all that was committed before now.
+func (r *Replica) confirm(q *control.Question, done func(*control.Report)) {
+	switch l := r.leader; {
+	case l == nil:
+		done(notLeading())
+	case r.limits.MaxQueuedBytes.Reached(l.reads.bytes):
+		done(&control.Report{Error: "too many questions are waiting for the log"})
+	default:
+		d := read{r.log.Last(), readBytes + proto.Size(q), func() { r.answer(q, done) }, done}
+		l.reads.waiting, l.reads.bytes = append(l.reads.waiting, d), l.reads.bytes+d.bytes
+	}
+}
+
+func notLeading() *control.Report { return &control.Report{Error: "this replica doesn't lead"} }
+
+// needEntry reports whether some question came after the last entry was made.
+func (w *reads) needEntry(last uint64) bool {
+	return len(w.waiting) > 0 && w.waiting[len(w.waiting)-1].after >= last
+}
+
+// settle answers the questions that came before an entry which has been applied.
+func (w *reads) settle(applied uint64) {
+	for len(w.waiting) > 0 && w.waiting[0].after < applied {
+		first := w.waiting[0]
+		w.waiting[0] = read{}
+		w.waiting, w.bytes = w.waiting[1:], w.bytes-first.bytes
+		first.answer()
+	}
+}
+
+// abandon is for a leader whose term has ended.
+func (w *reads) abandon() {
+	for _, q := range w.waiting {
+		q.refuse(notLeading())
+	}
+}
