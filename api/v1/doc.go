@@ -2,7 +2,10 @@
 // reference; start at grid.proto. Package apiv1connect has the client.
 package apiv1
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 // Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
 func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
@@ -12,3 +15,19 @@ func (p Phase) Word() string { return strings.ToLower(strings.TrimPrefix(p.Strin
 
 // Fullness returns the part of the limit that is held. It can be above 1.
 func (u *Usage) Fullness() float64 { return float64(u.GetHeld()) / float64(max(1, u.GetLimit())) }
+
+// Words lists the work as operators say it: "2 timers and 1 unanswered call", for example.
+func (u *Unfinished) Words() string {
+	var words []string
+	add := func(n uint32, one, many string) {
+		if n == 1 {
+			words = append(words, "1 "+one)
+		} else if n > 1 {
+			words = append(words, fmt.Sprint(n, " ", many))
+		}
+	}
+	add(u.GetTimers(), "timer", "timers")
+	add(u.GetCalls(), "unanswered call", "unanswered calls")
+	add(u.GetReplies(), "deferred reply", "deferred replies")
+	return strings.Join(words, " and ")
+}

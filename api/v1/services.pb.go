@@ -1021,8 +1021,10 @@ func (x *ListServicesResponse) GetVersion() uint64 {
 }
 
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// An export holds only keys and values. Without this, a service that also has work under way is refused.
+	DataOnly      bool `protobuf:"varint,2,opt,name=data_only,json=dataOnly,proto3" json:"data_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,13 @@ func (x *ExportRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *ExportRequest) GetDataOnly() bool {
+	if x != nil {
+		return x.DataOnly
+	}
+	return false
 }
 
 // An export is a head, any number of pages, and an end. Without the end it is incomplete.
@@ -1215,19 +1224,81 @@ func (x *ExportHead) GetModule() *Module {
 	return nil
 }
 
+// Unfinished counts the work that a service has under way.
+type Unfinished struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timers        uint32                 `protobuf:"varint,1,opt,name=timers,proto3" json:"timers,omitempty"`
+	Calls         uint32                 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`     // to other services, whose outcomes it has yet to handle
+	Replies       uint32                 `protobuf:"varint,3,opt,name=replies,proto3" json:"replies,omitempty"` // that it has put off
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unfinished) Reset() {
+	*x = Unfinished{}
+	mi := &file_api_v1_services_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unfinished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unfinished) ProtoMessage() {}
+
+func (x *Unfinished) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_services_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
+func (*Unfinished) Descriptor() ([]byte, []int) {
+	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Unfinished) GetTimers() uint32 {
+	if x != nil {
+		return x.Timers
+	}
+	return 0
+}
+
+func (x *Unfinished) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *Unfinished) GetReplies() uint32 {
+	if x != nil {
+		return x.Replies
+	}
+	return 0
+}
+
 // ExportEnd is sent only if the pages add up to the digest that the service has kept.
 type ExportEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        uint64                 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	Keys          int64                  `protobuf:"varint,2,opt,name=keys,proto3" json:"keys,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	LeftOut       *Unfinished            `protobuf:"bytes,4,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"` // absent if nothing is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportEnd) Reset() {
 	*x = ExportEnd{}
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1310,7 @@ func (x *ExportEnd) String() string {
 func (*ExportEnd) ProtoMessage() {}
 
 func (x *ExportEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[19]
+	mi := &file_api_v1_services_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1323,7 @@ func (x *ExportEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportEnd.ProtoReflect.Descriptor instead.
 func (*ExportEnd) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportEnd) GetDigest() uint64 {
@@ -1276,6 +1347,13 @@ func (x *ExportEnd) GetBytes() int64 {
 	return 0
 }
 
+func (x *ExportEnd) GetLeftOut() *Unfinished {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
 // An ImportRequest may be repeated. Send each page of an export, and then its digest.
 type ImportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1288,7 +1366,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1378,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[20]
+	mi := &file_api_v1_services_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1391,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportRequest) GetAddress() string {
@@ -1345,7 +1423,7 @@ type ImportResponse struct {
 
 func (x *ImportResponse) Reset() {
 	*x = ImportResponse{}
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1435,7 @@ func (x *ImportResponse) String() string {
 func (*ImportResponse) ProtoMessage() {}
 
 func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_services_proto_msgTypes[21]
+	mi := &file_api_v1_services_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1448,7 @@ func (x *ImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
 func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_services_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_services_proto_rawDescGZIP(), []int{22}
 }
 
 var File_api_v1_services_proto protoreflect.FileDescriptor
@@ -1450,9 +1528,10 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\bservices\x18\x01 \x03(\v2\x14.meridian.v1.ServiceR\bservices\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\")\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"F\n" +
 	"\rExportRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x89\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tdata_only\x18\x02 \x01(\bR\bdataOnly\"\x89\x01\n" +
 	"\x0eExportResponse\x12-\n" +
 	"\x04head\x18\x01 \x01(\v2\x17.meridian.v1.ExportHeadH\x00R\x04head\x12\x14\n" +
 	"\x04page\x18\x02 \x01(\fH\x00R\x04page\x12*\n" +
@@ -1461,11 +1540,17 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
 	"ExportHead\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
-	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\"M\n" +
+	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\"T\n" +
+	"\n" +
+	"Unfinished\x12\x16\n" +
+	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\rR\x05calls\x12\x18\n" +
+	"\areplies\x18\x03 \x01(\rR\areplies\"\x81\x01\n" +
 	"\tExportEnd\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\x03R\x04keys\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"e\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x122\n" +
+	"\bleft_out\x18\x04 \x01(\v2\x17.meridian.v1.UnfinishedR\aleftOut\"e\n" +
 	"\rImportRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12\x1b\n" +
@@ -1485,7 +1570,7 @@ func file_api_v1_services_proto_rawDescGZIP() []byte {
 	return file_api_v1_services_proto_rawDescData
 }
 
-var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_v1_services_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_v1_services_proto_goTypes = []any{
 	(*Service)(nil),              // 0: meridian.v1.Service
 	(*Module)(nil),               // 1: meridian.v1.Module
@@ -1506,9 +1591,10 @@ var file_api_v1_services_proto_goTypes = []any{
 	(*ExportRequest)(nil),        // 16: meridian.v1.ExportRequest
 	(*ExportResponse)(nil),       // 17: meridian.v1.ExportResponse
 	(*ExportHead)(nil),           // 18: meridian.v1.ExportHead
-	(*ExportEnd)(nil),            // 19: meridian.v1.ExportEnd
-	(*ImportRequest)(nil),        // 20: meridian.v1.ImportRequest
-	(*ImportResponse)(nil),       // 21: meridian.v1.ImportResponse
+	(*Unfinished)(nil),           // 19: meridian.v1.Unfinished
+	(*ExportEnd)(nil),            // 20: meridian.v1.ExportEnd
+	(*ImportRequest)(nil),        // 21: meridian.v1.ImportRequest
+	(*ImportResponse)(nil),       // 22: meridian.v1.ImportResponse
 }
 var file_api_v1_services_proto_depIdxs = []int32{
 	3,  // 0: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
@@ -1520,13 +1606,14 @@ var file_api_v1_services_proto_depIdxs = []int32{
 	0,  // 6: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
 	0,  // 7: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
 	18, // 8: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	19, // 9: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	20, // 9: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
 	1,  // 10: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 11: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -1542,14 +1629,14 @@ func file_api_v1_services_proto_init() {
 		(*ExportResponse_Page)(nil),
 		(*ExportResponse_End)(nil),
 	}
-	file_api_v1_services_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_v1_services_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_services_proto_rawDesc), len(file_api_v1_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	random "math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,6 +29,14 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 	if err != nil {
 		return err
 	}
+	defer func() { s.endExport(source, page) }()
+	leftOut := unfinished(page)
+	switch {
+	case page.Importing:
+		return errorf(connect.CodeFailedPrecondition, "%q is still being imported, and has only part of its state: run that import again", address)
+	case leftOut != nil && !r.Msg.DataOnly:
+		return errorf(connect.CodeFailedPrecondition, "an export of %q would leave out %s: ask for the data only (--data-only) to do without", address, leftOut.Words())
+	}
 	module := new(apiv1.Module)
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Module{Module: page.Module}}, module, pageTimeout); err != nil {
 		return err
@@ -44,20 +53,39 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 		if len(page.Next) == 0 {
 			break
 		}
-		if page, err = s.exportPage(ctx, source, page.Image, page.Next); err != nil {
+		next, err := s.exportPage(ctx, source, page.Image, page.Next)
+		if err != nil {
 			return err
 		}
+		page = next
 	}
 	if sum.Digest != page.Digest {
 		return errorf(connect.CodeDataLoss, "what replica %v sent adds up to %016x, and the service's digest is %016x", source.node, sum.Digest, page.Digest)
 	}
-	return out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: &apiv1.ExportEnd{Digest: sum.Digest, Keys: sum.Keys, Bytes: sum.Bytes}}})
+	return out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_End{End: &apiv1.ExportEnd{Digest: sum.Digest, Keys: sum.Keys, Bytes: sum.Bytes, LeftOut: leftOut}}})
+}
+
+// unfinished returns the work that an export's first page says is under way, or nil if there is none.
+func unfinished(first *control.ExportPage) *apiv1.Unfinished {
+	if first.Timers == 0 && first.Calls == 0 && first.Replies == 0 {
+		return nil
+	}
+	return &apiv1.Unfinished{Timers: first.Timers, Calls: first.Calls, Replies: first.Replies}
+}
+
+// endExport gives back the image of an export that stops before its last page.
+func (s *Server) endExport(source exportSource, last *control.ExportPage) {
+	if len(last.Next) > 0 {
+		q := &control.ExportQuestion{Image: last.Image, Reader: source.reader, GiveUp: true}
+		s.cfg.Router.AskNode(source.node, &control.Question{Kind: &control.Question_Export{Export: q}}, queryTimeout, func(*control.Report, error) {})
+	}
 }
 
 // An exportSource is the one replica that has an export's image.
 type exportSource struct {
 	node    grid.NodeID
 	service uint32
+	reader  uint64
 }
 
 // beginExport follows the service, and its group's leadership, until a replica has pinned an image.
@@ -74,7 +102,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 			leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
 				s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
 			})
-			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id}
+			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {
@@ -84,7 +112,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 }
 
 func (s *Server) exportPage(ctx context.Context, source exportSource, image uint64, from []byte) (*control.ExportPage, error) {
-	q := &control.Question{Kind: &control.Question_Export{Export: &control.ExportQuestion{Service: source.service, Image: image, From: from}}}
+	q := &control.Question{Kind: &control.Question_Export{Export: &control.ExportQuestion{Service: source.service, Image: image, From: from, Reader: source.reader}}}
 	report, err := s.askNode(ctx, source.node, q, pageTimeout)
 	switch {
 	case err != nil:

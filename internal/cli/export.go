@@ -18,19 +18,23 @@ import (
 )
 
 func exportCommand() *cobra.Command {
-	return &cobra.Command{
+	var dataOnly bool
+	cmd := &cobra.Command{
 		Use:   "export ADDRESS FILE",
 		Short: "Save a running service's code and state to a file",
 		Long: `Export reads a service's keys and values as of one moment, while it goes on running, and
-checks them against its digest. FILE is replaced only by a complete export. Timers and
-calls under way are not part of it.`,
+checks them against its digest. It has every call that was confirmed before it began, and
+FILE is replaced only by a complete export.
+
+Timers, calls that the service waits for and replies that it has put off can't be part of
+an export. A service that has any is refused, unless --data-only says to do without them.`,
 		Example:           "  meridian export visits visits.export",
 		Args:              arguments("ADDRESS", "FILE"),
 		ValidArgsFunction: completeFirst(completeAddresses),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
 			var end *apiv1.ExportEnd
 			err := writeWhole(args[1], func(w io.Writer) (err error) {
-				end, err = r.export(ctx, args[0], archive.NewWriter(w))
+				end, err = r.export(ctx, &apiv1.ExportRequest{Address: args[0], DataOnly: dataOnly}, archive.NewWriter(w))
 				return err
 			})
 			if err != nil {
@@ -39,14 +43,20 @@ calls under way are not part of it.`,
 			return r.say(end, "%s is saved in %s: %s", args[0], args[1], contentsText(end))
 		}),
 	}
+	cmd.Flags().BoolVar(&dataOnly, "data-only", false, "export even if that leaves out timers and calls under way")
+	return cmd
 }
 
 func contentsText(end *apiv1.ExportEnd) string {
-	return fmt.Sprintf("%s, %s, digest %s", counted(int(end.Keys), "key"), sizeText(end.Bytes), digestText(end.Digest))
+	text := fmt.Sprintf("%s, %s, digest %s", counted(int(end.Keys), "key"), sizeText(end.Bytes), digestText(end.Digest))
+	if end.LeftOut != nil {
+		text += ", without " + end.LeftOut.Words()
+	}
+	return text
 }
 
-func (r *remote) export(ctx context.Context, address string, file *archive.Writer) (end *apiv1.ExportEnd, err error) {
-	stream, err := r.api.Export(ctx, connect.NewRequest(&apiv1.ExportRequest{Address: address}))
+func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, file *archive.Writer) (end *apiv1.ExportEnd, err error) {
+	stream, err := r.api.Export(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, r.explain(err)
 	}
@@ -69,8 +79,16 @@ func (r *remote) export(ctx context.Context, address string, file *archive.Write
 	return end, nil
 }
 
-// writeWhole leaves at path either what was there, or all that write wrote, synced.
+// writeWhole leaves at path either what was there, or all that write wrote, synced. It writes through a link.
 func writeWhole(path string, write func(io.Writer) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is neither a plain file nor a link to one", path)
+		}
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err
@@ -155,8 +173,12 @@ func (r *remote) load(ctx context.Context, path string, summary archive.Summary,
 		progress.add(len(page))
 		return err
 	})
-	if err == nil {
-		_, err = ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Digest: &summary.End.Digest})
+	// Pages are refused if an earlier try has finished. The digest then says whether the service is as it left it.
+	if err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		_, opening := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Digest: &summary.End.Digest})
+		if err == nil || connect.CodeOf(opening) != connect.CodeFailedPrecondition {
+			err = opening
+		}
 	}
 	if err != nil {
 		return nil, err

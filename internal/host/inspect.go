@@ -195,11 +195,27 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	}
 	r := wire.Read(value)
 	head := readHead(&r)
+	switch {
+	case head.deleted:
+		return nil, errDeleted
+	case head.importing:
+		return &control.ExportPage{Importing: true}, nil
+	}
 	page, err := image.ReadSpace(space, from, maxBytes)
 	if err != nil {
 		return nil, err
 	}
 	export := &control.ExportPage{Digest: head.data.Digest, Module: head.module[:]}
+	if len(from) == 0 {
+		for _, kind := range []struct {
+			tag   byte
+			count *uint32
+		}{{tagTimer, &export.Timers}, {tagPending, &export.Calls}, {tagTicket, &export.Replies}} {
+			if *kind.count, err = countRecords(image, space, kind.tag, maxBytes); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if len(page.Next) > 0 && page.Next[0] <= tagData {
 		export.Next = page.Next
 	}
@@ -209,4 +225,18 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 		}
 		return nil
 	})
+}
+
+// countRecords counts a service's records of one kind in a snapshot.
+func countRecords(image *store.Snapshot, space store.SpaceID, tag byte, pageBytes int) (count uint32, err error) {
+	for from := []byte{tag}; len(from) > 0 && from[0] == tag && err == nil; {
+		page, failure := image.ReadSpace(space, from, pageBytes)
+		from, err = page.Next, errors.Join(failure, store.EachPair(page.Pairs, func(key, _ []byte) error {
+			if key[0] == tag {
+				count++
+			}
+			return nil
+		}))
+	}
+	return count, err
 }

@@ -155,6 +155,11 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 
 // export reads a page of a service from a pinned checkpoint that is no older than the first question.
 func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) {
+	if q.GiveUp {
+		a.r.server.Lane.Do(func() { a.r.server.Release(q.Reader, q.Image) })
+		done(new(control.Report))
+		return
+	}
 	var space store.SpaceID
 	ok := a.host != nil
 	if ok {
@@ -170,7 +175,7 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 	read = func() {
 		id, pinned := q.Image, q.Image != 0
 		if !pinned {
-			if id, pinned = server.Pin(index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
+			if id, pinned = server.Pin(q.Reader, index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
 				server.Lane.After(a.r.limits.ExportPoll.Use(), read)
 				return
 			}
@@ -181,6 +186,9 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 			return
 		}
 		page, err := host.Export(image, space, q.From, a.r.limits.ExportPageBytes.Use())
+		if len(page.GetNext()) == 0 {
+			server.Release(q.Reader, id)
+		}
 		if err != nil {
 			done(&control.Report{Error: err.Error()})
 			return

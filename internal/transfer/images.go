@@ -20,8 +20,8 @@ type image struct {
 	*store.Snapshot
 	id        store.ImageID
 	identical []store.SpaceID // in order
-	used      bool            // someone has read it or renewed its lease
-	exported  bool            // its reader is an operator's export, which may be slow
+	used      bool            // a catch-up has read it or renewed its lease
+	readers   []uint64        // the operators' exports that have yet to finish with it, and may be slow
 	renewedAt time.Duration
 }
 
@@ -101,13 +101,27 @@ func (s *Server) pinConfirmed(atLeast uint64) (m *image, v verdict) {
 	return m, served
 }
 
-// Pin pins the last checkpoint, on Lane, if that is at an index or later. Otherwise it asks for one.
-func (s *Server) Pin(atLeast uint64) (pin uint64, ok bool) {
-	m, v := s.pin(atLeast)
-	if v != served {
-		return 0, false
+// Pin pins the last checkpoint for an export, on Lane, if that is at an index or later. Otherwise it asks for one.
+// A reader that has a name, and an image already, keeps to that.
+func (s *Server) Pin(reader, atLeast uint64) (pin uint64, ok bool) {
+	m := s.find(func(m *image) bool { return reader != 0 && slices.Contains(m.readers, reader) })
+	if m == nil {
+		if m, _ = s.pin(atLeast); m == nil {
+			return 0, false
+		}
+		m.readers = append(m.readers, reader)
 	}
 	return m.id.Pin, true
+}
+
+// Release is for an export that has finished, on Lane. Its image stays until the room is needed, since the last
+// page may have to be sent again.
+func (s *Server) Release(reader, pin uint64) {
+	if m := s.pinned(pin); m != nil {
+		if i := slices.Index(m.readers, reader); i >= 0 {
+			m.readers = slices.Delete(m.readers, i, i+1)
+		}
+	}
 }
 
 func (s *Server) pin(atLeast uint64) (*image, verdict) {
@@ -133,7 +147,7 @@ func (s *Server) pin(atLeast uint64) (*image, verdict) {
 		snapshot.Close()
 		return nil, soon
 	}
-	return s.keep(&image{Snapshot: snapshot, used: true}), served
+	return s.keep(&image{Snapshot: snapshot}), served
 }
 
 // Share takes over a snapshot of a checkpoint that the other followers have cut too, on Lane. It is given a
@@ -146,12 +160,12 @@ func (s *Server) Share(snapshot *store.Snapshot, trace uint64, identical []store
 	s.keep(&image{Snapshot: snapshot, id: store.ImageID{Trace: max(trace, 1)}, identical: identical})
 }
 
-// makeRoom reports whether another image may be pinned. One that nobody has used gives way.
+// makeRoom reports whether another image may be pinned. One that no catch-up has used, and no export is reading, gives way.
 func (s *Server) makeRoom() bool {
 	if !s.Limits.MaxImages.Reached(len(s.images)) {
 		return true
 	}
-	unused := s.find(func(m *image) bool { return !m.used })
+	unused := s.find(func(m *image) bool { return !m.used && len(m.readers) == 0 })
 	if unused != nil {
 		s.unpin(unused)
 	}
@@ -190,8 +204,7 @@ func (s *Server) Image(pin uint64) *store.Snapshot {
 	if m == nil {
 		return nil
 	}
-	s.renew(m)
-	m.exported = true
+	m.renewedAt = s.World.Elapsed()
 	return m.Snapshot
 }
 
@@ -218,7 +231,7 @@ func (s *Server) expireLater(m *image) {
 // what has been deleted since, so this is for a disk that is low on space, or a group that has shrunk.
 func (s *Server) UnpinIdle(idle *limits.Duration) {
 	for _, m := range slices.Clone(s.images) {
-		if !m.exported && idle.Reached(s.World.Elapsed()-m.renewedAt) {
+		if len(m.readers) == 0 && idle.Reached(s.World.Elapsed()-m.renewedAt) {
 			s.unpin(m)
 		}
 	}

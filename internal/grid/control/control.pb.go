@@ -2996,6 +2996,8 @@ type ExportQuestion struct {
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
 	Image         uint64                 `protobuf:"varint,2,opt,name=image,proto3" json:"image,omitempty"` // 0 to begin
 	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Reader        uint64                 `protobuf:"fixed64,4,opt,name=reader,proto3" json:"reader,omitempty"`              // drawn for each beginning, so that a repeated question pins no second image
+	GiveUp        bool                   `protobuf:"varint,5,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // the reader needs the image no longer. One that has had the last page needn't say so.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3049,6 +3051,20 @@ func (x *ExportQuestion) GetFrom() []byte {
 		return x.From
 	}
 	return nil
+}
+
+func (x *ExportQuestion) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *ExportQuestion) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
+	}
+	return false
 }
 
 // A Report answers a Question.
@@ -4189,12 +4205,18 @@ func (x *ServiceLoad) GetWaitNanos() int64 {
 }
 
 type ExportPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Image         uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
-	Pairs         []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`     // a store page of the service's own keys
-	Next          []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`       // empty at the end
-	Digest        uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"` // of all its pairs, as the service has kept it
-	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`   // the hash
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Image  uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
+	Pairs  []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`     // a store page of the service's own keys
+	Next   []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`       // empty at the end
+	Digest uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"` // of all its pairs, as the service has kept it
+	Module []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`   // the hash
+	// Only in the first page:
+	Importing bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"` // the service has only part of its state, so there are no pairs
+	// What the service has besides its pairs.
+	Timers        uint32 `protobuf:"varint,7,opt,name=timers,proto3" json:"timers,omitempty"`
+	Calls         uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`     // whose outcomes it has yet to handle
+	Replies       uint32 `protobuf:"varint,9,opt,name=replies,proto3" json:"replies,omitempty"` // that it has put off
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4262,6 +4284,34 @@ func (x *ExportPage) GetModule() []byte {
 		return x.Module
 	}
 	return nil
+}
+
+func (x *ExportPage) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
+}
+
+func (x *ExportPage) GetTimers() uint32 {
+	if x != nil {
+		return x.Timers
+	}
+	return 0
+}
+
+func (x *ExportPage) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *ExportPage) GetReplies() uint32 {
+	if x != nil {
+		return x.Replies
+	}
+	return 0
 }
 
 var File_internal_grid_control_control_proto protoreflect.FileDescriptor
@@ -4494,11 +4544,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
 	"\x03all\x18\x03 \x01(\bR\x03all\x12\x1f\n" +
 	"\vsteady_time\x18\x1e \x01(\x03R\n" +
-	"steadyTime\"T\n" +
+	"steadyTime\"\x85\x01\n" +
 	"\x0eExportQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"\xb2\x02\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
+	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xb2\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -4626,14 +4678,18 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\rwaiting_bytes\x18\a \x01(\x03R\fwaitingBytes\x12!\n" +
 	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\t \x01(\x03R\twaitNanos\"|\n" +
+	"wait_nanos\x18\t \x01(\x03R\twaitNanos\"\xe2\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06module\x18\x05 \x01(\fR\x06moduleB Z\x1emeridian/internal/grid/controlb\x06proto3"
+	"\x06module\x18\x05 \x01(\fR\x06module\x12\x1c\n" +
+	"\timporting\x18\x06 \x01(\bR\timporting\x12\x16\n" +
+	"\x06timers\x18\a \x01(\rR\x06timers\x12\x14\n" +
+	"\x05calls\x18\b \x01(\rR\x05calls\x12\x18\n" +
+	"\areplies\x18\t \x01(\rR\arepliesB Z\x1emeridian/internal/grid/controlb\x06proto3"
 
 var (
 	file_internal_grid_control_control_proto_rawDescOnce sync.Once
