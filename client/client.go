@@ -27,6 +27,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"meridian/api/v1/apiv1connect"
 )
 
@@ -102,7 +104,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.api = newFailover(c)
-	c.grid = apiv1connect.NewGridClient(c.api, c.gateways[0].String())
+	c.grid = apiv1connect.NewGridClient(c.api, c.gateways[0].String(), connect.WithInterceptors(connect.UnaryInterceptorFunc(inDoubt)))
 	for i := range cfg.Connections {
 		c.links = append(c.links, newLink(c, i))
 	}
@@ -143,7 +145,8 @@ func parseGateway(s string) (*url.URL, error) {
 }
 
 // Grid returns the API for deploying, moving and watching. A request goes to another gateway if the first
-// can't be connected to; one that has been sent is not sent again.
+// can't be connected to; one that has been sent is not sent again. If its fate is unknown, the error is
+// UNAVAILABLE, or else that of the caller's context.
 func (c *Client) Grid() apiv1connect.GridClient { return c.grid }
 
 // Call is Session.Call on a session that belongs to the client.

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 )
@@ -139,4 +141,20 @@ func (f *failover) Do(request *http.Request) (response *http.Response, err error
 		}
 	}
 	return nil, err
+}
+
+// inDoubt keeps the codes that mean "nothing was changed" for a gateway's own refusals. Connect has one for each way
+// in which a connection can break: a reset is CANCELED, for example.
+func inDoubt(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		failure, ok := errors.AsType[*connect.Error](err)
+		if !ok || ctx.Err() != nil || failure.Code() == connect.CodeUnavailable || failure.Code() == connect.CodeDeadlineExceeded {
+			return response, err
+		}
+		if !connect.IsWireError(err) || failure.Code() == connect.CodeCanceled { // a gateway cancels what it serves as it stops
+			return nil, connect.NewError(connect.CodeUnavailable, cmp.Or(failure.Unwrap(), err))
+		}
+		return response, err
+	}
 }

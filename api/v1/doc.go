@@ -7,6 +7,9 @@ import (
 	"strings"
 )
 
+// KeyHeader holds a key that makes a request safe to send again: see grid.proto.
+const KeyHeader = "Idempotency-Key"
+
 // Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
 func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
 

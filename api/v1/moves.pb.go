@@ -555,8 +555,11 @@ type OrderRequest struct {
 	Swaps          []*Swap      `protobuf:"bytes,3,rep,name=swaps,proto3" json:"swaps,omitempty"`
 	DryRun         bool         `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`                           // only forecast
 	BytesPerSecond int64        `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"` // for each move's copy; 0 is the replicas' default
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For moves that are planned afresh each time: names their goal. An order with the key and the goal of an earlier
+	// one is its repeat, whatever moves it has, or none.
+	Goal          string `protobuf:"bytes,6,opt,name=goal,proto3" json:"goal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OrderRequest) Reset() {
@@ -622,6 +625,13 @@ func (x *OrderRequest) GetBytesPerSecond() int64 {
 		return x.BytesPerSecond
 	}
 	return 0
+}
+
+func (x *OrderRequest) GetGoal() string {
+	if x != nil {
+		return x.Goal
+	}
+	return ""
 }
 
 // An order's moves are accepted or refused one by one.
@@ -2173,13 +2183,14 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"\"\n" +
 	"\x04Swap\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xba\x01\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\xce\x01\n" +
 	"\fOrderRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x12'\n" +
 	"\x05swaps\x18\x03 \x03(\v2\x11.meridian.v1.SwapR\x05swaps\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12(\n" +
-	"\x10bytes_per_second\x18\x05 \x01(\x03R\x0ebytesPerSecond\"\xeb\x01\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x03R\x0ebytesPerSecond\x12\x12\n" +
+	"\x04goal\x18\x06 \x01(\tR\x04goal\"\xeb\x01\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12'\n" +
 	"\x05moves\x18\x02 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +

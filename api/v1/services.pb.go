@@ -557,10 +557,13 @@ func (x *DeployRequest) GetKey() string {
 }
 
 type NewService struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`      // letters, digits and . _ - : only; at most 128 bytes
-	Group         *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`   // the default is the group with the fewest services
-	Importing     bool                   `protobuf:"varint,3,opt,name=importing,proto3" json:"importing,omitempty"` // it takes no calls until an Import has opened it
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`      // letters, digits and . _ - : only; at most 128 bytes
+	Group     *uint32                `protobuf:"varint,2,opt,name=group,proto3,oneof" json:"group,omitempty"`   // the default is the group with the fewest services, of those that answer
+	Importing bool                   `protobuf:"varint,3,opt,name=importing,proto3" json:"importing,omitempty"` // it takes no calls until an Import has opened it
+	// With importing: a name for what will be imported. If the address has been deployed with this name, and is alone
+	// in its request, that service is returned, so that an import can go on.
+	Export        string `protobuf:"bytes,4,opt,name=export,proto3" json:"export,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +617,13 @@ func (x *NewService) GetImporting() bool {
 		return x.Importing
 	}
 	return false
+}
+
+func (x *NewService) GetExport() string {
+	if x != nil {
+		return x.Export
+	}
+	return ""
 }
 
 type DeployResponse struct {
@@ -1495,12 +1505,13 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\rDeployRequest\x12+\n" +
 	"\x06module\x18\x01 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x123\n" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"i\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\x81\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x1c\n" +
-	"\timporting\x18\x03 \x01(\bR\timportingB\b\n" +
+	"\timporting\x18\x03 \x01(\bR\timporting\x12\x16\n" +
+	"\x06export\x18\x04 \x01(\tR\x06exportB\b\n" +
 	"\x06_group\"t\n" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +

@@ -37,7 +37,11 @@ func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueT
 		Id: claims.ID, Subject: claims.Subject, Role: string(role), IssuedBy: Caller(ctx).Subject,
 		Issued: timestamppb.New(now), Expires: timestamppb.New(claims.Expires), Rate: r.Msg.Rate, InFlight: r.Msg.InFlight,
 	}
-	err = s.submit(ctx, &request.Command{Kind: &request.Command_IssueToken{IssueToken: listed}}, nil, commandTimeout)
+	err = s.submit(ctx, &request.Command{Kind: &request.Command_IssueToken{IssueToken: listed}}, listed, commandTimeout)
+	if err == nil && listed.Id != claims.ID { // an earlier copy of this request has made the token
+		claims.ID, claims.Expires = listed.Id, listed.Expires.AsTime()
+		secret, err = s.cfg.Key.Sign(claims)
+	}
 	return respond(&apiv1.IssueTokenResponse{Secret: secret, Token: listed}, err)
 }
 

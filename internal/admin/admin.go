@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -71,6 +72,8 @@ var Roles = map[string]token.Role{
 
 // MaxRequestBytes is the size of the largest request that makes sense: a module, in JSON.
 const MaxRequestBytes = sandbox.MaxModule*4/3 + 8<<20
+
+const maxKeyBytes = 256
 
 const (
 	commandTimeout = 15 * time.Second
@@ -141,6 +144,14 @@ func Caller(ctx context.Context) token.Claims {
 	return c
 }
 
+type requestKey struct{}
+
+// WithKey gives a request the key that its client sends with every copy of it, so that the registry carries it out once.
+// The key is for the one command that makes the change: any other that the request needs goes without.
+func WithKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, requestKey{}, key)
+}
+
 // await turns one of the router's calls into one that blocks.
 func await[T any](ctx context.Context, start func(done func(T, error))) (value T, err error) {
 	type result struct {
@@ -179,6 +190,10 @@ func inParallel[T, R any](items []T, f func(T) R) []R {
 func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
 	caller := Caller(ctx)
 	c.Subject, c.Token = caller.Subject, caller.ID
+	c.Key, _ = ctx.Value(requestKey{}).(string)
+	if len(c.Key) > maxKeyBytes || !utf8.ValidString(c.Key) {
+		return invalid("a key is text of at most %d bytes", maxKeyBytes)
+	}
 	encoded, err := await(ctx, func(done func([]byte, error)) {
 		s.cfg.Router.Submit(grid.Registry, c.Encode(), within(ctx, timeout), done)
 	})
@@ -272,7 +287,7 @@ func respond[T any](body *T, err error) (*connect.Response[T], error) {
 // note records in the audit trail something that goes past the registry, if the registry is there.
 func (s *Server) note(ctx context.Context, action, detail string) {
 	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: action, Detail: detail}}}
-	if s.submit(ctx, c, nil, 2*time.Second) != nil {
+	if s.submit(WithKey(ctx, ""), c, nil, 2*time.Second) != nil {
 		s.cfg.Log.Warn("left out of the audit trail, as the registry is down", "action", action, "detail", detail, "subject", c.Subject)
 	}
 }

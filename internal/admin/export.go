@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	random "math/rand/v2"
 	"time"
 
@@ -170,6 +171,10 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 			return nil, err
 		}
 		s.note(ctx, "import", in.Address)
+		everywhere := &request.Command{Kind: &request.Command_AwaitTable{AwaitTable: true}}
+		if err := s.submit(WithKey(ctx, ""), everywhere, nil, deployTimeout); err != nil {
+			return nil, unavailable("%q is open: %v", in.Address, errors.Unwrap(err))
+		}
 	}
 	return connect.NewResponse(new(apiv1.ImportResponse)), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/process"
 	"meridian/internal/registry/request"
 	"meridian/internal/sandbox"
@@ -27,7 +28,25 @@ func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequ
 	}
 	r.Msg.Module = &apiv1.Module{Hash: hash}
 	response := new(apiv1.DeployResponse)
-	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}, response, deployTimeout))
+	c := &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}
+	if slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
+		c.Down = s.leaderless(ctx)
+	}
+	return respond(response, s.submit(ctx, c, response, deployTimeout))
+}
+
+// leaderless returns the groups for which no leader answers. The registry learns that only of one that it has told something.
+func (s *Server) leaderless(ctx context.Context) (down []uint32) {
+	groups, _ := s.knownGroups(ctx)
+	for i, report := range inParallel(groups, func(g *apiv1.Group) *control.Report {
+		report, _ := s.ask(ctx, grid.GroupID(g.Group), healthQuestion, electionTime)
+		return report
+	}) {
+		if report.GetHealth().GetRole() != "leader" {
+			down = append(down, groups[i].Group)
+		}
+	}
+	return down
 }
 
 // awaitFounding waits a little for a new grid's groups to be added, or its first services would all be placed
@@ -75,7 +94,7 @@ func (s *Server) storeModule(ctx context.Context, m *apiv1.Module) (hash []byte,
 		return nil, err
 	}
 	stored := new(apiv1.DeployResponse)
-	err = s.submit(ctx, &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{Module: m}}}, stored, commandTimeout)
+	err = s.submit(WithKey(ctx, ""), &request.Command{Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{Module: m}}}, stored, commandTimeout)
 	return stored.Module, err
 }
 

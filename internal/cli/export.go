@@ -158,10 +158,10 @@ func readArchive(path string, page func([]byte) error) (archive.Summary, error) 
 
 // load creates a service and fills it from an archive that has been checked.
 func (r *remote) load(ctx context.Context, path string, summary archive.Summary, service *apiv1.NewService) (*apiv1.Service, error) {
+	service.Export = summary.Key(service.Address) // so that a second try finds the service of the first
 	deployed, err := ask(ctx, r, r.api.Deploy, &apiv1.DeployRequest{
 		Module:   &apiv1.Module{Code: summary.Head.Module.GetCode()},
 		Services: []*apiv1.NewService{service},
-		Key:      summary.Key(service.Address), // so that a second try finds the service of the first
 	})
 	if err != nil {
 		return nil, err

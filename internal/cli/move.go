@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
 )
@@ -84,11 +86,11 @@ that service stays where it was.`,
 				}
 				return o.conclude(ctx, r, answer)
 			case planFile != "":
-				moves, err := loadPlan(ctx, r, planFile)
+				request, err := loadPlan(ctx, r, planFile)
 				if err != nil {
 					return err
 				}
-				return o.give(ctx, r, &apiv1.OrderRequest{Moves: moves})
+				return o.give(ctx, r, request)
 			case busiest > 0:
 				goal := &apiv1.PlanRequest_Busiest{Group: *from.number, Count: busiest, To: to.number}
 				return o.pursue(ctx, r, &apiv1.PlanRequest{Goal: &apiv1.PlanRequest_Busiest_{Busiest: goal}})
@@ -144,7 +146,13 @@ func (o *ordering) pursue(ctx context.Context, r *remote, goal *apiv1.PlanReques
 	for _, note := range plan.Notes {
 		r.note("%s", note)
 	}
-	return o.give(ctx, r, &apiv1.OrderRequest{Moves: plan.Moves})
+	return o.give(ctx, r, &apiv1.OrderRequest{Moves: plan.Moves, Goal: goalName(goal)})
+}
+
+// goalName lets the grid tell a repeat of an order whose moves are chosen afresh each time.
+func goalName(goal message) string {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(goal)
+	return fmt.Sprintf("%s %.16x", proto.MessageName(goal), sha256.Sum256(encoded))
 }
 
 // give sends an order, or its dry run, and sees it through.
@@ -157,7 +165,7 @@ func (o *ordering) give(ctx context.Context, r *remote, request *apiv1.OrderRequ
 }
 
 func (o *ordering) send(ctx context.Context, r *remote, request *apiv1.OrderRequest) (*apiv1.OrderResponse, error) {
-	if len(request.Moves)+len(request.Swaps) == 0 {
+	if len(request.Moves)+len(request.Swaps) == 0 && (o.key == "" || o.forecasts()) { // a key may have an earlier order to report on
 		return &apiv1.OrderResponse{}, nil
 	}
 	request.Key, request.DryRun, request.BytesPerSecond = o.orderKey(), o.forecasts(), int64(o.rate)

@@ -55,7 +55,7 @@ func parsePlan(text []byte) (p plan, err error) {
 
 // loadPlan returns the moves of a plan that remain to be made, so a plan that
 // was interrupted can be applied again.
-func loadPlan(ctx context.Context, r *remote, path string) ([]*apiv1.Placement, error) {
+func loadPlan(ctx context.Context, r *remote, path string) (*apiv1.OrderRequest, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,9 @@ func loadPlan(ctx context.Context, r *remote, path string) ([]*apiv1.Placement, 
 	}
 	var moves []*apiv1.Placement
 	var stale []string
+	whole := new(apiv1.OrderRequest)
 	for _, m := range p.Moves {
+		whole.Moves = append(whole.Moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
 		switch owner, known := owners[m.Address]; {
 		case known && owner == *m.Destination:
 		case known && m.Source != nil && owner != *m.Source:
@@ -86,7 +88,7 @@ func loadPlan(ctx context.Context, r *remote, path string) ([]*apiv1.Placement, 
 	if there := len(p.Moves) - len(moves); there > 0 {
 		r.note("Already in place: %s.", counted(there, "service"))
 	}
-	return moves, nil
+	return &apiv1.OrderRequest{Moves: moves, Goal: goalName(whole)}, nil
 }
 
 func ownersOf(ctx context.Context, r *remote, p plan) (map[string]uint32, error) {

@@ -99,7 +99,7 @@ func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
 		}
 		moves := state.Plan.GetMoves()
 		if len(moves) > 0 {
-			if err := o.drainSome(ctx, r, moves); err != nil {
+			if err := o.drainSome(ctx, r, group, moves); err != nil {
 				return advise(err, "Group %d is still draining. Run \"meridian drain %[1]d\" again, or give up with --undo.", group)
 			}
 		}
@@ -116,8 +116,8 @@ func (o *ordering) drain(ctx context.Context, r *remote, group uint32) error {
 	}
 }
 
-func (o *ordering) drainSome(ctx context.Context, r *remote, moves []*apiv1.Placement) error {
-	answer, err := o.send(ctx, r, &apiv1.OrderRequest{Moves: moves})
+func (o *ordering) drainSome(ctx context.Context, r *remote, group uint32, moves []*apiv1.Placement) error {
+	answer, err := o.send(ctx, r, &apiv1.OrderRequest{Moves: moves, Goal: goalName(&apiv1.DrainRequest{Group: group})})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/localgrid"
@@ -106,13 +108,18 @@ func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], req
 }
 
 // ask sends a request until it is answered, and says meanwhile what it waits
-// for. The request must be safe to repeat, or carry a key that makes it so.
+// for. All copies have one key, so a change is made once, however late one arrives.
 func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
+	key := rand.Text()
+	keyed := func(ctx context.Context, request *connect.Request[Q]) (*connect.Response[A], error) {
+		request.Header().Set(apiv1.KeyHeader, key)
+		return call(ctx, request)
+	}
 	var waiting error
 	for {
-		answer, err := askOnce(ctx, r, call, request)
+		answer, err := askOnce(ctx, r, keyed, request)
 		switch {
 		case err == nil:
 			return answer, nil

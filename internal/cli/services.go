@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +22,8 @@ func deployCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "deploy MODULE --address A",
 		Short: "Create a service from a .wasm file or a Go package's folder",
-		Long: `Deploy creates a service, and returns when it can be called. A Go package is built
+		Long: `Deploy creates a service, and returns when it can be called: while any group is down,
+it fails, though the service is saved, since that group has yet to hear of it. A Go package is built
 first, with the go command. An address is for ever: it stays the same wherever the
 service moves, and is not used again after the service is deleted.`,
 		Example: `  meridian deploy ./examples/counter --address visits
@@ -34,7 +34,7 @@ service moves, and is not used again after the service is deleted.`,
 			if err != nil {
 				return err
 			}
-			request := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Key: rand.Text()}
+			request := &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}}
 			for _, a := range addresses {
 				request.Services = append(request.Services, &apiv1.NewService{Address: a, Group: group.number})
 			}
@@ -98,29 +98,33 @@ func readModule(ctx context.Context, path string) ([]byte, error) {
 
 func deleteCommand() *cobra.Command {
 	var flagged []string
+	var dead bool
 	cmd := &cobra.Command{
 		Use:   "delete ADDRESS...",
 		Short: "End a service and free its state, for good",
 		Long: `Delete ends a service. Its state is gone, its calls are rejected, and its address is never used again.
-Every address is tried, even if some fail. A service whose group is down is deleted too.`,
+Every address is tried, even if some fail. A service whose group doesn't answer is deleted too, but
+may take calls until that group hears of it. So the command then fails, unless --dead says that the
+group is gone for good.`,
 		Example:           "  meridian export visits visits.export && meridian delete visits",
 		ValidArgsFunction: completeAddresses,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
 			return arguments("ADDRESS...")(cmd, append(args, flagged...))
 		},
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			return forEachAddress(append(args, flagged...), concurrentDeletes, func(a string) error { return deleteService(ctx, r, a) })
+			return forEachAddress(append(args, flagged...), concurrentDeletes, func(a string) error { return deleteService(ctx, r, a, dead) })
 		}),
 	}
 	cmd.Flags().StringSliceVar(&flagged, "address", nil, "another way to give the address, as for deploy")
+	cmd.Flags().BoolVar(&dead, "dead", false, "the services' group is gone for good: succeed without its confirmation")
 	return cmd
 }
 
 // concurrentDeletes is how many services are deleted at once. Each waits 20 s for its group, if that is down.
 const concurrentDeletes = 64
 
-// deleteService succeeds once the registry has saved the deletion, even if the service's group doesn't confirm it.
-func deleteService(ctx context.Context, r *remote, address string) error {
+// deleteService succeeds once the service's group has confirmed the deletion or, if that is dead, the registry has saved it.
+func deleteService(ctx context.Context, r *remote, address string, dead bool) error {
 	where := &apiv1.WhereRequest{Address: address}
 	row, err := ask(ctx, r, r.api.Where, where)
 	if err != nil {
@@ -132,16 +136,24 @@ func deleteService(ctx context.Context, r *remote, address string) error {
 		if !mayHaveHappened(err) {
 			return response, err
 		}
-		// If the deletion has been saved, a second attempt would be refused.
 		if _, lookup := askOnce(ctx, r, r.api.Where, where); connect.CodeOf(lookup) != connect.CodeNotFound {
 			return nil, err
 		}
 		confirmation = fmt.Sprintf(", though group %d has not confirmed it", row.Group)
+		if !dead {
+			return nil, err
+		}
 		return connect.NewResponse(new(apiv1.DeleteResponse)), nil
 	}
 	deleted, err := ask(ctx, r, attempt, &apiv1.DeleteRequest{Address: address})
-	if err != nil {
+	switch {
+	case err != nil && confirmation != "":
+		return advise(fmt.Errorf("the deletion is saved%s: the service may take calls until that group hears of it", confirmation),
+			`See "meridian status". If the group is gone for good, "meridian retire %d --dead" needs no more than this.`, row.Group)
+	case err != nil:
 		return err
+	case deleted.Version != 0: // a later attempt has had the confirmation
+		confirmation = ""
 	}
 	return r.say(deleted, "%s is deleted%s", address, confirmation)
 }

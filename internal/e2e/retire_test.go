@@ -87,6 +87,6 @@ func TestEveryAddressOfACommandIsTried(t *testing.T) {
 
 	u.fault("kill", "1")
 	const unconfirmed = " is deleted, though group 1 has not confirmed it"
-	u.mentions("delete a b c", "a"+unconfirmed, "b"+unconfirmed, "c"+unconfirmed)
+	u.mentions("delete a b c --dead", "a"+unconfirmed, "b"+unconfirmed, "c"+unconfirmed)
 	u.mentions("retire 1 --dead", "retired")
 }

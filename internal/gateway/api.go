@@ -57,6 +57,7 @@ func (g *Gateway) api() (string, http.Handler) {
 		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
 		ctx, stop := b.bind(r.Context())
 		defer stop()
+		ctx = admin.WithKey(ctx, r.Header.Get(apiv1.KeyHeader))
 		r = r.WithContext(context.WithValue(admin.WithCaller(ctx, b.Claims), bearerKey{}, b))
 		if b.Role.Allows(token.Deploy) {
 			large.ServeHTTP(w, r)

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
@@ -36,11 +37,24 @@ func (r *Registry) Request(in machine.Request) {
 		r.respond(asker, memo.Response)
 		return
 	}
+	if slices.ContainsFunc(r.pending, func(p *record.Pending) bool {
+		return slices.ContainsFunc(p.Askers, func(a *record.Asker) bool { return a.Id == asker.Id })
+	}) {
+		return
+	}
+	p := &record.Pending{Askers: []*record.Asker{asker}, Command: c}
+	if err := identify(p); err != nil {
+		r.conclude(asker, request.NewResponse(nil, err))
+		return
+	}
+	if r.repeatsKey(p) {
+		return
+	}
 	switch c.Kind.(type) {
-	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete:
-		r.beginPending(asker, c)
+	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete, *request.Command_AwaitTable:
+		r.beginPending(p)
 	default:
-		r.conclude(asker, request.NewResponse(r.carryOut(c)))
+		r.answer(p, request.NewResponse(r.carryOut(c)))
 	}
 }
 
@@ -66,7 +80,7 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 	case *request.Command_SetReplica:
 		return nil, r.setReplica(c, kind.SetReplica.Replica)
 	case *request.Command_IssueToken:
-		return nil, r.issueToken(c, kind.IssueToken)
+		return kind.IssueToken, r.issueToken(c, kind.IssueToken)
 	case *request.Command_RevokeToken:
 		return nil, r.revokeToken(c, kind.RevokeToken.Id)
 	case *request.Command_Note:
@@ -129,52 +143,30 @@ type uncompiled struct {
 
 func (*uncompiled) Error() string { return "waiting for a module" }
 
-func (r *Registry) beginPending(asker *record.Asker, c *request.Command) {
-	for _, p := range r.pending {
-		if slices.ContainsFunc(p.Askers, func(a *record.Asker) bool { return a.Id == asker.Id }) {
-			return
-		}
-	}
-	p := &record.Pending{Askers: []*record.Asker{asker}, Command: c, Key: c.GetDeploy().GetKey()}
-	err := r.storeModule(c)
-	if err == nil && p.Key != "" {
-		p.Fingerprint = fingerprint(c.GetDeploy())
-		if r.repeatsKey(asker, p) {
-			return
-		}
-	}
+func (r *Registry) beginPending(p *record.Pending) {
+	err := r.storeModule(p.Command)
 	if err == nil && r.limits.MaxPending.Reached(len(r.pending)) {
 		err = request.Refuse(request.Response_FULL, "%d commands are waiting for their groups: try again later", len(r.pending))
 	}
 	if err != nil {
-		r.conclude(asker, request.NewResponse(nil, err))
+		r.answer(p, request.NewResponse(nil, err))
 		return
 	}
-	r.state.LastPending++
-	p.Number = r.state.LastPending
+	p.Everywhere = needsEveryGroup(p.Command)
+	r.addPending(p)
 	r.attempt(p)
+}
+
+func (r *Registry) addPending(p *record.Pending) {
+	r.state.LastPending++
+	p.Number, p.Since = r.state.LastPending, r.state.Clock
 	r.pending = append(r.pending, p)
 }
 
-// repeatsKey reports whether p has the key of an earlier command, and if so sees to its answer.
-func (r *Registry) repeatsKey(asker *record.Asker, p *record.Pending) bool {
-	i := slices.IndexFunc(r.pending, func(earlier *record.Pending) bool { return earlier.Key == p.Key })
-	memo := new(record.Memo)
-	switch {
-	case i >= 0 && r.pending[i].Fingerprint == p.Fingerprint:
-		earlier := r.pending[i]
-		if earlier.Askers = append(earlier.Askers, asker); r.limits.MaxAskers.Exceeded(len(earlier.Askers)) {
-			earlier.Askers = earlier.Askers[1:]
-		}
-		r.shelf.put(key(pendingKeys, earlier.Number), earlier)
-	case i < 0 && !r.shelf.get(named(deployKeyKeys, p.Key), memo):
-		return false
-	case i < 0 && memo.Fingerprint == p.Fingerprint:
-		r.conclude(asker, memo.Response)
-	default:
-		r.conclude(asker, request.NewResponse(nil, keyTaken(p.Key)))
-	}
-	return true
+// needsEveryGroup is true of a command after which a new address may be called. A group that lacked its row would
+// tell a service that there is no such address. One that is being imported waits for that when it has been opened.
+func needsEveryGroup(c *request.Command) bool {
+	return c.GetAwaitTable() || slices.ContainsFunc(c.GetDeploy().GetServices(), func(s *apiv1.NewService) bool { return !s.Importing })
 }
 
 // attempt tries to carry out a pending command.
@@ -196,6 +188,8 @@ func (r *Registry) changeRows(c *request.Command) (body proto.Message, owners []
 		return r.deploy(c, kind.Deploy)
 	case *request.Command_Upgrade:
 		return r.upgrade(c, kind.Upgrade)
+	case *request.Command_AwaitTable:
+		return nil, nil, nil
 	}
 	return r.delete(c, c.GetDelete().GetAddress())
 }
@@ -212,12 +206,7 @@ func (r *Registry) advancePending() {
 		if response == nil {
 			return false
 		}
-		for _, asker := range p.Askers {
-			r.conclude(asker, response)
-		}
-		if p.Key != "" && p.Response != nil && p.Response.Code == request.Response_OK {
-			r.remember(named(deployKeyKeys, p.Key), &record.Memo{Response: p.Response, Fingerprint: p.Fingerprint})
-		}
+		r.answer(p, response)
 		r.shelf.delete(key(pendingKeys, p.Number))
 		return true
 	})
@@ -234,31 +223,48 @@ func (r *Registry) responseIfDue(p *record.Pending) *request.Response {
 		}
 		return nil
 	}
-	if len(p.Owners) > 0 && len(p.Marks) == 0 {
+	if p.Response.Code == request.Response_OK && (len(p.Owners) > 0 || p.Everywhere) {
 		r.mark(p)
 	}
 	for _, mark := range p.Marks {
 		switch {
-		case r.env.Streams.Acked(grid.GroupID(mark.Group)) >= mark.Slice:
-		case !slices.Contains(p.Owners, mark.Group):
+		case !mark.Withheld && r.env.Streams.Acked(grid.GroupID(mark.Group)) >= mark.Slice:
+		case !slices.Contains(p.Owners, mark.Group) && r.group(mark.Group).Retired:
+		case !slices.Contains(p.Owners, mark.Group) && !p.Everywhere:
 			if !r.limits.OthersWait.Reached(waited) && !r.silent(mark.Group) {
 				return nil
 			}
 		case !r.limits.OwnerWait.Reached(waited):
 			return nil
 		default:
-			return request.NewResponse(nil, request.Refuse(request.Response_UNAVAILABLE,
-				"the change is saved, and will take effect when group %d answers: see meridian status", mark.Group))
+			return request.NewResponse(nil, unconfirmed(p, mark.Group))
 		}
 	}
 	return p.Response
 }
 
-// mark notes how far each group has to acknowledge to have the rows that have just been sent.
+func unconfirmed(p *record.Pending, group uint32) error {
+	if slices.Contains(p.Owners, group) {
+		return request.Refuse(request.Response_UNAVAILABLE, "the change is saved, and will take effect when group %d answers: see meridian status", group)
+	}
+	return request.Refuse(request.Response_UNAVAILABLE,
+		"the change is saved, but group %d has not heard of it, and its services can't call a new address until it has: see meridian status", group)
+}
+
+// mark notes how far each group has to acknowledge to have a command's rows, once those have been sent to it.
 func (r *Registry) mark(p *record.Pending) {
-	for _, g := range r.state.Groups {
-		if !g.Retired {
-			p.Marks = append(p.Marks, &record.Mark{Group: g.Id, Slice: r.env.Streams.Mark(grid.GroupID(g.Id))})
+	if len(p.Marks) == 0 {
+		for _, g := range r.state.Groups {
+			if !g.Retired {
+				p.Marks = append(p.Marks, &record.Mark{Group: g.Id, Withheld: true})
+			}
+		}
+	} else if !slices.ContainsFunc(p.Marks, func(m *record.Mark) bool { return m.Withheld && r.group(m.Group).MissedFrom == 0 }) {
+		return
+	}
+	for _, m := range p.Marks {
+		if m.Withheld {
+			m.Slice, m.Withheld = r.env.Streams.Mark(grid.GroupID(m.Group)), p.Everywhere && r.group(m.Group).MissedFrom != 0
 		}
 	}
 	r.shelf.put(key(pendingKeys, p.Number), p)

@@ -22,7 +22,7 @@ type draft struct {
 // order queues the moves that are possible, and refuses each of the others with its reason.
 func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResponse, error) {
 	wanted := o.GetRequest()
-	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(&request.Order{Request: wanted, BackOf: o.BackOf})}
+	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(askedOf(o))}
 	if earlier := new(record.Order); order.Key != "" && r.shelf.get(named(orderKeyKeys, order.Key), earlier) {
 		if earlier.Fingerprint != order.Fingerprint {
 			return nil, keyTaken(order.Key)
@@ -91,7 +91,7 @@ func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
 func (r *Registry) draft(o *request.Order) (*draft, error) {
 	wanted := o.GetRequest()
 	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
-	case n == 0 && o.BackOf == 0:
+	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "":
 		return nil, invalid("the order has no moves")
 	case r.limits.MaxBatch.Exceeded(n):
 		return nil, invalid("an order has at most %d moves", r.limits.MaxBatch.Get())

@@ -9,7 +9,7 @@
 //   - A service is in at most one move, and is neither upgraded nor deleted meanwhile.
 //   - A move is committed or aborted, never both, and each end that has heard of it hears which.
 //   - A group has compiled a service's module before it owns the service or is sent its state.
-//   - A command takes effect once, however often it is in the log.
+//   - A command takes effect once, however often it is in the log, and through however many gateways (keys.go).
 //
 // Timeouts only ever abort a move or give up on an answer, so none of these depends on a clock.
 //

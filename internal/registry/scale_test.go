@@ -137,17 +137,26 @@ func TestAGroupThatIsLongAwayIsSentOnlyItsOwnRows(t *testing.T) {
 		t.Errorf("a deploy to the group gave %v", refusal)
 	}
 	h.heard(2)
-	must(0, h.do(deployOne("other", 0, []byte("code")), nil))(t)
+	other := h.request(deployOne("other", 0, []byte("code")))
+	h.apply(machine.Inputs(nil).Request(other))
+	h.acknowledge()
 	h.apply(h.slice(nil, 0, prepared(1)))
 	if got := h.heard(2); got != "s3 " {
 		t.Errorf("while away, it was told of %s", got)
 	}
 	h.twin.restart(t)
-	h.down[2] = false
-	h.acknowledge()
+	h.down[2], h.acked[2] = false, h.taken[2]
+	h.apply(machine.Inputs(nil).Ack(2, h.taken[2]))
 	if got := h.heard(2); got != "s3 other " {
 		t.Errorf("when back, it was told of %s", got)
 	}
+	if len(h.responses[other.ID]) > 0 {
+		t.Error("the deploy was answered before the group had its row")
+	}
+	if h.acknowledge(); len(h.responses[other.ID]) != 1 {
+		t.Fatal("the deploy has no answer")
+	}
+	must(request.Decode(h.responses[other.ID][0], nil))(t)
 }
 
 func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
@@ -158,7 +167,8 @@ func TestAGroupLearnsTheRowsThatItMissedBeforeItIsGivenAService(t *testing.T) {
 	h.down[2] = true
 	h.apply(machine.Inputs(nil).Request(h.request(deployOne("big", 2, bytes.Repeat([]byte("x"), defaults.Registry.MaxBacklogBytes.Get()+1)))))
 	h.pass(defaults.Registry.SilentAfter.Get())
-	must(0, h.do(deployOne("callee", 0, []byte("code")), nil))(t)
+	h.apply(machine.Inputs(nil).Request(h.request(deployOne("callee", 0, []byte("code")))))
+	h.acknowledge()
 	h.heard(2)
 	h.apply(h.slice(nil, 2, prepared(1)))
 	if got := h.heard(2); got != "callee s1 " {

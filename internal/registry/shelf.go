@@ -27,7 +27,7 @@ const (
 	orderKeyKeys              // the operator's key: the id and fingerprint of a record.Order
 	pendingKeys               // number: record.Pending
 	memoKeys                  // a request's id: record.Memo
-	deployKeyKeys             // the operator's key: record.Memo
+	commandKeys               // a command's key, and whose it is: record.Memo
 	memoQueueKeys             // number: the key of a memo
 	auditKeys                 // number: apiv1.AuditRecord
 	tokenKeys                 // id: apiv1.Token

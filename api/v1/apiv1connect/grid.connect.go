@@ -105,7 +105,7 @@ type GridClient interface {
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: call.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
-	// Deploy creates services, all or none, and returns when they can be called. Role: deploy.
+	// Deploy creates services, all or none, and returns when they can be called, from every group. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
 	// Upgrade gives a service new code, and keeps its state. Role: deploy.
 	Upgrade(context.Context, *connect.Request[v1.UpgradeRequest]) (*connect.Response[v1.UpgradeResponse], error)
@@ -576,7 +576,7 @@ type GridHandler interface {
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: call.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
-	// Deploy creates services, all or none, and returns when they can be called. Role: deploy.
+	// Deploy creates services, all or none, and returns when they can be called, from every group. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
 	// Upgrade gives a service new code, and keeps its state. Role: deploy.
 	Upgrade(context.Context, *connect.Request[v1.UpgradeRequest]) (*connect.Response[v1.UpgradeResponse], error)

@@ -383,6 +383,7 @@ type Service struct {
 	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`
 	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"` // of the table, when any of the above last changed
+	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`   // see v1.NewService
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"` // a stamp
 	unknownFields protoimpl.UnknownFields
@@ -466,6 +467,13 @@ func (x *Service) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Service) GetExport() string {
+	if x != nil {
+		return x.Export
+	}
+	return ""
 }
 
 func (x *Service) GetPinned() bool {
@@ -712,7 +720,7 @@ type Pending struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Number      uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Askers      []*Asker               `protobuf:"bytes,2,rep,name=askers,proto3" json:"askers,omitempty"` // the first, and those who have repeated its key
-	Key         string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key         []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`       // of its memo, if the command has a key
 	Fingerprint uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Since       int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"` // the clock when it began to wait for what it now waits for
 	// Either it waits for groups to compile a module, and is then tried again,
@@ -723,6 +731,8 @@ type Pending struct {
 	Response      *request.Response `protobuf:"bytes,9,opt,name=response,proto3" json:"response,omitempty"`
 	Owners        []uint32          `protobuf:"varint,10,rep,packed,name=owners,proto3" json:"owners,omitempty"`
 	Marks         []*Mark           `protobuf:"bytes,11,rep,name=marks,proto3" json:"marks,omitempty"`
+	Everywhere    bool              `protobuf:"varint,12,opt,name=everywhere,proto3" json:"everywhere,omitempty"` // it needs all groups to, and not only the owners
+	Remembered    bool              `protobuf:"varint,13,opt,name=remembered,proto3" json:"remembered,omitempty"` // it is a repeat, so its key has a memo already
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,11 +781,11 @@ func (x *Pending) GetAskers() []*Asker {
 	return nil
 }
 
-func (x *Pending) GetKey() string {
+func (x *Pending) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
-	return ""
+	return nil
 }
 
 func (x *Pending) GetFingerprint() uint64 {
@@ -834,6 +844,20 @@ func (x *Pending) GetMarks() []*Mark {
 	return nil
 }
 
+func (x *Pending) GetEverywhere() bool {
+	if x != nil {
+		return x.Everywhere
+	}
+	return false
+}
+
+func (x *Pending) GetRemembered() bool {
+	if x != nil {
+		return x.Remembered
+	}
+	return false
+}
+
 type Asker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       uint32                 `protobuf:"varint,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -890,6 +914,7 @@ type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Slice         uint64                 `protobuf:"varint,2,opt,name=slice,proto3" json:"slice,omitempty"`
+	Withheld      bool                   `protobuf:"varint,3,opt,name=withheld,proto3" json:"withheld,omitempty"` // the group is far behind, and has yet to be sent the rows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,11 +963,19 @@ func (x *Mark) GetSlice() uint64 {
 	return 0
 }
 
+func (x *Mark) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
 // A Memo is a response that is kept for a repeat of its command.
 type Memo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Response      *request.Response      `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Unconfirmed   *Pending               `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // in place of the response, if the command was carried out and some group hadn't acknowledged it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +1022,13 @@ func (x *Memo) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Memo) GetUnconfirmed() *Pending {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
 }
 
 type Autopilot struct {
@@ -1164,7 +1204,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"missedFrom\"4\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05ready\x18\x02 \x01(\bR\x05ready\"\xde\x01\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\"\xf6\x01\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1173,6 +1213,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
+	"\x06export\x18\x1e \x01(\tR\x06export\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
 	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\xf5\x02\n" +
 	"\x04Move\x12%\n" +
@@ -1197,11 +1238,11 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\tforgotten\x18\x04 \x01(\rR\tforgotten\x120\n" +
 	"\brefusals\x18\x05 \x03(\v2\x14.meridian.v1.RefusalR\brefusals\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12 \n" +
-	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\x83\x03\n" +
+	"\vfingerprint\x18\a \x01(\x06R\vfingerprint\"\xc3\x03\n" +
 	"\aPending\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\x06askers\x18\x02 \x03(\v2\x16.meridian.record.AskerR\x06askers\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\x12 \n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x123\n" +
 	"\acommand\x18\x06 \x01(\v2\x19.meridian.request.CommandR\acommand\x12\x16\n" +
@@ -1210,16 +1251,24 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\bresponse\x18\t \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12\x16\n" +
 	"\x06owners\x18\n" +
 	" \x03(\rR\x06owners\x12+\n" +
-	"\x05marks\x18\v \x03(\v2\x15.meridian.record.MarkR\x05marks\"1\n" +
+	"\x05marks\x18\v \x03(\v2\x15.meridian.record.MarkR\x05marks\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\f \x01(\bR\n" +
+	"everywhere\x12\x1e\n" +
+	"\n" +
+	"remembered\x18\r \x01(\bR\n" +
+	"remembered\"1\n" +
 	"\x05Asker\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\rR\agateway\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"2\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"N\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05slice\x18\x02 \x01(\x04R\x05slice\"`\n" +
+	"\x05slice\x18\x02 \x01(\x04R\x05slice\x12\x1a\n" +
+	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"\x9c\x01\n" +
 	"\x04Memo\x126\n" +
 	"\bresponse\x18\x01 \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\x9d\x01\n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12:\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x18.meridian.record.PendingR\vunconfirmed\"\x9d\x01\n" +
 	"\tAutopilot\x12*\n" +
 	"\x04view\x18\x01 \x01(\v2\x16.meridian.v1.AutopilotR\x04view\x12/\n" +
 	"\x05spent\x18\x02 \x03(\v2\x19.meridian.record.SpendingR\x05spent\x12\x18\n" +
@@ -1277,13 +1326,14 @@ var file_internal_registry_record_record_proto_depIdxs = []int32{
 	17, // 9: meridian.record.Pending.response:type_name -> meridian.request.Response
 	8,  // 10: meridian.record.Pending.marks:type_name -> meridian.record.Mark
 	17, // 11: meridian.record.Memo.response:type_name -> meridian.request.Response
-	18, // 12: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	11, // 13: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 12: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	18, // 13: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	11, // 14: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_record_record_proto_init() }

@@ -90,6 +90,9 @@ type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"` // who gives it, for the audit trail
 	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`     // the id of the token that was shown
+	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
+	Key  string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	Down []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"` // groups that the gateway can't reach, and that a Deploy shouldn't choose
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -109,6 +112,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Note
 	//	*Command_LongestWaits
+	//	*Command_AwaitTable
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -156,6 +160,20 @@ func (x *Command) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Command) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Command) GetDown() []uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -318,6 +336,15 @@ func (x *Command) GetLongestWaits() *LongestWaits {
 	return nil
 }
 
+func (x *Command) GetAwaitTable() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AwaitTable); ok {
+			return x.AwaitTable
+		}
+	}
+	return false
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -375,7 +402,7 @@ type Command_SetReplica struct {
 }
 
 type Command_IssueToken struct {
-	IssueToken *v1.Token `protobuf:"bytes,16,opt,name=issue_token,json=issueToken,proto3,oneof"` // none
+	IssueToken *v1.Token `protobuf:"bytes,16,opt,name=issue_token,json=issueToken,proto3,oneof"` // v1.Token: for a repeat, the first one
 }
 
 type Command_RevokeToken struct {
@@ -388,6 +415,10 @@ type Command_Note struct {
 
 type Command_LongestWaits struct {
 	LongestWaits *LongestWaits `protobuf:"bytes,19,opt,name=longest_waits,json=longestWaits,proto3,oneof"` // none
+}
+
+type Command_AwaitTable struct {
+	AwaitTable bool `protobuf:"varint,22,opt,name=await_table,json=awaitTable,proto3,oneof"` // none, once every group has the table as it is now
 }
 
 func (*Command_Where) isCommand_Kind() {}
@@ -423,6 +454,8 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 func (*Command_Note) isCommand_Kind() {}
 
 func (*Command_LongestWaits) isCommand_Kind() {}
+
+func (*Command_AwaitTable) isCommand_Kind() {}
 
 type Order struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1354,10 +1387,12 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x94\b\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xdd\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\x121\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x10\n" +
+	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
+	"\x04down\x18\x15 \x03(\rR\x04down\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1377,7 +1412,9 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"issueToken\x12D\n" +
 	"\frevoke_token\x18\x11 \x01(\v2\x1f.meridian.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12,\n" +
 	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04note\x12E\n" +
-	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaitsB\x06\n" +
+	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12!\n" +
+	"\vawait_table\x18\x16 \x01(\bH\x00R\n" +
+	"awaitTableB\x06\n" +
 	"\x04kind\"\xc5\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
@@ -1573,6 +1610,7 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
 		(*Command_LongestWaits)(nil),
+		(*Command_AwaitTable)(nil),
 	}
 	file_internal_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_registry_request_request_proto_msgTypes[6].OneofWrappers = []any{
