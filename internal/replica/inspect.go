@@ -76,6 +76,9 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if from.Group != grid.Gateways && !proto.Equal(q, lookUp) {
 		return
 	}
+	if needsConfirming(q) && r.leader == nil {
+		r.tellLeadership(from)
+	}
 	r.ask(q, func(report *control.Report) {
 		r.reply(from, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
 	})
@@ -87,6 +90,14 @@ func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 }
 
 func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
+	if needsConfirming(q) {
+		r.confirm(q, done)
+	} else {
+		r.answer(q, done)
+	}
+}
+
+func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 	a := r.applier
 	switch {
 	case q.GetTrustDisks() != nil:
@@ -152,6 +163,11 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 
 // export reads a page of a service from a pinned checkpoint that is no older than the first question.
 func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) {
+	if q.GiveUp {
+		a.r.server.Lane.Do(func() { a.r.server.Release(q.Reader, q.Image) })
+		done(new(control.Report))
+		return
+	}
 	var space store.SpaceID
 	ok := a.host != nil
 	if ok {
@@ -167,7 +183,7 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 	read = func() {
 		id, pinned := q.Image, q.Image != 0
 		if !pinned {
-			if id, pinned = server.Pin(index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
+			if id, pinned = server.Pin(q.Reader, index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
 				server.Lane.After(a.r.limits.ExportPoll.Use(), read)
 				return
 			}
@@ -178,6 +194,9 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 			return
 		}
 		page, err := host.Export(image, space, q.From, a.r.limits.ExportPageBytes.Use())
+		if len(page.GetNext()) == 0 {
+			server.Release(q.Reader, id)
+		}
 		if err != nil {
 			done(&control.Report{Error: err.Error()})
 			return
