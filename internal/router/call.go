@@ -93,10 +93,11 @@ type call struct {
 
 	countedIn *largeBytes // see largeCalls
 
-	place uint64 // in its service's queue
-	due   time.Duration
-	timer *list
-	links [listKinds]link
+	place  uint64 // in its service's queue
+	heldAt int    // in service.held
+	due    time.Duration
+	timer  *list
+	links  [listKinds]link
 }
 
 // inWindow reports whether a call counts in its service's window. One that was taken before costs the service little.
@@ -401,7 +402,5 @@ func (r *Router) finish(c *call, o Outcome) {
 		clear(c.waiters)
 		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0]}
 		r.spare = append(r.spare, c)
-	} else {
-		c.payload = nil // its flow's array may point to the call for long yet
 	}
 }

@@ -1,8 +1,7 @@
 package router
 
 import (
-	"cmp"
-	"slices"
+	"github.com/tidwall/btree"
 
 	"meridian/internal/grid"
 )
@@ -11,10 +10,10 @@ import (
 //
 // They don't always come in that order. In an outage the oldest time out first, and their client sends them
 // again, after the newer ones. Were they to stay behind, the service would be sent thousands of calls that
-// can't run before the one that can.
+// can't run before the one that can. A hostile client chooses any order, so no step may walk a flow.
 type flow struct {
 	flowID
-	calls    []*call
+	calls    btree.Map[uint64, *call]
 	received uint64 // the highest that any of them has brought: a call that has been held passes on the latest
 }
 
@@ -34,51 +33,50 @@ func (r *Router) newFlow(id flowID) (f *flow) {
 	return f
 }
 
-func (f *flow) search(number uint64) (i int, found bool) {
-	return slices.BinarySearchFunc(f.calls, number, func(c *call, n uint64) int { return cmp.Compare(c.number, n) })
+// call returns the call with a number, or nil. The flow may be nil too.
+func (f *flow) call(number uint64) (c *call) {
+	if f != nil {
+		c, _ = f.calls.Get(number)
+	}
+	return c
 }
 
-// call returns the call with a number, or nil. The flow may be nil too.
-func (f *flow) call(number uint64) *call {
-	if f != nil {
-		if i, found := f.search(number); found {
-			return f.calls[i]
-		}
-	}
-	return nil
+// last returns the call with the highest number.
+func (f *flow) last() *call {
+	_, c, _ := f.calls.Max()
+	return c
 }
 
 // before returns the call with the next lower number, or nil.
-func (f *flow) before(c *call) *call {
-	if i, _ := f.search(c.number); i > 0 {
-		return f.calls[i-1]
-	}
-	return nil
+func (f *flow) before(c *call) (prev *call) {
+	f.calls.Descend(c.number, func(_ uint64, other *call) bool {
+		if other != c {
+			prev = other
+		}
+		return prev == nil
+	})
+	return prev
 }
 
 // insert adds a call, and returns the one with the next higher number, or nil.
 func (f *flow) insert(c *call) (next *call) {
-	i, _ := f.search(c.number)
-	if i < len(f.calls) {
-		next = f.calls[i]
-	}
-	f.calls = slices.Insert(f.calls, i, c)
+	f.calls.Ascend(c.number, func(_ uint64, other *call) bool {
+		next = other
+		return false
+	})
+	f.calls.Set(c.number, c)
 	return next
 }
 
 // leaveFlow takes a call out of its flow, and forgets the flow with its last call.
 func (r *Router) leaveFlow(c *call) {
 	f := c.flow
-	// Calls end roughly in order, so the gap is closed from the front.
-	if i, _ := f.search(c.number); len(f.calls) > 1 {
-		copy(f.calls[1:], f.calls[:i])
-		f.calls[0], f.calls = nil, f.calls[1:]
+	if f.calls.Delete(c.number); f.calls.Len() > 0 {
 		return
 	}
 	delete(r.flows, f.flowID)
 	if !r.limits.MaxSpareCalls.Reached(len(r.spareFlows)) {
-		f.calls[0] = nil
-		*f = flow{calls: f.calls[:0]}
+		*f = flow{}
 		r.spareFlows = append(r.spareFlows, f)
 	}
 }

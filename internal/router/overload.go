@@ -27,7 +27,7 @@ type load struct {
 	pause    time.Duration // the next one; 0 if the service has taken a call since the last
 }
 
-func (s *service) backlog() int { return s.held + s.window.Out }
+func (s *service) backlog() int { return len(s.held) + s.window.Out }
 
 // measureAfresh forgets how fast a service was, and for how long its calls have waited.
 func (r *Router) measureAfresh(s *service) {
@@ -52,7 +52,7 @@ func (r *Router) pace(s *service, wait time.Duration, first bool) {
 	if r.limits.QueueTarget.Exceeded(wait) && s.calls.first != nil {
 		r.shrink(s, 1)
 	} else if first {
-		s.window.Grow(s.held)
+		s.window.Grow(len(s.held))
 	}
 }
 
@@ -68,7 +68,7 @@ func (r *Router) backAway(s *service) {
 // resumeGently gives a service a window after a long outage. Its backlog may be many seconds of work, and a leader that
 // was only paused still has the first attempts.
 func (r *Router) resumeGently(s *service) {
-	if c := s.calls.first; c != nil && r.now-c.arrived >= r.limits.LongSilence.Get() && s.held > r.limits.FirstWindow.Get() && !s.window.Limited() {
+	if c := s.calls.first; c != nil && r.now-c.arrived >= r.limits.LongSilence.Get() && len(s.held) > r.limits.FirstWindow.Get() && !s.window.Limited() {
 		r.shrink(s, r.limits.FirstWindow.Use())
 	}
 }
@@ -80,7 +80,9 @@ func (r *Router) release(s *service) {
 	}
 }
 
-func (s *service) maySend() bool { return s.held > 0 && s.window.Open() && !s.paused && s.reachable() }
+func (s *service) maySend() bool {
+	return len(s.held) > 0 && s.window.Open() && !s.paused && s.reachable()
+}
 
 // dispatch sends a held call, or ends it if it is too late for that.
 func (r *Router) dispatch(s *service, c *call) {
@@ -90,7 +92,7 @@ func (r *Router) dispatch(s *service, c *call) {
 	case r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].patience - r.now):
 		// An attempt just before the timeout would only turn a clean refusal into a doubt.
 		r.giveUp(c)
-	case r.pastDeadline(c) && c == c.flow.calls[len(c.flow.calls)-1]:
+	case r.pastDeadline(c) && c == c.flow.last():
 		// No later number waits for this one, so the group needn't hear of it.
 		r.leaveHole(c.flowID, c.number)
 		r.finish(c, r.refusal(s, outcome.Overloaded, 0))
@@ -128,7 +130,7 @@ func (r *Router) standing(s *service) time.Duration {
 	if s.queue.Since < s.group.backAt {
 		r.measureAfresh(s)
 	}
-	if s.held == 0 {
+	if len(s.held) == 0 {
 		s.ceiling = admission.Ceiling{}
 		return 0
 	}
@@ -146,7 +148,7 @@ func (r *Router) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool
 		r.holes.remove(id)
 		hole = 0
 	}
-	if f != nil && f.calls[len(f.calls)-1].number > in.Number {
+	if f != nil && f.last().number > in.Number {
 		return o, false // calls that have been accepted wait for this one
 	}
 	behindHole := hole != 0 && in.Number > hole
@@ -290,10 +292,10 @@ func (r *Router) Backlogs(done func([]Backlog)) {
 	r.do(func() {
 		var backlogs []Backlog
 		for _, s := range r.byID {
-			if s.held == 0 && s.refused.total == 0 {
+			if len(s.held) == 0 && s.refused.total == 0 {
 				continue
 			}
-			b := Backlog{Address: s.address, Service: s.id, Held: s.held, Window: s.window.Size, Refused: s.refused.total}
+			b := Backlog{Address: s.address, Service: s.id, Held: len(s.held), Window: s.window.Size, Refused: s.refused.total}
 			b.Owner, b.RefusedLately = s.route.Owner, s.refused.lastSecond(r.now)
 			if s.window.Limited() {
 				b.Wait = s.queue.Wait(r.now, s.backlog())

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"container/heap"
 	"slices"
 	"time"
 
@@ -14,13 +15,12 @@ type service struct {
 	route   grid.Route
 	group   *group // the owner; nil until it is resolved
 
-	calls    list  // each has a place that is no lower than that of the one before it
-	flying   list  // in the order of their latest attempts
-	heldFrom *call // no call before this one is held; nil if none is
-	held     int   // calls in that state
-	sent     int   // calls that are flying or taken
-	bytes    int   // of all calls' methods and bodies
-	listed   bool  // in Router.active
+	calls  list // each has a place that is no lower than that of the one before it
+	flying list // in the order of their latest attempts
+	held   heldCalls
+	sent   int  // calls that are flying or taken
+	bytes  int  // of all calls' methods and bodies
+	listed bool // in Router.active
 
 	answeredAt time.Duration // when it last acknowledged a call
 	reached    time.Duration // its acknowledgements show that it has come to what was sent at this time
@@ -65,9 +65,7 @@ func (r *Router) enqueue(s *service, c, next *call) {
 }
 
 func (s *service) remove(c *call) {
-	if s.setState(c, outside); s.heldFrom == c {
-		s.heldFrom = c.links[byArrival].next
-	}
+	s.setState(c, outside)
 	s.bytes -= len(c.payload)
 	if s.calls.remove(byArrival, c); s.calls.first == nil {
 		s.load = load{}
@@ -78,9 +76,7 @@ func (s *service) remove(c *call) {
 func (s *service) setState(c *call, state callState) {
 	switch c.state {
 	case held:
-		if s.held--; s.held == 0 {
-			s.heldFrom = nil
-		}
+		heap.Remove(&s.held, c.heldAt)
 	case flying:
 		s.flying.remove(bySending, c)
 		c.uncount()
@@ -92,12 +88,7 @@ func (s *service) setState(c *call, state callState) {
 	}
 	switch c.state = state; state {
 	case held:
-		s.held++
-		if from := s.heldFrom; from == nil || c.place < from.place || c.links[byArrival].next == from {
-			s.heldFrom = c
-		} else if c.place == from.place && c != from && c.links[byArrival].prev != from {
-			s.heldFrom = s.calls.first // which of the two comes first is not known
-		}
+		heap.Push(&s.held, c)
 	case flying:
 		s.flying.insert(bySending, c, nil)
 		if s.sent++; c.inWindow() {
@@ -110,11 +101,29 @@ func (s *service) setState(c *call, state callState) {
 }
 
 // firstHeld needs some call to be held.
-func (s *service) firstHeld() *call {
-	for s.heldFrom.state != held {
-		s.heldFrom = s.heldFrom.links[byArrival].next
-	}
-	return s.heldFrom
+func (s *service) firstHeld() *call { return s.held[0] }
+
+// heldCalls is a heap of a service's calls in that state. The first is the one that is first in its queue, where
+// calls share a place only if they share a flow.
+type heldCalls []*call
+
+func (h heldCalls) Len() int { return len(h) }
+
+func (h heldCalls) Less(i, j int) bool {
+	return h[i].place < h[j].place || h[i].place == h[j].place && h[i].number < h[j].number
+}
+
+func (h heldCalls) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heldAt, h[j].heldAt = i, j
+}
+
+func (h *heldCalls) Push(c any) { c.(*call).heldAt, *h = len(*h), append(*h, c.(*call)) }
+
+func (h *heldCalls) Pop() any {
+	last := len(*h) - 1
+	(*h)[last], *h = nil, (*h)[:last]
+	return nil
 }
 
 // learnRoute follows a service to a newer owner at once: this is on the path of a move's stall.
@@ -150,7 +159,7 @@ func (r *Router) holdAgain(s *service) {
 func (r *Router) tendServices() {
 	r.active = slices.DeleteFunc(r.active, func(s *service) bool {
 		if s.calls.first == nil {
-			s.listed = false
+			s.listed, s.held = false, nil
 			r.forgetIfUnknown(s)
 			return true
 		}

@@ -1,0 +1,14 @@
+# H2: one token's falling numbers froze a gateway
+
+**How it showed.** One pipeline sent 500,000 empty calls of one session, with falling or scattered numbers. Everyone else's calls
+through that gateway waited for 20 to 107 s, and so did the revocation of the token.
+
+**The cause.** A flow was a sorted slice, so each call moved all the others, on the lane that serves every client. Finding a
+service's first held call could be made to walk a long queue again and again too.
+
+**The fix.** A flow is a B-tree, and a service's held calls are a heap, in the order of its queue.
+
+**The tests.** `TestTheOrderOfOneTokensNumbersDoesNotStallTheGateway` and `TestASessionWhoseNumbersFallDoesNotStopTheGatewayForEveryone`, on real
+processes; `TestTheFirstHeldCallIsTheFirstInTheQueueInAnyOrderOfNumbers`.
+
+**What it costs.** A few allocations for each flow that begins, and a logarithm for each call. No format changes.
