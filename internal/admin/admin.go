@@ -140,6 +140,14 @@ func Caller(ctx context.Context) token.Claims {
 	return c
 }
 
+type holdKey struct{}
+
+// WithHold has hold called whenever a request gives the router something, and its result when the router has let go of
+// that, which may be long after the request has ended.
+func WithHold(ctx context.Context, hold func() (letGo func())) context.Context {
+	return context.WithValue(ctx, holdKey{}, hold)
+}
+
 // await turns one of the router's calls into one that blocks.
 func await[T any](ctx context.Context, start func(done func(T, error))) (value T, err error) {
 	type result struct {
@@ -147,7 +155,14 @@ func await[T any](ctx context.Context, start func(done func(T, error))) (value T
 		err   error
 	}
 	results := make(chan result, 1)
-	start(func(value T, err error) { results <- result{value, err} })
+	letGo := func() {}
+	if hold, ok := ctx.Value(holdKey{}).(func() func()); ok {
+		letGo = hold()
+	}
+	start(func(value T, err error) {
+		letGo()
+		results <- result{value, err}
+	})
 	select {
 	case r := <-results:
 		return r.value, r.err
@@ -178,6 +193,9 @@ func inParallel[T, R any](items []T, f func(T) R) []R {
 func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
 	caller := Caller(ctx)
 	c.Subject, c.Token = caller.Subject, caller.ID
+	if size := proto.Size(c); size > maxCommandBytes {
+		return invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
+	}
 	encoded, err := await(ctx, func(done func([]byte, error)) {
 		s.cfg.Router.Submit(grid.Registry, c.Encode(), within(ctx, timeout), done)
 	})

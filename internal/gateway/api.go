@@ -24,6 +24,8 @@ const (
 	smallRequestBytes = 2 * grid.MaxBodyBytes
 	// uploadTimeout is the time to send a request, which may hold a module.
 	uploadTimeout = 2 * time.Minute
+	// responseCopies is about how often a response's bytes are there while it is written: encoded, and as a message.
+	responseCopies = 3
 )
 
 // api is the public API: package admin's procedures, and Call.
@@ -32,37 +34,38 @@ type api struct {
 	gateway *Gateway
 }
 
-type bearerKey struct{}
-
 // api guards the procedures as plain HTTP, where an interceptor would see a request only once it has been read.
 func (g *Gateway) api() (string, http.Handler) {
 	service := api{g.admin, g}
-	path, small := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(smallRequestBytes), compressLarge)
-	_, large := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(admin.MaxRequestBytes), compressLarge)
+	options := connect.WithHandlerOptions(codecs(), compressLarge, connect.WithInterceptors(connect.UnaryInterceptorFunc(vet)))
+	path, small := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(smallRequestBytes), options)
+	_, large := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(admin.MaxRequestBytes), options)
 	errorWriter := connect.NewErrorWriter()
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 		needed, known := admin.Roles[r.URL.Path]
 		if !known {
-			http.NotFound(w, r)
+			g.strangers.open(http.NotFound)(w, r)
 			return
 		}
 		b, d := g.enter(r, needed, apiWeight)
 		if d != nil {
-			skipBody(w)
-			errorWriter.Write(w, r, apiError(d.ending()))
+			g.strangers.serve(w, r, func() { errorWriter.Write(w, r, apiError(d.ending())) })
 			return
 		}
-		defer b.leave(apiWeight)
+		handler, limit := small, int64(smallRequestBytes)
+		if b.Role.Allows(token.Deploy) {
+			handler, limit = large, admin.MaxRequestBytes
+		}
+		in, out := g.newAPIRequest(r, b, limit), g.respond(w, b, responseCopies)
+		defer in.letGo()
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
 		ctx, stop := b.bind(r.Context())
 		defer stop()
-		r = r.WithContext(context.WithValue(admin.WithCaller(ctx, b.Claims), bearerKey{}, b))
-		if b.Role.Allows(token.Deploy) {
-			large.ServeHTTP(w, r)
-		} else {
-			small.ServeHTTP(w, r)
-		}
+		r = r.WithContext(context.WithValue(admin.WithHold(admin.WithCaller(ctx, b.Claims), in.hold), apiRequestKey{}, in))
+		r.Body = in
+		handler.ServeHTTP(out, r)
+		out.end(r)
 	})
 }
 
@@ -78,7 +81,7 @@ func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*
 }
 
 func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
-	b, id := ctx.Value(bearerKey{}).(*bearer), r.Identity
+	b, id := apiRequestOf(ctx).bearer, r.Identity
 	c := pipeline.Call{
 		Address: []byte(r.Address), Method: []byte(r.Method), Body: r.Body, Deadline: r.DeadlineUnixMs,
 		Session: []byte(id.GetSession()), Number: id.GetNumber(), FirstSent: uint64(id.GetFirstSentUnixMs()),
@@ -87,9 +90,10 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
 		c.Timeout = uint64(max(1, time.Until(deadline).Milliseconds()))
 	}
 	room := roomFor(len(c.Body))
+	r.Body = nil // only one copy is charged
 	d := check(b, &c, id != nil)
 	if d == nil {
-		d = a.gateway.reserve(b, room)
+		d = a.gateway.reserveAlone(b, room)
 	}
 	if d != nil {
 		return d.ending()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"meridian/internal/admission"
@@ -40,6 +41,7 @@ const (
 	plainWeight    weight = 1
 	apiWeight      weight = maxOpen / 1024
 	pipelineWeight weight = maxOpen / 256
+	reportWeight   weight = maxOpen / 256 // metrics and profiles are held whole while they are written
 )
 
 func roomFor(bytes int) int64 { return int64(bytes/roomUnit + 1) }
@@ -47,14 +49,15 @@ func roomFor(bytes int) int64 { return int64(bytes/roomUnit + 1) }
 // A bearer is a token that has been checked, and what is being done with it.
 type bearer struct {
 	token.Claims
-	valid context.Context // ends, with the reason as its cause, when the token expires or is revoked
-	end   context.CancelCauseFunc
-	rate  *rate.Limiter // nil if there is no limit
+	valid  context.Context // ends, with the reason as its cause, when the token expires or is revoked
+	end    context.CancelCauseFunc
+	rate   *rate.Limiter       // nil if there is no limit
+	frames *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
 	calls, room, open atomic.Int64
-	unsent            atomic.Int64 // bytes of outcomes, in its pipelines
+	unsent            atomic.Int64 // bytes of outcomes and responses
 	lastSeen          atomic.Int64 // in seconds since 1970
 }
 
@@ -106,7 +109,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	}
 	b := bs.known[secret]
 	if b == nil {
-		b = &bearer{Claims: claims}
+		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes)}
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
@@ -155,6 +158,9 @@ func (d *denial) retryAfter() time.Duration {
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
 	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
+	if err == nil {
+		g.strangers.recognise(r)
+	}
 	var d *denial
 	switch {
 	case err != nil:
@@ -183,23 +189,18 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		b, d := g.enter(r, needed, held)
 		if d != nil {
-			skipBody(w)
-			writeProblem(w, d.code.Problem(d.detail))
+			g.strangers.serve(w, r, func() { writeProblem(w, d.code.Problem(d.detail)) })
 			return
 		}
 		defer b.leave(held)
-		serve(w, r, b)
+		out := g.respond(w, b, 1)
+		serve(out, r, b)
+		out.end(r)
 	})
 }
 
-// skipBody keeps a stranger from holding a connection with a body that never comes: before it responds, the
-// server reads some of what the handler has left.
-func skipBody(w http.ResponseWriter) {
-	http.NewResponseController(w).SetReadDeadline(time.Now().Add(headerTimeout))
-}
-
 func (g *Gateway) guardPlain(needed token.Role, serve http.HandlerFunc) http.Handler {
-	return g.guard(needed, plainWeight, func(w http.ResponseWriter, r *http.Request, b *bearer) {
+	return g.guard(needed, reportWeight, func(w http.ResponseWriter, r *http.Request, b *bearer) {
 		ctx, stop := b.bind(r.Context())
 		defer stop()
 		serve(w, r.WithContext(ctx))
@@ -232,16 +233,28 @@ func (b *bearer) limitReached(what string) string {
 // reserve takes room for one call, which release gives back. It is always the token that holds most that is refused.
 func (g *Gateway) reserve(b *bearer, room int64) (d *denial) {
 	calls, held, used := b.calls.Add(1), b.room.Add(room)-room, g.room.Add(room)-room
-	switch pool := (admission.Pool{Size: gatewayRoom, Reserve: tokenReserve, Used: int(used)}); {
+	switch {
 	case calls > int64(b.InFlight):
 		d = b.tooManyCalls
-	case !pool.Admits(int(held), int(room)):
+	case !roomAdmits(held, used, room):
 		d = b.tooManyBytes
 	default:
 		return nil
 	}
 	g.release(b, room)
 	return d
+}
+
+// reserveAlone is reserve for a call that is a request of its own, whose reply is broken off if it has no room.
+func (g *Gateway) reserveAlone(b *bearer, room int64) *denial {
+	if !g.reads(b) {
+		return b.tooManyBytes
+	}
+	return g.reserve(b, room)
+}
+
+func roomAdmits(held, used, room int64) bool {
+	return admission.Pool{Size: gatewayRoom, Reserve: tokenReserve, Used: int(used)}.Admits(int(held), int(room))
 }
 
 func (g *Gateway) release(b *bearer, room int64) {

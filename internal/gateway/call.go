@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -83,10 +84,14 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		g.release(b, room)
 		ended <- o
 	})
+	c.Body = nil // the router makes its own copy, and only one is charged
 	e := ending{Outcome: router.Outcome{Code: outcome.Timeout}}
 	select {
 	case e.Outcome = <-ended:
 	case <-ctx.Done():
+	}
+	if len(e.Body) <= maxCopiedBytes {
+		e.Body = bytes.Clone(e.Body) // so that a client that doesn't read it pins no frame of answers
 	}
 	g.metrics.seconds.Observe(time.Since(began).Seconds())
 
@@ -107,8 +112,6 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	e := g.callFromRequest(w, r, b)
 	g.metrics.count(e.Code)
-	control := http.NewResponseController(w)
-	control.SetWriteDeadline(time.Now().Add(bodyTimeout))
 	setRoute(w.Header(), e.Route)
 	if e.Code != outcome.Replied {
 		setRetryAfter(w.Header(), e.RetryAfter)
@@ -141,12 +144,15 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 		room = roomFor(int(r.ContentLength))
 	}
 	if d == nil {
-		d = g.reserve(b, room)
+		d = g.reserveAlone(b, room)
 	}
 	if d != nil {
 		return d.ending()
 	}
-	if c.Body, d = readBody(w, r); d != nil {
+	if c.Body, d = readBody(w, r); d == nil && b.valid.Err() != nil {
+		d = &denial{outcome.Unauthenticated, context.Cause(b.valid).Error()} // it has ended while the body came
+	}
+	if d != nil {
 		g.release(b, room)
 		return d.ending()
 	}

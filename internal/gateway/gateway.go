@@ -2,11 +2,12 @@
 //
 // A gateway decides who may come in, and how much they may bring. It leaves finding the owner to its router,
 // and everything that has to be remembered to the services, so any gateway serves any request and one can be
-// killed at any moment. Three rules hold throughout:
+// killed at any moment. Four rules hold throughout:
 //
 //   - Nothing of a request's body is read before its token has been checked.
 //   - A session's id comes from the token's subject, never from the client alone.
 //   - Every call that is let in holds room until it has an outcome, whether or not its client still waits.
+//   - Whatever else a request makes the gateway hold is charged to its token too, or else to a small bound for strangers.
 //
 // docs/http.md describes the endpoints, and docs/security.md what they defend against.
 package gateway
@@ -61,21 +62,24 @@ type Config struct {
 }
 
 const (
-	headerTimeout  = 10 * time.Second
-	bodyTimeout    = 30 * time.Second // to read a call, or write its reply
-	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 16 << 10
+	headerTimeout   = 10 * time.Second
+	strangerTimeout = 15 * time.Second // to write the response to a request that is not let in
+	bodyTimeout     = 30 * time.Second // to read a call, or write its reply
+	idleTimeout     = 2 * time.Minute
+	maxHeaderBytes  = 16 << 10
 )
 
 // A Gateway serves until Shutdown.
 type Gateway struct {
-	cfg      Config
-	server   *http.Server
-	admin    *admin.Server
-	bearers  *bearers
-	sessions sessionPool
-	metrics  *metrics
-	room     atomic.Int64 // taken by all calls in flight
+	cfg       Config
+	server    *http.Server
+	admin     *admin.Server
+	bearers   *bearers
+	sessions  sessionPool
+	metrics   *metrics
+	room      atomic.Int64 // taken by all calls and requests in flight
+	unsent    atomic.Int64 // bytes that wait for all clients to read them
+	strangers strangers
 
 	stopping atomic.Bool
 	ctx      context.Context // ends at Shutdown
@@ -114,6 +118,10 @@ func New(cfg Config) (*Gateway, error) {
 	g.server = &http.Server{
 		Handler: g.routes(), Protocols: protocols,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		// Every request begins as a stranger's. One that is let in gets longer.
+		ReadTimeout: headerTimeout, WriteTimeout: strangerTimeout, ConnContext: g.strangers.connect, ConnState: g.strangers.follow,
+		// A stream's deadline can't end a write to a connection that is not read at all.
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: bodyTimeout},
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	if cfg.TLS != nil {
@@ -157,8 +165,9 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 
 func (g *Gateway) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("/readyz", g.serveReady)
+	open := g.strangers.open
+	mux.Handle("/healthz", open(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
+	mux.Handle("/readyz", open(g.serveReady))
 	mux.Handle(pipeline.Path, g.guard(token.Call, pipelineWeight, g.servePipeline))
 	mux.Handle("/metrics", g.guardPlain(token.View, g.metrics.handler().ServeHTTP))
 	mux.Handle("/debug/pprof/", g.guardPlain(token.Operate, pprof.Index))
@@ -166,11 +175,11 @@ func (g *Gateway) routes() http.Handler {
 	mux.Handle("/debug/pprof/symbol", g.guardPlain(token.Operate, pprof.Symbol))
 	mux.Handle("/debug/pprof/trace", g.guardPlain(token.Operate, pprof.Trace))
 	mux.Handle(g.api())
-	mux.HandleFunc("/v1/", serveNotFound)
+	mux.Handle("/v1/", open(serveNotFound))
 	if g.cfg.Console != nil {
-		mux.Handle("/", g.cfg.Console)
+		mux.Handle("/", open(g.cfg.Console.ServeHTTP))
 	} else {
-		mux.HandleFunc("/", serveNotFound)
+		mux.Handle("/", open(serveNotFound))
 	}
 	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
 	call := g.guard(token.Call, plainWeight, g.serveCall)

@@ -27,7 +27,7 @@ import (
 
 // A testGrid plays two groups and the registry, of one replica each, to real gateways. Every address that
 // begins with "s" is a service that replies with how many calls it has run. The method "reject" is rejected,
-// and "hang" is never answered.
+// "echo" replies with its body, and "hang" is never answered.
 type testGrid struct {
 	testing.TB
 	key token.Key
@@ -159,6 +159,8 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 	default:
 		if string(c.Method) == "reject" {
 			a.Status, a.Body = grid.Rejected, []byte("no funds")
+		} else if string(c.Method) == "echo" {
+			a.Body = c.Body
 		} else {
 			s.runs++
 			a.Body = strconv.AppendInt(nil, int64(s.runs), 10)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -19,9 +18,12 @@ import (
 )
 
 const (
-	// maxUnsentBytes bounds the outcomes that wait for one token's clients to read them. A pipeline that
-	// would pass it is closed; its client loses nothing, as it can ask for the outcomes again.
-	maxUnsentBytes    = 256 << 20
+	// maxFramesBytes bounds the frames that one token's pipelines have begun to read, and the router has yet to take.
+	// Further ones wait in their connections.
+	maxFramesBytes = 64 << 20
+	// maxKeptBytes is the largest buffer that a pipe keeps between writes.
+	maxKeptBytes      = 128 << 10
+	maxKeptCalls      = 1024
 	maxCachedSessions = 4096
 	// maxCopiedBytes is the largest body that the router's lane copies. It serves all clients, and one answer from a
 	// group may be for thousands of resends.
@@ -100,12 +102,9 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	var halves sync.WaitGroup
 	halves.Go(func() { p.cancel(p.writeOutcomes(conn)) })
-	halves.Go(func() { p.cancel(p.readCalls(bufio.NewReaderSize(buffered, 64<<10))) })
+	halves.Go(func() { p.cancel(p.readCalls(conn, bufio.NewReaderSize(buffered, 64<<10))) })
 	<-p.ctx.Done()
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn() // TLS's farewell could wait on a client that has stopped reading
-	}
-	conn.Close()
+	hangUp(conn)
 	halves.Wait()
 	p.discard()
 	if cause := context.Cause(p.ctx); !errors.Is(cause, io.EOF) && !errors.Is(cause, context.Canceled) {
@@ -113,13 +112,20 @@ func (g *Gateway) servePipeline(w http.ResponseWriter, r *http.Request, b *beare
 	}
 }
 
-func (p *pipe) readCalls(in io.Reader) error {
+// readCalls charges each frame to the token until the router has copied its calls, any of which pins all of it.
+func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 	var scratch []router.Call
-	for done := p.takeOutcome; ; {
-		frame, err := pipeline.ReadFrame(in)
+	for done, frames := p.takeOutcome, p.bearer.frames; ; {
+		size, err := pipeline.NextSize(in)
+		if err == nil {
+			err = frames.Acquire(p.ctx, size)
+		}
 		if err != nil {
 			return err
 		}
+		conn.SetReadDeadline(time.Now().Add(bodyTimeout)) // a client that dies here must not keep the others' room
+		frame, err := pipeline.ReadFrame(in)
+		conn.SetReadDeadline(time.Time{})
 		var c pipeline.Call
 		for r := wire.Read(frame); r.More() && err == nil; {
 			if c.Read(&r); r.Err() != nil {
@@ -132,7 +138,8 @@ func (p *pipe) readCalls(in io.Reader) error {
 				scratch = p.admit(scratch, &c)
 			}
 		}
-		if p.dispatch(&scratch, done); err != nil {
+		p.dispatch(&scratch, done)
+		if p.gateway.cfg.Router.Then(func() { frames.Release(size) }); err != nil {
 			return err
 		}
 	}
@@ -146,7 +153,9 @@ func (p *pipe) dispatch(scratch *[]router.Call, done func(router.Outcome)) {
 	if calls := *scratch; len(calls) > 0 {
 		p.gateway.cfg.Router.Call(append([]router.Call(nil), calls...), done)
 		clear(calls)
-		*scratch = calls[:0]
+		if *scratch = calls[:0]; cap(calls) > maxKeptCalls {
+			*scratch = nil
+		}
 	}
 }
 
@@ -190,7 +199,8 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 		return
 	}
 	before := p.unsent.bytes
-	if p.bearer.unsent.Add(p.unsent.add(o)) > maxUnsentBytes && before > 0 {
+	// The client of a pipeline that is closed loses nothing, as it can ask for the outcomes again.
+	if !p.gateway.addUnsent(p.bearer, p.unsent.add(o)) && before > 0 {
 		p.closed = true
 		p.cancel(errUnread)
 	}
@@ -205,7 +215,7 @@ func (p *pipe) answer(o *pipeline.Outcome) {
 func (p *pipe) discard() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bearer.unsent.Add(-p.unsent.bytes)
+	p.gateway.addUnsent(p.bearer, -p.unsent.bytes)
 	p.closed, p.unsent = true, unsent{}
 }
 
@@ -229,7 +239,9 @@ func (p *pipe) writeOutcomes(conn net.Conn) error {
 		p.mu.Unlock()
 		size := outcomes.bytes
 		err = outcomes.flush(conn)
-		p.bearer.unsent.Add(-size)
+		if p.gateway.addUnsent(p.bearer, -size); size > maxKeptBytes {
+			outcomes = unsent{}
+		}
 	}
 	return err
 }

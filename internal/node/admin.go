@@ -36,6 +36,7 @@ func (k *keeper) adminServer() *http.Server {
 	}
 	return &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, // a profile adds its own length to that
 		ErrorLog: slog.NewLogLogger(k.log.Handler(), slog.LevelWarn),
 	}
 }

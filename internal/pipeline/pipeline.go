@@ -7,6 +7,7 @@
 package pipeline
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -179,6 +180,15 @@ func (b *Batch) Flush(w io.Writer) error {
 		b.data = nil
 	}
 	return err
+}
+
+// NextSize waits for the next frame to begin, and returns how much memory ReadFrame will take for it.
+func NextSize(r *bufio.Reader) (int64, error) {
+	header, err := r.Peek(headerBytes)
+	if err != nil {
+		return 0, err
+	}
+	return int64(min(binary.LittleEndian.Uint32(header), maxFrameBytes)), nil
 }
 
 // ReadFrame returns the next frame's records, in memory of their own.

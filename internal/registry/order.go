@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
@@ -222,7 +223,7 @@ func (r *Registry) choose(ids []uint64, order uint64) (moves []*record.Move, ref
 	case order != 0:
 		_, moves, err = r.movesOf(order)
 	}
-	for _, id := range ids {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		if m := r.move(id); m != nil {
 			moves = append(moves, m)
 		} else {

@@ -152,7 +152,8 @@ func (l *leader) refuseCalls(gateway uint16, calls []byte) (small []byte) {
 }
 
 func (l *leader) onSubmit(gateway uint16, content []byte) {
-	if id, body, err := grid.DecodeExchange(content); err == nil {
+	// Gateways refuse a larger command. Its entry might not fit a frame to the followers, and would end the log for good.
+	if id, body, err := grid.DecodeExchange(content); err == nil && len(body) <= grid.MaxFrameBytes/2 {
 		l.urgent = true
 		l.add(len(body), func(in machine.Inputs) machine.Inputs {
 			return in.Request(machine.Request{Gateway: gateway, ID: id, Body: body})

@@ -51,6 +51,9 @@ func (r *Router) Call(calls []Call, done func(Outcome)) {
 	})
 }
 
+// Then calls f once the router has taken, and so copied, the calls that it was given before.
+func (r *Router) Then(f func()) { r.lane.Do(f) }
+
 type waiter struct {
 	done     func(Outcome)
 	tag      uint64
@@ -125,6 +128,11 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 	f.received = max(f.received, in.Received)
 	w := waiter{done, in.Tag, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
+	if len(in.Method)+len(in.Body) < len(c.payload) {
+		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
+		last := c.waiters[len(c.waiters)-1]
+		w.until, w.patience = min(w.until, last.until), min(w.patience, last.patience)
+	}
 	c.waiters = append(c.waiters, w)
 	r.reviewBy(c, w.until)
 	r.release(s)

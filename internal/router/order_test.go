@@ -3,6 +3,7 @@ package router
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"meridian/internal/grid"
 )
@@ -32,5 +33,27 @@ func TestTheFirstHeldCallIsTheFirstInTheQueueInAnyOrderOfNumbers(t *testing.T) {
 		if first == nil && len(a.held) > 0 || first != nil && first != a.firstHeld() {
 			t.Fatalf("the first held call is %+v", first)
 		}
+	}
+}
+
+// The gateway charges each waiter for the bytes that it brought.
+func TestAResendWithoutTheBodyDoesNotKeepTheBodyInTheRouter(t *testing.T) {
+	s := newScript(t)
+	call := Call{Address: []byte("a"), Method: []byte("m"), Body: make([]byte, 1000), Number: 2, Timeout: time.Second}
+	s.Call([]Call{call}, func(Outcome) {})
+	s.call("a", 2)
+	s.passLed(2 * time.Second)
+	s.wantOutcomes("2:timeout")
+}
+
+func TestAnAddressThatNobodyWaitsForIsNotLookedUp(t *testing.T) {
+	s := newScript(t)
+	s.lookups.running = defaults.Router.MaxLookups.Get()
+	s.call("nobody", 1)
+	s.passLed(2 * scriptTimeout)
+	s.lookups.running = 0
+	s.call("a", 2)
+	if asked := s.resolved(); len(asked) > 0 || s.byAddress["nobody"] != nil {
+		t.Errorf("groups %v were asked", asked)
 	}
 }

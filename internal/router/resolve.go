@@ -59,12 +59,14 @@ func (r *Router) lookUpAgain(s *service) {
 
 func (r *Router) startLookups() {
 	for l := &r.lookups; r.mayLookUp(); {
-		n := r.limits.LookupAddresses.Clamp(len(l.queue))
-		addresses := make([]string, n)
-		for i, s := range l.queue[:n] {
-			addresses[i] = s.address
+		var addresses []string
+		for ; len(l.queue) > 0 && !r.limits.LookupAddresses.Reached(len(addresses)); l.queue = l.queue[1:] {
+			if s := l.queue[0]; s.id == 0 && s.calls.first == nil {
+				r.notFound(s, false) // nobody waits for it, or is charged for it, any longer
+			} else {
+				addresses = append(addresses, s.address)
+			}
 		}
-		l.queue = l.queue[n:]
 		l.running++
 		r.search(addresses, r.takeRow, func(missing []string, certain bool) {
 			l.running--

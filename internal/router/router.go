@@ -18,6 +18,7 @@
 package router
 
 import (
+	"bytes"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -164,6 +165,10 @@ func (r *Router) takeAnswers(from *group, content []byte) {
 	var answer grid.Answer
 	for reader := wire.Read(content); reader.More(); {
 		if answer.Read(&reader); reader.Err() == nil {
+			// A body that is too large for callers to copy must not pin a frame that is much larger yet.
+			if size := len(answer.Body); size > r.cfg.Limits.Replica.SmallCallBytes.Get() && size < len(content)/2 {
+				answer.Body = bytes.Clone(answer.Body)
+			}
 			r.takeAnswer(from, &answer)
 		}
 	}

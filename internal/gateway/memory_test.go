@@ -1,0 +1,254 @@
+package gateway
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/grid"
+	"meridian/internal/pipeline"
+	"meridian/internal/token"
+)
+
+// These count bytes and requests, and stop the router where that matters, so the machine's speed changes nothing.
+
+// stopRouter keeps the router's lane busy until resume is called.
+func (g *testGateway) stopRouter() (resume func()) {
+	stopped, resumed := make(chan struct{}), make(chan struct{})
+	go g.cfg.Router.Then(func() {
+		close(stopped)
+		<-resumed
+	})
+	<-stopped
+	resume = sync.OnceFunc(func() { close(resumed) })
+	g.Cleanup(resume)
+	return resume
+}
+
+func (g *testGateway) bearer(secret string) *bearer {
+	b, err := g.bearers.check("Bearer "+secret, time.Now())
+	if err != nil {
+		g.Fatal(err)
+	}
+	return b
+}
+
+func (g *testGateway) awaitFree(b *bearer) {
+	eventually(g, "nothing is charged", func() bool {
+		return g.room.Load() == 0 && g.unsent.Load() == 0 && b.room.Load() == 0 && b.unsent.Load() == 0 && b.open.Load() == 0
+	})
+}
+
+// deafPost returns a function that posts over HTTP/2, and reads only the response's status: 0 if it is broken off.
+func (g *testGateway) deafPost() func(ctx context.Context, path, secret string, body []byte, headers ...string) int {
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	g.Cleanup(transport.CloseIdleConnections)
+	return func(ctx context.Context, path, secret string, body []byte, headers ...string) int {
+		r, _ := http.NewRequestWithContext(ctx, http.MethodPost, g.url+path, bytes.NewReader(body))
+		r.Header = http.Header{"Authorization": {"Bearer " + secret}, "Content-Type": {"application/proto"}, "Accept-Encoding": {"identity"}}
+		for i := 0; i < len(headers); i += 2 {
+			r.Header.Set(headers[i], headers[i+1])
+		}
+		response, err := transport.RoundTrip(r)
+		if err != nil {
+			return 0
+		}
+		return response.StatusCode
+	}
+}
+
+func encoded(m proto.Message) []byte {
+	b, _ := proto.Marshal(m)
+	return b
+}
+
+func zipped(b []byte) []byte {
+	var out bytes.Buffer
+	w := gzip.NewWriter(&out)
+	w.Write(b)
+	w.Close()
+	return out.Bytes()
+}
+
+func TestAnUnreadReplyIsChargedAndThenRefusesCalls(t *testing.T) {
+	body := make([]byte, grid.MaxBodyBytes)
+	for path, request := range map[string][]byte{
+		callPath + "s/echo":            body,
+		apiv1connect.GridCallProcedure: encoded(&apiv1.CallRequest{Address: "s", Method: "echo", Body: body}),
+	} {
+		g := newTestGrid(t)
+		gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+		post, b := gateway.deafPost(), gateway.bearer(secret)
+		ctx, hangUp := context.WithCancel(t.Context())
+		if status := post(ctx, path, secret, request); status != http.StatusOK || b.unsent.Load() < grid.MaxBodyBytes {
+			t.Errorf("%s: %d, and %d bytes are charged", path, status, b.unsent.Load())
+		}
+		gateway.addUnsent(b, maxUnsentBytes*3/4)
+		if status := post(ctx, path, secret, request); status != http.StatusTooManyRequests {
+			t.Errorf("%s: %d", path, status)
+		}
+		want(t, gateway.post("s/add", g.token(token.Claims{Role: token.Call}), ""), "1")
+		gateway.addUnsent(b, -maxUnsentBytes*3/4)
+		hangUp()
+		gateway.awaitFree(b)
+	}
+}
+
+func TestAReplyWithNoRoomIsBrokenOffAndNeverPassesForAnEmptyOne(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	post, b, resume := gateway.deafPost(), gateway.bearer(secret), gateway.stopRouter()
+	request, status := encoded(&apiv1.CallRequest{Address: "s", Method: "echo", Body: make([]byte, 32<<10)}), make(chan int)
+	go func() { status <- post(t.Context(), apiv1connect.GridCallProcedure, secret, request) }()
+	eventually(t, "the call is in", func() bool { return b.calls.Load() == 1 })
+	gateway.addUnsent(b, maxUnsentBytes)
+	resume()
+	want(t, fmt.Sprint(<-status), "0")
+	gateway.addUnsent(b, -maxUnsentBytes)
+	gateway.awaitFree(b)
+}
+
+func TestAnAbandonedRequestIsChargedUntilTheRouterLetsGo(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Operate})
+	post, b, resume := gateway.deafPost(), gateway.bearer(secret), gateway.stopRouter()
+	request := zipped(encoded(&apiv1.WhereRequest{Address: "s"}))
+	var clients sync.WaitGroup
+	var sent atomic.Int64
+	for range 64 {
+		clients.Go(func() {
+			for post(t.Context(), apiv1connect.GridWhereProcedure, secret, request, "Content-Encoding", "gzip", "Connect-Timeout-Ms", "50") != http.StatusTooManyRequests {
+				if sent.Add(1) > 20_000 {
+					t.Error("no request is refused")
+					return
+				}
+			}
+		})
+	}
+	if clients.Wait(); b.room.Load() < 512 {
+		t.Errorf("%d units of room are charged", b.room.Load())
+	}
+	resume()
+	gateway.awaitFree(b)
+}
+
+func TestAPipelineIsNotReadWhileItsFramesWaitForTheRouter(t *testing.T) {
+	const frames = 4 * maxFramesBytes / (2 * grid.MaxBodyBytes)
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	conn, b, resume := gateway.upgrade(secret), gateway.bearer(secret), gateway.stopRouter()
+	go io.Copy(io.Discard, conn)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		var batch pipeline.Batch
+		for n, padding := uint64(1), make([]byte, 2*grid.MaxBodyBytes); n <= frames; n++ {
+			call := pipeline.Call{Address: []byte("s"), Method: []byte("add"), Session: []byte("x"), Number: n}
+			batch.AddCall(&call)
+			call.Body = padding // it is refused, and the small call pins it
+			batch.AddCall(&call)
+			batch.Flush(conn)
+		}
+	}()
+	eventually(t, "the pipeline waits", func() bool { return !b.frames.TryAcquire(0) || b.calls.Load() == frames })
+	if calls := b.calls.Load(); calls > frames/4 {
+		t.Errorf("%d frames are held", calls)
+	}
+	resume()
+	<-written
+	conn.Close()
+	gateway.awaitFree(b)
+	eventually(t, "no frame is charged", func() bool { return b.frames.TryAcquire(maxFramesBytes) })
+}
+
+func TestAbsurdRequestsAreRefusedBeforeTheRouter(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Operate})
+	gateway.stopRouter()
+	long, module := strings.Repeat("a", 1000), &apiv1.Module{Hash: []byte("h")}
+	for _, c := range []struct {
+		procedure, why string
+		request        proto.Message
+	}{
+		{"Where", "too long", &apiv1.WhereRequest{Address: long}},
+		{"Delete", "too long", &apiv1.DeleteRequest{Address: long}},
+		{"Upgrade", "too long", &apiv1.UpgradeRequest{Address: "s", Module: &apiv1.Module{Hash: []byte(long)}}},
+		{"Order", "too long", &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: long}}}},
+		{"Deploy", "at most 50000", &apiv1.DeployRequest{Module: module, Services: slices.Repeat([]*apiv1.NewService{{}}, 50_001)}},
+		{"Deploy", "values", &apiv1.DeployRequest{Module: module, Services: slices.Repeat([]*apiv1.NewService{{}}, maxValues+9)}},
+		{"Cancel", "values", &apiv1.CancelRequest{Ids: make([]uint64, maxValues+9)}},
+		{"Top", "at most 50000", &apiv1.TopRequest{Addresses: make([]string, 50_001)}},
+	} {
+		text, _ := protojson.Marshal(c.request)
+		for kind, body := range map[string][]byte{"application/proto": encoded(c.request), "application/json": text} {
+			response, got := gateway.do(http.MethodPost, "/meridian.v1.Grid/"+c.procedure, secret, string(body), "Content-Type", kind, "Connect-Timeout-Ms", "20000")
+			if response.StatusCode != http.StatusBadRequest || !strings.Contains(got, c.why) {
+				t.Errorf("%s as %s: %s", c.procedure, kind, got)
+			}
+		}
+	}
+	gateway.awaitFree(gateway.bearer(secret))
+}
+
+// askAndNeverRead opens a connection of HTTP/2 whose streams have no window, and asks for /healthz on some of them. It
+// calls closed when the gateway hangs up.
+func (g *testGateway) askAndNeverRead(streams uint32, moreHeaders string, closed func()) {
+	frame := func(kind, flags byte, stream uint32, content string) string {
+		return string(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(content)), kind, flags}, stream)) + content
+	}
+	out := "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, "\x00\x04\x00\x00\x00\x00")
+	for stream := range streams {
+		out += frame(1, 5, 2*stream+1, "\x82\x86\x01\x01g\x04\x08/healthz"+moreHeaders)
+	}
+	conn, err := net.Dial("tcp", strings.TrimPrefix(g.url, "http://"))
+	if err != nil {
+		g.Fatal(err)
+	}
+	g.Cleanup(func() { conn.Close() })
+	io.WriteString(conn, out)
+	go func() {
+		io.Copy(io.Discard, conn)
+		closed()
+	}()
+}
+
+// A connection whose requests have timed out stays for two minutes more, so only the bounds close these in time.
+func TestStrangersShareASmallBoundAndCannotKeepOthersOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		streams uint32
+		headers string
+		kept    int64
+	}{
+		"requests":           {maxStreams, "", maxStrangeRequests / maxStreams},
+		"malformed requests": {1, "\x00\x02te\x01x", maxStrangeConnections}, // which the server answers by itself
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGrid(t)
+			gateway := g.open(0, Config{})
+			var closed atomic.Int64
+			for range 2 * c.kept {
+				gateway.askAndNeverRead(c.streams, c.headers, func() { closed.Add(1) })
+			}
+			eventually(t, "the oldest are closed", func() bool { return closed.Load() >= c.kept })
+			_, health := gateway.do(http.MethodGet, "/healthz", "", "")
+			want(t, health+gateway.post("s/add", g.token(token.Claims{Role: token.Call}), ""), "ok\n1")
+		})
+	}
+}

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/admin"
+)
+
+// What a request to the API can make a gateway hold.
+const (
+	// requestCopies is how often its bytes are there: as they were read, decoded, encoded for the registry, and framed.
+	requestCopies = 4
+	// maxValues bounds the values in it, since one of 2 bytes takes valueBytes once it is decoded.
+	maxValues  = 400_000
+	valueBytes = 128
+	// A message with more than fewValues takes one of maxDecoding places, since it is charged for them only afterwards.
+	fewValues, maxDecoding = 256, 2
+	// gzipRatio is the most that compression can save.
+	gzipRatio = 1032
+)
+
+// An apiRequest is the body of a request to the API, and what is charged to its token for it. Until the message has been
+// decoded, that is the most which the bytes so far could come to. The charge ends when the handler has returned and
+// the router has let go of all that it was given, whether or not the client still waits.
+type apiRequest struct {
+	io.ReadCloser
+	gateway *Gateway
+	bearer  *bearer
+
+	limit   int64 // of the message, unpacked
+	ratio   int64 // of that to the bytes that are read
+	read    int64
+	room    int64
+	holders atomic.Int64
+}
+
+type apiRequestKey struct{}
+
+func apiRequestOf(ctx context.Context) *apiRequest { return ctx.Value(apiRequestKey{}).(*apiRequest) }
+
+// newAPIRequest takes over the request's weight. The caller must let go.
+func (g *Gateway) newAPIRequest(r *http.Request, b *bearer, limit int64) *apiRequest {
+	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: b, limit: limit, ratio: 1}
+	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
+		if encoding := r.Header.Get(header); encoding != "" && encoding != "identity" {
+			a.ratio = gzipRatio
+		}
+	}
+	a.holders.Store(1)
+	return a
+}
+
+func (a *apiRequest) Read(p []byte) (int, error) {
+	n, err := a.ReadCloser.Read(p)
+	a.read += int64(n)
+	if n > 0 && !a.charge(min(a.read*a.ratio, a.limit), 0) {
+		return 0, apiError(a.bearer.tooManyBytes.ending())
+	}
+	return n, err
+}
+
+// charge sets the charge, and reports whether the token has room for that. It has for any one request.
+func (a *apiRequest) charge(size, values int64) bool {
+	room := roomFor(int(requestCopies*size + valueBytes*values))
+	more := room - a.room
+	a.room = room
+	held, used := a.bearer.room.Add(more)-room, a.gateway.room.Add(more)-room
+	return more <= 0 || roomAdmits(held, used, room)
+}
+
+// hold keeps the charge until letGo.
+func (a *apiRequest) hold() (letGo func()) {
+	a.holders.Add(1)
+	return a.letGo
+}
+
+func (a *apiRequest) letGo() {
+	if a.holders.Add(-1) == 0 {
+		a.bearer.room.Add(-a.room)
+		a.gateway.room.Add(-a.room)
+		a.bearer.leave(apiWeight)
+	}
+}
+
+// vet checks each message that has been decoded, and sets its charge to what it has turned out to be.
+func vet(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
+		if r.Spec().Procedure == apiv1connect.GridCallProcedure { // it has the checks and the room of any call
+			apiRequestOf(ctx).charge(0, 0)
+			return next(ctx, r)
+		}
+		message := r.Any().(proto.Message)
+		values, err := admin.Vet(message)
+		if err != nil {
+			return nil, err
+		}
+		if a := apiRequestOf(ctx); !a.charge(int64(proto.Size(message)), int64(values)) {
+			return nil, apiError(a.bearer.tooManyBytes.ending())
+		}
+		return next(ctx, r)
+	}
+}
+
+// A codec is one of Connect's own, but counts a message's values before it decodes them, and drops unknown fields.
+type codec struct {
+	name     string
+	decoding chan struct{}
+}
+
+func codecs() connect.Option {
+	decoding := make(chan struct{}, maxDecoding)
+	with := func(name string) connect.Option { return connect.WithCodec(codec{name, decoding}) }
+	return connect.WithOptions(with("proto"), with("json"), with("json; charset=utf-8"))
+}
+
+func (c codec) Name() string { return c.name }
+
+func (c codec) Marshal(message any) ([]byte, error) {
+	if c.name == "proto" {
+		return proto.Marshal(message.(proto.Message))
+	}
+	return protojson.Marshal(message.(proto.Message))
+}
+
+func (c codec) Unmarshal(data []byte, message any) error {
+	m, values, decode := message.(proto.Message), 0, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal
+	if c.name == "proto" {
+		values = countValues(data, m.ProtoReflect().Descriptor())
+	} else {
+		values, decode = bytes.Count(data, []byte(",")), protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal
+	}
+	if values > maxValues {
+		return fmt.Errorf("a request has at most %d values, and a list at most %d", maxValues, admin.MaxListed)
+	}
+	if values > fewValues {
+		c.decoding <- struct{}{}
+		defer func() { <-c.decoding }()
+	}
+	return decode(data, m)
+}
+
+// countValues stops at what is malformed, as decoding will. No message of the API contains itself.
+func countValues(data []byte, message protoreflect.MessageDescriptor) (values int) {
+	for len(data) > 0 && values <= maxValues {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		if field := message.Fields().ByNumber(number); field != nil && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data)
+			if content, _ := protowire.ConsumeBytes(data[tag:]); field.Message() != nil {
+				values += countValues(content, field.Message())
+			} else if field.IsPacked() {
+				for _, b := range content {
+					values += int(^b >> 7) // the last byte of a number
+				}
+			}
+		}
+		data, values = data[size:], values+1
+	}
+	return values
+}

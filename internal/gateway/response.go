@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"meridian/internal/admission"
+	"meridian/internal/grid"
+)
+
+const (
+	// maxUnsentBytes bounds the outcomes and responses that wait for one token's clients to read them. It is less while
+	// other tokens have some too.
+	maxUnsentBytes = 256 << 20
+	// gatewayUnsent is shared among tokens as an admission.Pool, so one alone can take a fifth of it.
+	gatewayUnsent = 5 * maxUnsentBytes
+	unsentReserve = 4 << 20
+)
+
+// addUnsent charges bytes that wait for a client, or gives them back. It reports whether the token had room for more.
+func (g *Gateway) addUnsent(b *bearer, bytes int64) bool {
+	return unsentAdmits(b.unsent.Add(bytes)-bytes, g.unsent.Add(bytes)-bytes, bytes)
+}
+
+// reads reports whether a token's clients keep up well enough to be given more. It fails well before addUnsent does,
+// so that a slow reader is refused calls, and doesn't lose their replies.
+func (g *Gateway) reads(b *bearer) bool { return unsentAdmits(2*b.unsent.Load(), g.unsent.Load(), 0) }
+
+func unsentAdmits(held, used, more int64) bool {
+	return admission.Pool{Size: gatewayUnsent, Reserve: unsentReserve, Used: int(used)}.Admits(int(held), int(more))
+}
+
+// A response is the writer for a request that has been let in. A handler may take its time, but the client has
+// bodyTimeout for each MiB, and what waits for it is charged to its token.
+type response struct {
+	http.ResponseWriter
+	gateway *Gateway
+	bearer  *bearer
+	copies  int64 // in how many forms the handler holds what it writes
+	written bool
+	broken  bool // a write had no room
+}
+
+// respond lifts the short deadline that a request came with. The caller must end the response.
+func (g *Gateway) respond(w http.ResponseWriter, b *bearer, copies int64) *response {
+	r := &response{ResponseWriter: w, gateway: g, bearer: b, copies: copies}
+	r.writeBy(time.Time{})
+	return r
+}
+
+func (r *response) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+func (r *response) writeBy(t time.Time) { http.NewResponseController(r).SetWriteDeadline(t) }
+
+var errNoRoom = errors.New("the token's clients have too much to read")
+
+func (r *response) Write(p []byte) (written int, err error) {
+	if charge := r.copies * int64(len(p)); len(p) > maxCopiedBytes { // the request's weight pays for a small one
+		defer r.gateway.addUnsent(r.bearer, -charge)
+		r.broken = !r.gateway.addUnsent(r.bearer, charge) || r.broken
+	}
+	if r.broken {
+		return 0, errNoRoom
+	}
+	r.written = true
+	defer r.writeBy(time.Time{})
+	for part := range slices.Chunk(p, grid.MaxBodyBytes) {
+		r.writeBy(time.Now().Add(bodyTimeout))
+		n, err := r.ResponseWriter.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (r *response) Flush() {
+	r.writeBy(time.Now().Add(bodyTimeout))
+	http.NewResponseController(r.ResponseWriter).Flush()
+	r.writeBy(time.Time{})
+}
+
+// end aborts a response that is broken, or an empty body could pass for an empty message.
+func (r *response) end(request *http.Request) {
+	if r.broken {
+		panic(http.ErrAbortHandler)
+	}
+	if r.writeBy(time.Now().Add(bodyTimeout)); r.written {
+		flushStream(r.ResponseWriter, request)
+	}
+}

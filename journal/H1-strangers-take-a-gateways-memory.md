@@ -1,0 +1,17 @@
+# H1: strangers took a gateway's memory
+
+**How it showed.** With no token, 646 connections of HTTP/2 asked for `/app.js` 250 times each and read nothing: 3.6 MB of traffic took 3 GiB.
+A request whose body never came kept its connection for ever, also on a replica's admin port.
+
+**The cause.** Only requests that were denied had a deadline, and only for reading. Nothing counted requests that no token pays for.
+
+**The fix.** The server gives every request 10 s to be read and 15 s to be answered, and only one that is let in gets longer. Requests that are
+not let in share 2,048 places (`gateway/strangers.go`). The HTTP/2 server answers malformed requests without calling us, so busy connections that
+have never shown a token share 128 places as well. When either is full the *oldest* loses its connection: refusing the newest would let a stranger
+fail the load balancer's checks. The admin port, which speaks only HTTP/1, has the timeouts.
+
+**The tests.** `TestAStrangerCannotTakeAGatewaysMemory` and `TestAStrangersBodyThatNeverComesIsTimedOut`, on real processes;
+`TestStrangersShareASmallBoundAndCannotKeepOthersOut`.
+
+**What it costs.** A connection of HTTP/2 carries 100 requests at once, not 250. Each of the console's files must load in 15 s. Silent connections are
+still timed out and not counted. No format changes.
