@@ -154,6 +154,14 @@ func WithKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, requestKey{}, key)
 }
 
+type holdKey struct{}
+
+// WithHold has hold called whenever a request gives the router something, and its result when the router has let go of
+// that, which may be long after the request has ended.
+func WithHold(ctx context.Context, hold func() (letGo func())) context.Context {
+	return context.WithValue(ctx, holdKey{}, hold)
+}
+
 // await turns one of the router's calls into one that blocks.
 func await[T any](ctx context.Context, start func(done func(T, error))) (value T, err error) {
 	type result struct {
@@ -161,7 +169,14 @@ func await[T any](ctx context.Context, start func(done func(T, error))) (value T
 		err   error
 	}
 	results := make(chan result, 1)
-	start(func(value T, err error) { results <- result{value, err} })
+	letGo := func() {}
+	if hold, ok := ctx.Value(holdKey{}).(func() func()); ok {
+		letGo = hold()
+	}
+	start(func(value T, err error) {
+		letGo()
+		results <- result{value, err}
+	})
 	select {
 	case r := <-results:
 		return r.value, r.err
@@ -195,6 +210,9 @@ func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Mess
 	c.Key, _ = ctx.Value(requestKey{}).(string)
 	if len(c.Key) > maxKeyBytes || !utf8.ValidString(c.Key) {
 		return invalid("a key is text of at most %d bytes", maxKeyBytes)
+	}
+	if size := proto.Size(c); size > maxCommandBytes {
+		return invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
 	}
 	encoded, err := await(ctx, func(done func([]byte, error)) {
 		s.cfg.Router.Submit(grid.Registry, c.Encode(), within(ctx, timeout), done)
