@@ -36,7 +36,7 @@ import (
 	"meridian/internal/store"
 )
 
-const stateFormat = 2
+const stateFormat = 3
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}
