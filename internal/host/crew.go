@@ -44,15 +44,15 @@ type crew struct {
 	holding bool      // some service holds its clients
 	booked  []*notice // once for each call to book
 	freed   []store.SpaceID
-	putOff  [][]byte // outcomes to park
-	written int64    // bytes to charge to the disk credit
+	doubts  []doubt
+	written int64 // bytes to charge to the disk credit
 	trace   uint64
 	wanted  *residence // a module that some service waits for, until the end of the entry
 
 	// The rest is this replica's own.
 	handler       handler
 	heldBytes     int       // of outcomes that wait for a checkpoint
-	ownWatch      Stopwatch // nil unless it is leading
+	ownWatch      Stopwatch // or nil
 	watch         Stopwatch // that times the round which it is in
 	overtime      []*control.Overtime
 	loans         []loan
@@ -122,10 +122,6 @@ func (h *Host) merge(w *crew) {
 	for _, s := range w.rearm {
 		h.arm(s)
 	}
-	for _, message := range w.putOff {
-		_, to, _, _ := grid.Header(message)
-		h.park(to, message)
-	}
 	for _, n := range w.booked {
 		n.book(h.env.Now)
 	}
@@ -135,8 +131,9 @@ func (h *Host) merge(w *crew) {
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)
 	}
+	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
 	h.disk.written += w.written
-	w.putOff, w.booked, w.freed, w.written, w.holding = nil, nil, nil, 0, false
+	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false
 	for item, message := range w.sent.drain {
 		if group := grid.GroupID(item.to); group == h.env.Group {
 			h.Deliver(slices.Clone(message))
@@ -177,6 +174,9 @@ func (h *Host) Time(newStopwatch func() Stopwatch) {
 // workInOrder has some crews work one after another. They share a stopwatch, which is dear to start.
 func workInOrder(crews []*crew) {
 	watch := crews[0].ownWatch
+	if crews[0].host.mode == reading {
+		watch = nil // it runs no handler
+	}
 	if watch != nil {
 		watch.Start()
 		defer watch.Stop()

@@ -45,6 +45,12 @@ func (h *Host) addResidence(r *residence) {
 	h.programs.want(r.hash, r.state != unloaded)
 }
 
+func (h *Host) removeResidence(r *residence) {
+	delete(h.residences.byHash, r.hash)
+	h.residences.in[r.state]--
+	h.programs.want(r.hash, false)
+}
+
 func (h *Host) setResidence(r *residence, state residenceState) {
 	h.residences.in[r.state]--
 	r.state, r.since = state, h.env.Now
@@ -57,7 +63,7 @@ func (r *residence) compareAge(o *residence) int {
 }
 
 // loadedPerByte is about the memory that a Go module takes with one instance, for each byte of its code.
-const loadedPerByte = 11
+const loadedPerByte = 14
 
 // memoryOf is the same on all replicas, unlike what they measure. It leaves some room for further instances.
 func (h *Host) memoryOf(r *residence) int {

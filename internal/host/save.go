@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 15
+const savedFormat = 16
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{savedFormat}
@@ -61,7 +61,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	b = h.appendMoves(b)
+	b = h.appendMoves(h.doubts.append(b))
 	parts, h.savedParts = append(h.savedParts, b), nil
 	return parts
 }
@@ -156,6 +156,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
+	h.doubts = readDoubts(&r)
 	if h.readMoves(&r); r.Err() != nil {
 		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}
@@ -257,11 +258,12 @@ func (h *Host) readMoves(r *wire.Reader) {
 }
 
 func (o Offer) append(b []byte) []byte {
-	return wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, o.Space), o.Since), o.Bytes), o.InRounds), o.Mirrored)
+	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, o.Space), o.Since), o.Bytes), o.InRounds), o.Mirrored)
+	return wire.Uint(b, o.Reader)
 }
 
 func readOffer(r *wire.Reader) Offer {
-	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint()}
+	return Offer{store.SpaceID(r.Uint()), r.Uint(), int64(r.Uint()), r.Bool(), r.Uint(), grid.GroupID(r.Uint())}
 }
 
 func (d *departure) append(b []byte) []byte {

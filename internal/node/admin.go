@@ -36,6 +36,7 @@ func (k *keeper) adminServer() *http.Server {
 	}
 	return &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, // a profile adds its own length to that
 		ErrorLog: slog.NewLogLogger(k.log.Handler(), slog.LevelWarn),
 	}
 }
@@ -45,7 +46,7 @@ func (k *keeper) forOperator(next http.HandlerFunc) http.HandlerFunc {
 		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 		if subtle.ConstantTimeCompare([]byte(topology.Digest(token)), []byte(k.config.OperatorDigest)) != 1 {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(w, "this needs the operator's token that the grid was made with", http.StatusUnauthorized)
+			http.Error(w, "this needs the secret in the grid's authority/admin.secret", http.StatusUnauthorized)
 			return
 		}
 		next(w, r)

@@ -67,7 +67,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Progress_Stage int32
@@ -119,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -249,8 +249,9 @@ func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
 //	destination -> source    Ready      COPIED: the copies have everything up to that index
 //	source -> destination    Changes    the recorded writes, and then each entry's
 //	destination -> source    Ready      VERIFIED: the copies have been read back, and match the digest
-//	source -> destination    Changes    with a seal: the FREEZE
+//	source -> destination    Changes    the last writes: the FREEZE
 //	source -> destination    Held       copies of the messages that the frozen service holds
+//	source -> destination    Changes    with a seal, once a majority of the source has frozen the same state
 //	destination -> registry  Prepared
 //	registry -> every group  Rows       the COMMIT: the destination runs, the source forwards
 //	source -> destination    Held       the last
@@ -281,8 +282,12 @@ type Message struct {
 	//	*Message_Progress
 	//	*Message_Pace
 	//	*Message_Retire
+	//	*Message_Flush
+	//	*Message_Flushed
 	//	*Message_Mirror
 	//	*Message_Held
+	//	*Message_DropModule
+	//	*Message_ModuleGone
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -478,6 +483,24 @@ func (x *Message) GetRetire() *Retire {
 	return nil
 }
 
+func (x *Message) GetFlush() *Flush {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Flush); ok {
+			return x.Flush
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetFlushed() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Flushed); ok {
+			return x.Flushed
+		}
+	}
+	return false
+}
+
 func (x *Message) GetMirror() *Mirror {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Mirror); ok {
@@ -491,6 +514,24 @@ func (x *Message) GetHeld() *Held {
 	if x != nil {
 		if x, ok := x.Kind.(*Message_Held); ok {
 			return x.Held
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetDropModule() *DropModule {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_DropModule); ok {
+			return x.DropModule
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetModuleGone() *ModuleGone {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_ModuleGone); ok {
+			return x.ModuleGone
 		}
 	}
 	return nil
@@ -568,12 +609,28 @@ type Message_Retire struct {
 	Retire *Retire `protobuf:"bytes,40,opt,name=retire,proto3,oneof"`
 }
 
+type Message_Flush struct {
+	Flush *Flush `protobuf:"bytes,60,opt,name=flush,proto3,oneof"`
+}
+
+type Message_Flushed struct {
+	Flushed bool `protobuf:"varint,61,opt,name=flushed,proto3,oneof"` // to the group that asked for a Flush
+}
+
 type Message_Mirror struct {
 	Mirror *Mirror `protobuf:"bytes,17,opt,name=mirror,proto3,oneof"`
 }
 
 type Message_Held struct {
 	Held *Held `protobuf:"bytes,18,opt,name=held,proto3,oneof"`
+}
+
+type Message_DropModule struct {
+	DropModule *DropModule `protobuf:"bytes,50,opt,name=drop_module,json=dropModule,proto3,oneof"`
+}
+
+type Message_ModuleGone struct {
+	ModuleGone *ModuleGone `protobuf:"bytes,51,opt,name=module_gone,json=moduleGone,proto3,oneof"`
 }
 
 func (*Message_Rows) isMessage_Kind() {}
@@ -610,9 +667,17 @@ func (*Message_Pace) isMessage_Kind() {}
 
 func (*Message_Retire) isMessage_Kind() {}
 
+func (*Message_Flush) isMessage_Kind() {}
+
+func (*Message_Flushed) isMessage_Kind() {}
+
 func (*Message_Mirror) isMessage_Kind() {}
 
 func (*Message_Held) isMessage_Kind() {}
+
+func (*Message_DropModule) isMessage_Kind() {}
+
+func (*Message_ModuleGone) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -830,6 +895,60 @@ func (x *Retire) GetLostServices() []uint32 {
 	return nil
 }
 
+// Flush asks that all which is on its way between groups be delivered (host/doubts.go). A group sends an empty one to the
+// registry, which passes it on to every live group, behind the whole table.
+type Flush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asker         uint32                 `protobuf:"varint,1,opt,name=asker,proto3" json:"asker,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // to the asker: all that have been asked
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flush) Reset() {
+	*x = Flush{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flush) ProtoMessage() {}
+
+func (x *Flush) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
+func (*Flush) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Flush) GetAsker() uint32 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
+}
+
+func (x *Flush) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Module gives a group code to keep. The registry makes no group the owner of a service, and begins no
 // move toward it, before the group has answered ModuleReady for the service's module.
 type Module struct {
@@ -842,7 +961,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +973,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +986,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Module) GetHash() []byte {
@@ -894,7 +1013,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1025,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1038,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -927,6 +1046,104 @@ func (x *ModuleReady) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+// DropModule takes back a module that none of the group's services has, or is about to have.
+type DropModule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropModule) Reset() {
+	*x = DropModule{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropModule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropModule) ProtoMessage() {}
+
+func (x *DropModule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
+func (*DropModule) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DropModule) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// ModuleGone answers DropModule, or a Module that the group's disks have no space for.
+type ModuleGone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Refused       bool                   `protobuf:"varint,2,opt,name=refused,proto3" json:"refused,omitempty"` // it answers a Module
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModuleGone) Reset() {
+	*x = ModuleGone{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModuleGone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModuleGone) ProtoMessage() {}
+
+func (x *ModuleGone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
+func (*ModuleGone) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ModuleGone) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ModuleGone) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 type Begin struct {
@@ -940,7 +1157,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1169,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1182,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -1000,7 +1217,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1229,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1242,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -1064,7 +1281,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1293,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1306,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Expect) GetMove() uint64 {
@@ -1153,7 +1370,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1382,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1395,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -1213,7 +1430,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1442,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1455,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -1267,7 +1484,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1496,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1509,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -1334,7 +1551,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1563,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1576,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -1418,7 +1635,7 @@ func (x *Changes) GetRecordBytes() int64 {
 	return 0
 }
 
-// Held follows the seal with copies of the service's held messages, oldest first. They are delivered if the move is committed.
+// Held follows the last writes with copies of the service's held messages, oldest first. They are delivered if the move is committed.
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -1430,7 +1647,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1659,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1672,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -1492,7 +1709,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1721,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1734,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -1548,6 +1765,59 @@ func (x *Seal) GetKeys() int64 {
 	return 0
 }
 
+// Frozen names the state in which a move has frozen its service.
+type Frozen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Frozen) Reset() {
+	*x = Frozen{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Frozen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Frozen) ProtoMessage() {}
+
+func (x *Frozen) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
+func (*Frozen) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Frozen) GetMove() uint64 {
+	if x != nil {
+		return x.Move
+	}
+	return 0
+}
+
+func (x *Frozen) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type Prepared struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Move             uint64                 `protobuf:"varint,1,opt,name=move,proto3" json:"move,omitempty"`
@@ -1559,7 +1829,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1841,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1854,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1619,7 +1889,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1901,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1914,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -1678,7 +1948,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1960,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1973,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -1730,7 +2000,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +2012,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +2025,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -1782,7 +2052,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2064,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2077,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -1828,7 +2098,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2110,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2123,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -1885,7 +2155,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2167,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2180,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -1964,6 +2234,8 @@ type Facts struct {
 	Verified []uint64 `protobuf:"varint,11,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	// Moves of which so many replicas have an invalid copy that no majority can verify one.
 	Invalid []uint64 `protobuf:"varint,12,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`
+	// Services that a majority has frozen in the same state.
+	Frozen []*Frozen `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`
 	// An index that is stable, and that all live replicas have applied; and whether all are live.
 	Applied  uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	Everyone bool   `protobuf:"varint,6,opt,name=everyone,proto3" json:"everyone,omitempty"`
@@ -1989,7 +2261,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2273,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2286,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2062,6 +2334,13 @@ func (x *Facts) GetVerified() []uint64 {
 func (x *Facts) GetInvalid() []uint64 {
 	if x != nil {
 		return x.Invalid
+	}
+	return nil
+}
+
+func (x *Facts) GetFrozen() []*Frozen {
+	if x != nil {
+		return x.Frozen
 	}
 	return nil
 }
@@ -2149,7 +2428,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2440,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2453,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -2211,7 +2490,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2502,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2515,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2272,7 +2551,7 @@ type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Applied       uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Trace         uint64                 `protobuf:"fixed64,2,opt,name=trace,proto3" json:"trace,omitempty"`     // after that entry
-	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"` // the index that it has applied, or that up to which its log is on disk if that is lower
+	Durable       uint64                 `protobuf:"varint,18,opt,name=durable,proto3" json:"durable,omitempty"` // the index that it has applied, has in its log on disk, and has read the copies for
 	Sound         bool                   `protobuf:"varint,3,opt,name=sound,proto3" json:"sound,omitempty"`      // it has caught up, and has a state
 	Compiled      [][]byte               `protobuf:"bytes,4,rep,name=compiled,proto3" json:"compiled,omitempty"`
 	Copied        []uint64               `protobuf:"varint,5,rep,packed,name=copied,proto3" json:"copied,omitempty"`
@@ -2280,6 +2559,7 @@ type Standing struct {
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
+	Frozen        []*Frozen              `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`                                     // the services that it has frozen
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                                       // its wall clock
@@ -2312,7 +2592,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2604,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2617,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2406,6 +2686,13 @@ func (x *Standing) GetVerified() []uint64 {
 func (x *Standing) GetInvalid() []uint64 {
 	if x != nil {
 		return x.Invalid
+	}
+	return nil
+}
+
+func (x *Standing) GetFrozen() []*Frozen {
+	if x != nil {
+		return x.Frozen
 	}
 	return nil
 }
@@ -2549,7 +2836,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2848,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2861,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2603,14 +2890,17 @@ type Question struct {
 	//	*Question_TrustDisks
 	//	*Question_Registry
 	//	*Question_Timeline
-	Kind          isQuestion_Kind `protobuf_oneof:"kind"`
+	Kind isQuestion_Kind `protobuf_oneof:"kind"`
+	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
+	// a log entry. An export always begins so.
+	Confirmed     bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2912,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2925,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -2708,6 +2998,13 @@ func (x *Question) GetTimeline() *TimelineQuestion {
 	return nil
 }
 
+func (x *Question) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 type isQuestion_Kind interface {
 	isQuestion_Kind()
 }
@@ -2766,7 +3063,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3075,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3088,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -2814,7 +3111,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +3123,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +3136,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -2880,7 +3177,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3189,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3202,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -2932,7 +3229,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3241,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3254,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -2986,7 +3283,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3295,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3308,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -3048,13 +3345,15 @@ type ExportQuestion struct {
 	Service       uint32                 `protobuf:"varint,1,opt,name=service,proto3" json:"service,omitempty"`
 	Image         uint64                 `protobuf:"varint,2,opt,name=image,proto3" json:"image,omitempty"` // 0 to begin
 	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Reader        uint64                 `protobuf:"fixed64,4,opt,name=reader,proto3" json:"reader,omitempty"`              // drawn for each beginning, so that a repeated question pins no second image
+	GiveUp        bool                   `protobuf:"varint,5,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"` // the reader needs the image no longer. One that has had the last page needn't say so.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3365,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3378,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3103,6 +3402,20 @@ func (x *ExportQuestion) GetFrom() []byte {
 	return nil
 }
 
+func (x *ExportQuestion) GetReader() uint64 {
+	if x != nil {
+		return x.Reader
+	}
+	return 0
+}
+
+func (x *ExportQuestion) GetGiveUp() bool {
+	if x != nil {
+		return x.GiveUp
+	}
+	return false
+}
+
 // A Report answers a Question.
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3119,7 +3432,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3444,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3457,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Report) GetError() string {
@@ -3224,7 +3537,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3549,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3562,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Health) GetRole() string {
@@ -3405,7 +3718,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3730,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3743,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3471,7 +3784,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3796,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3809,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3525,7 +3838,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3850,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3863,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3614,7 +3927,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3939,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3952,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -3816,7 +4129,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +4141,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +4154,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -3884,7 +4197,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +4209,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +4222,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -3946,7 +4259,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4271,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4284,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Refused) GetAddress() string {
@@ -4014,7 +4327,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4339,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4352,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4077,7 +4390,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4402,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4415,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4157,7 +4470,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4482,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4495,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4249,19 +4562,25 @@ func (x *ServiceLoad) GetWaitNanos() int64 {
 }
 
 type ExportPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Image         uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
-	Pairs         []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`     // a store page of the service's own keys
-	Next          []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`       // empty at the end
-	Digest        uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"` // of all its pairs, as the service has kept it
-	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`   // the hash
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Image  uint64                 `protobuf:"varint,1,opt,name=image,proto3" json:"image,omitempty"`
+	Pairs  []byte                 `protobuf:"bytes,2,opt,name=pairs,proto3" json:"pairs,omitempty"`     // a store page of the service's own keys
+	Next   []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`       // empty at the end
+	Digest uint64                 `protobuf:"fixed64,4,opt,name=digest,proto3" json:"digest,omitempty"` // of all its pairs, as the service has kept it
+	Module []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"`   // the hash
+	// Only in the first page:
+	Importing bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"` // the service has only part of its state, so there are no pairs
+	// What the service has besides its pairs.
+	Timers        uint32 `protobuf:"varint,7,opt,name=timers,proto3" json:"timers,omitempty"`
+	Calls         uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`     // whose outcomes it has yet to handle
+	Replies       uint32 `protobuf:"varint,9,opt,name=replies,proto3" json:"replies,omitempty"` // that it has put off
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4592,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4605,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4324,11 +4643,39 @@ func (x *ExportPage) GetModule() []byte {
 	return nil
 }
 
+func (x *ExportPage) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
+}
+
+func (x *ExportPage) GetTimers() uint32 {
+	if x != nil {
+		return x.Timers
+	}
+	return 0
+}
+
+func (x *ExportPage) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *ExportPage) GetReplies() uint32 {
+	if x != nil {
+		return x.Replies
+	}
+	return 0
+}
+
 var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xee\a\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xbd\t\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -4347,9 +4694,15 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06failed\x18\x0e \x01(\v2\x18.meridian.control.FailedH\x00R\x06failed\x128\n" +
 	"\bprogress\x18\x0f \x01(\v2\x1a.meridian.control.ProgressH\x00R\bprogress\x12,\n" +
 	"\x04pace\x18\x10 \x01(\v2\x16.meridian.control.PaceH\x00R\x04pace\x122\n" +
-	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x122\n" +
+	"\x06retire\x18( \x01(\v2\x18.meridian.control.RetireH\x00R\x06retire\x12/\n" +
+	"\x05flush\x18< \x01(\v2\x17.meridian.control.FlushH\x00R\x05flush\x12\x1a\n" +
+	"\aflushed\x18= \x01(\bH\x00R\aflushed\x122\n" +
 	"\x06mirror\x18\x11 \x01(\v2\x18.meridian.control.MirrorH\x00R\x06mirror\x12,\n" +
-	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04heldB\x06\n" +
+	"\x04held\x18\x12 \x01(\v2\x16.meridian.control.HeldH\x00R\x04held\x12?\n" +
+	"\vdrop_module\x182 \x01(\v2\x1c.meridian.control.DropModuleH\x00R\n" +
+	"dropModule\x12?\n" +
+	"\vmodule_gone\x183 \x01(\v2\x1c.meridian.control.ModuleGoneH\x00R\n" +
+	"moduleGoneB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
@@ -4366,12 +4719,22 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06Retire\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18\x02 \x01(\bR\x04dead\x12#\n" +
-	"\rlost_services\x18\x03 \x03(\rR\flostServices\"0\n" +
+	"\rlost_services\x18\x03 \x03(\rR\flostServices\"5\n" +
+	"\x05Flush\x12\x14\n" +
+	"\x05asker\x18\x01 \x01(\rR\x05asker\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\"!\n" +
 	"\vModuleReady\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"W\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\" \n" +
+	"\n" +
+	"DropModule\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\":\n" +
+	"\n" +
+	"ModuleGone\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\arefused\x18\x02 \x01(\bR\arefused\"W\n" +
 	"\x05Begin\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12 \n" +
@@ -4421,7 +4784,10 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\fsource_index\x18\x01 \x01(\x04R\vsourceIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04keys\x18\x04 \x01(\x03R\x04keys\"w\n" +
+	"\x04keys\x18\x04 \x01(\x03R\x04keys\"4\n" +
+	"\x06Frozen\x12\x12\n" +
+	"\x04move\x18\x01 \x01(\x04R\x04move\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"w\n" +
 	"\bPrepared\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12*\n" +
 	"\x04seal\x18\x02 \x01(\v2\x16.meridian.control.SealR\x04seal\x12+\n" +
@@ -4452,7 +4818,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xcf\x04\n" +
+	"\tVERIFYING\x10\x03\"\x81\x05\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4461,7 +4827,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04near\x18\n" +
 	" \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\v \x03(\x04R\bverified\x12\x18\n" +
-	"\ainvalid\x18\f \x03(\x04R\ainvalid\x12\x18\n" +
+	"\ainvalid\x18\f \x03(\x04R\ainvalid\x120\n" +
+	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x1a\n" +
 	"\beveryone\x18\x06 \x01(\bR\beveryone\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x1f\n" +
@@ -4486,7 +4853,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\x97\a\n" +
+	"compaction\"\xc9\a\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4497,7 +4864,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x18\n" +
-	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12%\n" +
+	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x120\n" +
+	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12%\n" +
 	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +
 	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x1f\n" +
@@ -4527,7 +4895,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xff\x02\n" +
+	"fallBehind\"\x9d\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -4536,7 +4904,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vtrust_disks\x18\a \x01(\v2\x17.meridian.control.LivesH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
-	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimelineB\x06\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1c\n" +
+	"\tconfirmed\x18\x14 \x01(\bR\tconfirmedB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\x1d\n" +
 	"\x05Lives\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\"q\n" +
@@ -4557,11 +4926,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
 	"\x03all\x18\x03 \x01(\bR\x03all\x12\x1f\n" +
 	"\vsteady_time\x18\x1e \x01(\x03R\n" +
-	"steadyTime\"T\n" +
+	"steadyTime\"\x85\x01\n" +
 	"\x0eExportQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"\xb2\x02\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
+	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xb2\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -4690,14 +5061,18 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\rwaiting_bytes\x18\a \x01(\x03R\fwaitingBytes\x12!\n" +
 	"\frecord_bytes\x18\b \x01(\x03R\vrecordBytes\x12\x1d\n" +
 	"\n" +
-	"wait_nanos\x18\t \x01(\x03R\twaitNanos\"|\n" +
+	"wait_nanos\x18\t \x01(\x03R\twaitNanos\"\xe2\x01\n" +
 	"\n" +
 	"ExportPage\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\x04R\x05image\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06module\x18\x05 \x01(\fR\x06moduleB Z\x1emeridian/internal/grid/controlb\x06proto3"
+	"\x06module\x18\x05 \x01(\fR\x06module\x12\x1c\n" +
+	"\timporting\x18\x06 \x01(\bR\timporting\x12\x16\n" +
+	"\x06timers\x18\a \x01(\rR\x06timers\x12\x14\n" +
+	"\x05calls\x18\b \x01(\rR\x05calls\x12\x18\n" +
+	"\areplies\x18\t \x01(\rR\arepliesB Z\x1emeridian/internal/grid/controlb\x06proto3"
 
 var (
 	file_internal_grid_control_control_proto_rawDescOnce sync.Once
@@ -4712,7 +5087,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -4722,113 +5097,122 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Rows)(nil),              // 5: meridian.control.Rows
 	(*Row)(nil),               // 6: meridian.control.Row
 	(*Retire)(nil),            // 7: meridian.control.Retire
-	(*Module)(nil),            // 8: meridian.control.Module
-	(*ModuleReady)(nil),       // 9: meridian.control.ModuleReady
-	(*Begin)(nil),             // 10: meridian.control.Begin
-	(*Begun)(nil),             // 11: meridian.control.Begun
-	(*Expect)(nil),            // 12: meridian.control.Expect
-	(*Pace)(nil),              // 13: meridian.control.Pace
-	(*Ready)(nil),             // 14: meridian.control.Ready
-	(*Mirror)(nil),            // 15: meridian.control.Mirror
-	(*Changes)(nil),           // 16: meridian.control.Changes
-	(*Held)(nil),              // 17: meridian.control.Held
-	(*Seal)(nil),              // 18: meridian.control.Seal
-	(*Prepared)(nil),          // 19: meridian.control.Prepared
-	(*Left)(nil),              // 20: meridian.control.Left
-	(*Settled)(nil),           // 21: meridian.control.Settled
-	(*Release)(nil),           // 22: meridian.control.Release
-	(*Abort)(nil),             // 23: meridian.control.Abort
-	(*Failed)(nil),            // 24: meridian.control.Failed
-	(*Progress)(nil),          // 25: meridian.control.Progress
-	(*Facts)(nil),             // 26: meridian.control.Facts
-	(*Overtime)(nil),          // 27: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 28: meridian.control.DiskCredit
-	(*Standing)(nil),          // 29: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 30: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 31: meridian.control.Question
-	(*Lives)(nil),             // 32: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 33: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 34: meridian.control.Timeline
-	(*Addresses)(nil),         // 35: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 36: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 37: meridian.control.ExportQuestion
-	(*Report)(nil),            // 38: meridian.control.Report
-	(*Health)(nil),            // 39: meridian.control.Health
-	(*Clock)(nil),             // 40: meridian.control.Clock
-	(*GatewayClock)(nil),      // 41: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 42: meridian.control.Backlog
-	(*Load)(nil),              // 43: meridian.control.Load
-	(*LongWait)(nil),          // 44: meridian.control.LongWait
-	(*Pool)(nil),              // 45: meridian.control.Pool
-	(*Refused)(nil),           // 46: meridian.control.Refused
-	(*CalendarLead)(nil),      // 47: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 48: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 49: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 50: meridian.control.ExportPage
+	(*Flush)(nil),             // 8: meridian.control.Flush
+	(*Module)(nil),            // 9: meridian.control.Module
+	(*ModuleReady)(nil),       // 10: meridian.control.ModuleReady
+	(*DropModule)(nil),        // 11: meridian.control.DropModule
+	(*ModuleGone)(nil),        // 12: meridian.control.ModuleGone
+	(*Begin)(nil),             // 13: meridian.control.Begin
+	(*Begun)(nil),             // 14: meridian.control.Begun
+	(*Expect)(nil),            // 15: meridian.control.Expect
+	(*Pace)(nil),              // 16: meridian.control.Pace
+	(*Ready)(nil),             // 17: meridian.control.Ready
+	(*Mirror)(nil),            // 18: meridian.control.Mirror
+	(*Changes)(nil),           // 19: meridian.control.Changes
+	(*Held)(nil),              // 20: meridian.control.Held
+	(*Seal)(nil),              // 21: meridian.control.Seal
+	(*Frozen)(nil),            // 22: meridian.control.Frozen
+	(*Prepared)(nil),          // 23: meridian.control.Prepared
+	(*Left)(nil),              // 24: meridian.control.Left
+	(*Settled)(nil),           // 25: meridian.control.Settled
+	(*Release)(nil),           // 26: meridian.control.Release
+	(*Abort)(nil),             // 27: meridian.control.Abort
+	(*Failed)(nil),            // 28: meridian.control.Failed
+	(*Progress)(nil),          // 29: meridian.control.Progress
+	(*Facts)(nil),             // 30: meridian.control.Facts
+	(*Overtime)(nil),          // 31: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 32: meridian.control.DiskCredit
+	(*Standing)(nil),          // 33: meridian.control.Standing
+	(*SpaceAdvice)(nil),       // 34: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 35: meridian.control.Question
+	(*Lives)(nil),             // 36: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 37: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 38: meridian.control.Timeline
+	(*Addresses)(nil),         // 39: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 40: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 41: meridian.control.ExportQuestion
+	(*Report)(nil),            // 42: meridian.control.Report
+	(*Health)(nil),            // 43: meridian.control.Health
+	(*Clock)(nil),             // 44: meridian.control.Clock
+	(*GatewayClock)(nil),      // 45: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 46: meridian.control.Backlog
+	(*Load)(nil),              // 47: meridian.control.Load
+	(*LongWait)(nil),          // 48: meridian.control.LongWait
+	(*Pool)(nil),              // 49: meridian.control.Pool
+	(*Refused)(nil),           // 50: meridian.control.Refused
+	(*CalendarLead)(nil),      // 51: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 52: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 53: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 54: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	8,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	9,  // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	10, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	11, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	12, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	14, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	16, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	19, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	20, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	21, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	22, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	23, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	24, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	25, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	13, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	9,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	10, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	13, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	14, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	15, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	17, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	19, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	23, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	24, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	25, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	26, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	27, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	28, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	29, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	16, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
 	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	15, // 17: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	17, // 18: meridian.control.Message.held:type_name -> meridian.control.Held
-	6,  // 19: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 20: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	18, // 21: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	18, // 22: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	18, // 23: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 24: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	25, // 25: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	28, // 26: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	27, // 27: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	25, // 28: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	28, // 29: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	30, // 30: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	35, // 31: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	36, // 32: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	37, // 33: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	32, // 34: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	33, // 35: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 36: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	39, // 37: meridian.control.Report.health:type_name -> meridian.control.Health
-	43, // 38: meridian.control.Report.load:type_name -> meridian.control.Load
-	50, // 39: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	34, // 40: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	42, // 41: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	40, // 42: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	41, // 43: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	44, // 44: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	44, // 45: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	40, // 46: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	49, // 47: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	48, // 48: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	47, // 49: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	45, // 50: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	45, // 51: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	45, // 52: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	46, // 53: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	44, // 54: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 55: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 56: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	8,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	18, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	20, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	11, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	12, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	6,  // 22: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	0,  // 23: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	21, // 24: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	21, // 25: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	21, // 26: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 27: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	29, // 28: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	22, // 29: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
+	32, // 30: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	31, // 31: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	29, // 32: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	22, // 33: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
+	32, // 34: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	34, // 35: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	39, // 36: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	40, // 37: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	41, // 38: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	36, // 39: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	37, // 40: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 41: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	43, // 42: meridian.control.Report.health:type_name -> meridian.control.Health
+	47, // 43: meridian.control.Report.load:type_name -> meridian.control.Load
+	54, // 44: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	38, // 45: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	46, // 46: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	44, // 47: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	45, // 48: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	48, // 49: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	48, // 50: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	44, // 51: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	53, // 52: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	52, // 53: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	51, // 54: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	49, // 55: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	49, // 56: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	49, // 57: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	50, // 58: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	48, // 59: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 60: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 61: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -4854,12 +5238,16 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Progress)(nil),
 		(*Message_Pace)(nil),
 		(*Message_Retire)(nil),
+		(*Message_Flush)(nil),
+		(*Message_Flushed)(nil),
 		(*Message_Mirror)(nil),
 		(*Message_Held)(nil),
+		(*Message_DropModule)(nil),
+		(*Message_ModuleGone)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[27].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[31].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -4868,14 +5256,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[40].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   47,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
