@@ -103,6 +103,9 @@ type Replica struct {
 	// ReserveBytes is the size of the disk's reserve, unless an eighth of the disk is less. Package diskspace says who
 	// may use it. It must hold a few checkpoints, and several segments of the log.
 	ReserveBytes DiskBytes `default:"512MiB" draw:"1MiB.."`
+	// UnreadableOpenings is through how many openings a file must stay unreadable to be taken for damaged. A node waits twice
+	// as long before each, which makes 23 s.
+	UnreadableOpenings Count `default:"9" draw:"2.."`
 	// SpaceRetry is how long a checkpoint, or a spare segment of the log, waits after it was refused disk space.
 	SpaceRetry Duration `default:"250ms" draw:"10ms..1s"`
 	// SpacePatience is how long a replica that is short of disk space waits for trouble to pass by itself: before it

@@ -70,6 +70,10 @@ func (r *Replica) openState() (err error) {
 	if _, err := r.cfg.FS.Stat(r.cfg.path(logDir)); err != nil && !r.space.Usage().Allows(diskspace.Checkpoint) {
 		return diskspace.ErrNoSpace // it has nothing to free, and would only stop at its first writes
 	}
+	if err := r.reviewUnreadable(); err != nil {
+		return err
+	}
+	defer func() { r.markUnreadable(err) }()
 	if _, err = r.cfg.FS.Stat(r.cfg.path(damageMark)); err == nil {
 		err = store.ErrDamaged
 	} else {
@@ -90,10 +94,16 @@ func (r *Replica) openState() (err error) {
 }
 
 func (r *Replica) openLog(early wal.EarlyReader) (err error) {
-	if r.log, err = r.cfg.openLog(r.space, early); err == nil && r.log.Damaged() {
+	if r.log, err = r.cfg.openLog(r.space, early); err != nil {
+		return err
+	}
+	if r.cfg.lacksLogFiles() {
+		r.log.MarkDamaged()
+	}
+	if r.log.Damaged() {
 		r.lastRepair = cmp.Or(r.lastRepair, "its log was damaged or lost")
 	}
-	return err
+	return nil
 }
 
 func (r *Replica) storeOptions() store.Options {
@@ -130,7 +140,7 @@ func (r *Replica) repairStore(damage error) error {
 
 // markDamage leaves word for the next start, which might not come upon the bad block by itself.
 func (r *Replica) markDamage(cause error) {
-	if !errors.Is(cause, store.ErrDamaged) {
+	if r.markUnreadable(cause); !errors.Is(cause, store.ErrDamaged) {
 		return
 	}
 	if mark, err := r.cfg.FS.Create(r.cfg.path(damageMark), vfs.WriteCategoryUnspecified); err == nil {
@@ -143,7 +153,11 @@ func (r *Replica) removeDamageMark() error {
 	if err := r.cfg.FS.RemoveAll(r.cfg.path(damageMark)); err != nil {
 		return err
 	}
-	dir, err := r.cfg.FS.OpenDir(r.cfg.Dir)
+	return r.cfg.syncDir(r.cfg.Dir)
+}
+
+func (c *Config) syncDir(path string) error {
+	dir, err := c.FS.OpenDir(path)
 	if err != nil {
 		return err
 	}

@@ -443,7 +443,7 @@ func (r *Replica) noteFitness() {
 	}
 	r.cfg.Log.Info("caught up", "index", r.state.applied)
 	r.space.Release()
-	r.chore.Do(r.discardDamaged)
+	r.chore.Do(func() { r.discardDamaged(); r.discardUnreadable() })
 	r.stand()
 	r.publishHealth()
 }

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A file that can't be read is the usual form of damage. But the same error comes from every disk of a group while
+// their storage is away, and nothing is lost then. So a file is given up only if it has stayed unreadable through
+// many openings, in each of which the disk took a write. It is then moved away, and the replica heals as from any missing file.
+
+const (
+	readMark      = "read-failed" // has a count of those openings, and the file's folder and name
+	unreadableDir = "unreadable"  // kept until the replica has caught up, in case the files can be read after all
+)
+
+func cannotRead(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// markUnreadable leaves word for the next start, if a file could not be read. A group of one has nothing to heal from.
+func (r *Replica) markUnreadable(cause error) {
+	failed, ok := errors.AsType[*fs.PathError](cause)
+	if !ok || failed.Op != "read" || !cannotRead(failed) || r.cfg.Replicas == 1 {
+		return
+	}
+	if dir := r.cfg.FS.PathBase(r.cfg.FS.PathDir(failed.Path)); dir == logDir || dir == stateDir {
+		_ = r.cfg.writeReadMark(1, dir, r.cfg.FS.PathBase(failed.Path)) // if the mark is lost, the file is found again
+	}
+}
+
+func (c *Config) writeReadMark(openings int, dir, name string) error {
+	mark, err := c.FS.Create(c.path(readMark), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(mark, openings, dir, name)
+	return errors.Join(err, mark.Sync(), mark.Close())
+}
+
+// reviewUnreadable comes before anything is opened. It fails for as long as a file is to be waited for.
+func (r *Replica) reviewUnreadable() error {
+	c := &r.cfg
+	mark, err := c.FS.Open(c.path(readMark))
+	if err != nil {
+		return nil
+	}
+	var openings int
+	var dir, name string
+	_, err = fmt.Fscanln(mark, &openings, &dir, &name)
+	if errors.Join(err, mark.Close()) == nil && c.writeReadMark(openings+1, dir, name) == nil {
+		switch err := c.readThrough(dir, name); {
+		case !cannotRead(err):
+		case !r.limits.UnreadableOpenings.Reached(openings):
+			return err
+		default:
+			if err := r.moveUnreadable(dir); err != nil {
+				return err
+			}
+		}
+	}
+	return c.FS.RemoveAll(c.path(readMark))
+}
+
+func (c *Config) readThrough(dir, name string) error {
+	file, err := c.FS.Open(c.FS.PathJoin(c.Dir, dir, name))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, file)
+	return errors.Join(err, file.Close())
+}
+
+// moveUnreadable takes all such files out of a folder. The folder that it makes for them is what says that they are missing.
+func (r *Replica) moveUnreadable(dir string) error {
+	c := &r.cfg
+	to := c.FS.PathJoin(c.Dir, unreadableDir, dir)
+	names, err := c.FS.List(c.path(dir))
+	if err = errors.Join(err, c.FS.MkdirAll(to, 0o700), c.syncDir(c.path(unreadableDir)), c.syncDir(c.Dir)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := c.readThrough(dir, name); cannotRead(err) {
+			c.Log.Error("a file has stayed unreadable, and is taken for damaged", "error", err)
+			if err := c.FS.Rename(c.FS.PathJoin(c.Dir, dir, name), c.FS.PathJoin(to, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(c.syncDir(to), c.syncDir(c.path(dir)))
+}
+
+// lacksLogFiles reports whether a part of the log has been moved away. If that was its end, the log itself can't tell.
+func (c *Config) lacksLogFiles() bool {
+	_, err := c.FS.Stat(c.FS.PathJoin(c.Dir, unreadableDir, logDir))
+	return err == nil
+}
+
+func (r *Replica) discardUnreadable() {
+	if err := r.cfg.FS.RemoveAll(r.cfg.path(unreadableDir)); err != nil {
+		r.cfg.Log.Warn("could not remove the unreadable files", "error", err)
+	}
+}

@@ -1,0 +1,17 @@
+# S19: a replica whose disk couldn't read a file never healed
+
+**How it showed.** A segment of the log, or a table of the store, gave `input/output error`. The replica stopped, was opened again on the same files, and so on for ever.
+The same files healed if they read as zeros.
+
+**The cause.** Only bytes that were read and found wrong counted as damage.
+
+**The fix** (`replica/unreadable.go`). A failed read leaves a mark that names the file. Each later opening counts itself in the mark, with a flush, and then reads that file through. If it can, the mark
+goes. After nine such openings, 23 s, the files of that folder that can't be read are moved to `unreadable/`, and the replica heals as from any missing file. A log that has
+lost a file in this way is known to be damaged, even if it was the last.
+
+An opening counts only if the disk has just taken a write. So storage that is away from a whole group, for however long, costs no file. Should the files have been readable after all,
+they are there until the replica has caught up. A group of one moves nothing.
+
+**Tests.** `replica`: `TestAReplicaHealsFromFilesThatItsDiskCannotRead` and `TestAReplicaGivesUpNothingThatItsDiskCannotReadForAWhile`.
+
+**What it costs.** The replica is down for those 23 s, and then reads the folder once. A disk that is too full for the mark heals only once it has space. No existing format changes.
