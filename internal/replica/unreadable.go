@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/wal"
 )
 
 // A file that can't be read is the usual form of damage. But the same error comes from every disk of a group while
@@ -19,14 +20,10 @@ const (
 	unreadableDir = "unreadable"  // kept until the replica has caught up, in case the files can be read after all
 )
 
-func cannotRead(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
-}
-
 // markUnreadable leaves word for the next start, if a file could not be read. A group of one has nothing to heal from.
 func (r *Replica) markUnreadable(cause error) {
 	failed, ok := errors.AsType[*fs.PathError](cause)
-	if !ok || failed.Op != "read" || !cannotRead(failed) || r.cfg.Replicas == 1 {
+	if !ok || failed.Op != "read" || !wal.Unreadable(failed) || r.cfg.Replicas == 1 {
 		return
 	}
 	if dir := r.cfg.FS.PathBase(r.cfg.FS.PathDir(failed.Path)); dir == logDir || dir == stateDir {
@@ -55,7 +52,7 @@ func (r *Replica) reviewUnreadable() error {
 	_, err = fmt.Fscanln(mark, &openings, &dir, &name)
 	if errors.Join(err, mark.Close()) == nil && c.writeReadMark(openings+1, dir, name) == nil {
 		switch err := c.readThrough(dir, name); {
-		case !cannotRead(err):
+		case !wal.Unreadable(err):
 		case !r.limits.UnreadableOpenings.Reached(openings):
 			return err
 		default:
@@ -85,7 +82,7 @@ func (r *Replica) moveUnreadable(dir string) error {
 		return err
 	}
 	for _, name := range names {
-		if err := c.readThrough(dir, name); cannotRead(err) {
+		if err := c.readThrough(dir, name); wal.Unreadable(err) {
 			c.Log.Error("a file has stayed unreadable, and is taken for damaged", "error", err)
 			if err := c.FS.Rename(c.FS.PathJoin(c.Dir, dir, name), c.FS.PathJoin(to, name)); err != nil {
 				return err

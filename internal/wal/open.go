@@ -93,6 +93,11 @@ func unsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL)
 }
 
+// Unreadable reports whether the error of a read is the disk's own: a bad sector, or a checksum of the file system's.
+func Unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
 func (d *disk) listSegments() ([]string, error) {
 	all, err := d.fs.List(d.dir)
 	var names []string
