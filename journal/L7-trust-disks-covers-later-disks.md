@@ -14,7 +14,7 @@ in a paused gateway would have vouched for whatever ran when it woke. A late cop
 
 **Tests.** `sim`: `TestTrustDisksDoesNotVouchForADiskThatStartsLater`, now also with a late copy. `e2e`: `TestTrustDisksDoesNotCoverADiskThatIsRolledBackAfterwards`.
 `consensus`: `TestAnOperatorsWordIsOnlyForTheLivesThatItNames`. The model has the word as a step, and finds the harm if it holds for a later life or for another replica.
-The mutant is `vouch-for-any-life`.
+Seeds now have an operator who vouches truly, and whose request comes again. The mutant is `vouch-for-any-life`.
 
 **What it costs.** A replica that starts after the command needs the command again. The API's `TrustDisks` takes two requests, and one with no lives vouches for nothing.
 The envelope of consensus has one more flag, and the question another form, which changes the protocol. `Consensus.VouchTime` is gone.

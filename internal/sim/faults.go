@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/simworld"
 	"meridian/internal/world"
@@ -39,6 +40,7 @@ func replicaFaults() []fault {
 		{"last holder out of touch", (*simulation).strandLastHolder},
 		{"majority killed", (*simulation).killMajority},
 		{"group power cut", (*simulation).cutPowerOfGroup},
+		{"operator vouches", (*simulation).vouch},
 	}
 }
 
@@ -480,6 +482,25 @@ func (s *simulation) cutPowerOfGroup(m *member) func() {
 		}
 	}
 	return undo
+}
+
+// vouch is a trust-disks whose word is true. Its undoing is a late copy of the request.
+func (s *simulation) vouch(m *member) func() {
+	word := new(control.Lives)
+	for _, other := range m.group.members {
+		if other.running() && !other.spoiled {
+			word.Lives = append(word.Lives, other.replica.Health().Life)
+		}
+	}
+	send := func() {
+		for _, other := range m.group.members {
+			if other.running() {
+				other.replica.Ask(&control.Question{Kind: &control.Question_TrustDisks{TrustDisks: word}}, func(*control.Report) {})
+			}
+		}
+	}
+	send()
+	return send
 }
 
 func (s *simulation) cutPowerOfGrid(*member) func() { return s.cutPower(s.members()) }
