@@ -1,0 +1,54 @@
+package meridian_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The README's known issues name exactly the tests that are expected to fail, and each of those bugs has a page in the journal.
+func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	readme, err := os.ReadFile("README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(issues, -1)
+
+	var marked []string
+	testOrMark := regexp.MustCompile(`(?m)^func (Test\w+)\(|^\t+if .*knownbug\.Open\(t, "(\w+)"`)
+	err = filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := os.ReadFile(path)
+		var test string
+		for _, match := range testOrMark.FindAllStringSubmatch(string(source), -1) {
+			bug := match[2]
+			if bug == "" {
+				test = match[1]
+				continue
+			}
+			if marked = append(marked, test); !slices.Contains(listed, test) {
+				t.Errorf("%s (%s) is expected to fail, and is not among the README's known issues", test, bug)
+			}
+			if pages, _ := filepath.Glob("journal/" + bug + "-*.md"); len(pages) == 0 {
+				t.Errorf("%s has no page in the journal", bug)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range listed {
+		if !slices.Contains(marked, test) {
+			t.Errorf("the README's known issues name %s, which is not expected to fail", test)
+		}
+	}
+}
