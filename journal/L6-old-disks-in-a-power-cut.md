@@ -5,8 +5,12 @@ went on without the call, overwrote the late ones, and were healthy. No operator
 
 **The cause.** `OldDisks` was 1 wherever a grid was made: in `provision`, in local grids and in the simulation.
 
-**The fix.** It is a whole minority, unless an operator gives `--old-disks` to `provision` or `up`. The default is in one place, `provision.Create`. No rule
-of consensus has changed. No cleverer rule would do: six restarted replicas of which three may be old can't be told from six sound ones.
+**The fix.** It is a whole minority, unless an operator gives `--old-disks` to `provision` or `up`. The default is in one place, `provision.Create`. What is enough
+has not changed. No cleverer rule would do: six restarted replicas of which three may be old can't be told from six sound ones.
+
+**What that broke.** All replicas must now hold a fence after a power cut, and one whose log was full kept the group waiting, with nothing said. A full log now takes
+empty entries, which fences are. That leaves a replica that is behind and has lost its reserve too. It is like a dead one, and the leader's status advises `trust-disks`
+(`TestAFullReplicaDoesNotKeepItsGroupWaitingAfterAPowerCut`).
 
 **Tests.** `sim`: `TestAMinorityOfOldDisksLosesNoCallInAPowerCut` and `TestAfterAPowerCutAGroupWaitsForAllItsReplicasOrAnOperator`. `e2e`:
 `TestAPowerCutAndAMinorityOfOldDisksLoseNoConfirmedCall`. `provision`: `TestAGroupToleratesAMinorityOfOldDisksUnlessItsOperatorChoosesFewer`. The model is also

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -110,18 +112,21 @@ func (n *Node) Receive(from int, content []byte) {
 				n.becomeAdmitted()
 			}
 		}
-		if len(m.GetEntries()) > 0 && n.LogFull != nil && n.LogFull() {
+		// An empty entry takes no more space than a vote. It may be a fence, which after a power cut every replica must hold.
+		if empty := slices.IndexFunc(m.GetEntries(), hasData); empty >= 0 && n.LogFull != nil && n.LogFull() {
 			if n.refused {
 				return // the leader answers each reply with a whole window of appends, so replies to all would multiply
 			}
 			n.Event("entries refused for lack of disk space")
-			m.Entries, n.refused = nil, true // the rest still says who leads, and what is committed
+			m.Entries, n.refused = m.Entries[:empty], true // the rest still says who leads, and what is committed
 		}
 		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
 			n.step(m)
 		}
 	}
 }
+
+func hasData(e *pb.Entry) bool { return len(e.Data) > 0 }
 
 // accepts reports whether a replica may act on a message that was addressed to toLife.
 func (s standing) accepts(kind pb.MessageType, toLife uint64) bool {

@@ -374,8 +374,11 @@ func (p *peer) admissible(proven, match uint64) bool {
 func (n *Node) WaitingFor() string {
 	var present quorum
 	present.add(n.trust.standing)
-	for _, p := range n.others {
-		if p.life != 0 && n.World.Elapsed()-p.heardAt < 4*n.Limits.ElectionTimeout.Get() {
+	now := n.World.Elapsed()
+	for i, p := range n.others {
+		// One that doesn't take its fence, as with a full disk, is no more help than one that is away.
+		stuck := n.Leading() && !p.counts() && n.trust.match[i] < p.fence && now-p.fencedAt > n.Limits.Patience.Get()
+		if p.life != 0 && now-p.heardAt < 4*n.Limits.ElectionTimeout.Get() && !stuck {
 			present.add(p.standing)
 		}
 	}
@@ -385,7 +388,7 @@ func (n *Node) WaitingFor() string {
 		return fmt.Sprintf("a majority: %d of %d replicas are in touch and have their data", disks, n.Replicas)
 	case stranded && !n.enough(present, true):
 		return fmt.Sprintf("more replicas: %d of %d are in touch, but %d have restarted and a disk may be old. "+
-			"Start the others, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)
+			"Start or mend the others, or if their disks are current run: meridian trust-disks %v", disks, n.Replicas, present.restarted, n.Self.Group)
 	case n.lead == raft.None:
 		return "an election"
 	case !n.Trusted():

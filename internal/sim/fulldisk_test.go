@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -207,4 +209,38 @@ func TestReadsAreAnsweredSoonAfterFullDisksHaveSpaceAgain(t *testing.T) {
 			m.disk.SetFree(simdisk.Capacity)
 		}
 	})
+}
+
+// After a power cut nobody is admitted until every replica holds a new entry. Only a replica that is behind, and has lost its
+// reserve too, can't take that. It is then like a dead one.
+func TestAFullReplicaDoesNotKeepItsGroupWaitingAfterAPowerCut(t *testing.T) {
+	for _, replicas := range []int{3, 7} {
+		for _, c := range []struct {
+			name          string
+			thirtySeconds int64
+			calls         int
+			operator      bool
+		}{{"it has its reserve", 32, 100, false}, {"it has missed nothing", 1, 0, false}, {"neither", 1, 2, true}} {
+			t.Run(fmt.Sprintf("%d replicas, %s", replicas, c.name), func(t *testing.T) {
+				story(t, cramped(1, replicas), func(s *simulation) {
+					hog, g := s.deployOn(0)[0], s.groups[0]
+					full := s.follower(g)
+					s.hoard(hog, 20)
+					s.pass(time.Minute) // until that is in a checkpoint
+					full.fill(0, c.thirtySeconds)
+					s.pass(2 * time.Second) // until it has measured its disk
+					s.hoard(hog, c.calls)
+					s.cutPower(g.members)()
+					if c.operator {
+						s.pass(15 * time.Second)
+						asks := func(m *member) bool { return strings.Contains(m.replica.Health().WaitingFor, "trust-disks") }
+						s.expect(slices.ContainsFunc(g.members, asks), "nobody says what an operator can do\n%s", s.describe())
+						s.trustDisks(g)
+					}
+					s.outcomeOf(s.ask(hog, witness.Task{}))
+					full.disk.SetFree(simdisk.Capacity)
+				})
+			})
+		}
+	}
 }
