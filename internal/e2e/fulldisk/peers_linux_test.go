@@ -72,7 +72,11 @@ func TestReplicasWithNoFreeByteAcceptNewMachines(t *testing.T) {
 				}
 			})
 			f := startWith(t, options, "resident")
-			mounted = f.fillFolders(f.grid.Group(0)[1:])
+			full := f.grid.Group(0)
+			if name == "in their group" {
+				full = full[1:] // the first is to be replaced
+			}
+			mounted = f.fillFolders(full)
 			ctx, cancel := context.WithTimeout(t.Context(), patience())
 			defer cancel()
 			change(ctx, f)
