@@ -8,7 +8,7 @@ the commands' own, and the password of the replicas' ports.
 
 **The fix.** `token end-all` draws the key in `authority/`, writes it to the gateways' folders, and signs a new `operator.token`. `replace` refuses if
 the gateways have another key than the plan, whether it sees that in their folders or they refuse its token. `up`, `replace` and `add-group` sign a
-token of their own, for a day. The replicas' ports take `authority/admin.secret`, which is no token, so the strongest token never goes to plain HTTP.
+token of their own, which is kept nowhere. The replicas' ports take `authority/admin.secret`, which is no token, so the strongest token never goes to plain HTTP.
 
 **The tests.** In `internal/e2e`: `TestTokensThatWereEndedDoNotComeBackWithAReplacedGateway`, `TestEndingAllTokensLeavesTheOperatorANewOne` and
 `TestALocalGridStartsAfterItsFirstTokenIsRevoked`. In `internal/e2e/misuse`: `TestARevokedFirstTokenOpensNoReplica`.

@@ -9,7 +9,7 @@ same name was gone with its log, even a running one.
 - A new grid or group is refused where a node runs, has run, or has left data.
 - Whatever else is in the way goes to `set-aside/` in the grid's folder: what an interrupted command left, old keys, and a replaced node's
   folder and disk. `replace` refuses while a process runs from the folder that it would write.
-- `up` emptied the disk of any replica whose folder had the file `founder`, which comes back with a backup. It now leaves a disk that has a state alone.
+- `up` emptied the disk of any replica whose folder had the file `founder`, which comes back with a backup. It now leaves a disk alone unless its founding was interrupted.
 - Of the other calls of `RemoveAll` outside the replica, one could take what it had not made: a failed `bench` preparation removed its target
   if that was a file, or a folder that it couldn't read. The rest remove their own temporary folders or caches, or are the faults of tests.
 

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/provision"
 	"meridian/internal/topology"
@@ -75,7 +76,11 @@ const restPatience = 15 * time.Second
 // awaitRest gives each node time to be ready, and says why the first few are not.
 func awaitRest(ctx context.Context, nodes []*Node) error {
 	const mostNamed = 3
-	ctx, cancel := context.WithTimeout(ctx, restPatience)
+	patience := restPatience
+	if ctx.Err() != nil { // a last look, so that those which are ready aren't named
+		ctx, patience = context.WithoutCancel(ctx), time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var mu sync.Mutex
 	var failures []error
@@ -180,7 +185,7 @@ func (g *Grid) tryBinary(binary string) (undo func() error, err error) {
 	return undo, nil
 }
 
-const oldSuffix = ".old"
+const oldSuffix = ".being-replaced"
 
 func (g *Grid) dropOldBinary() { _ = os.Remove(filepath.Join(g.Dir(), binaryFile+oldSuffix)) }
 
@@ -272,8 +277,10 @@ func (n *Node) found() error {
 	if _, err := os.Stat(n.folder.Path(topology.FounderFile)); err != nil {
 		return nil
 	}
-	// A founding makes no state. So this replica has run, and its folder is from a backup, or has been made again.
-	if _, err := os.Stat(filepath.Join(n.data, "state")); err == nil {
+	// A founding marks the log last, and makes no state. With either this replica may have run, and its folder is
+	// from a backup, or has been made again.
+	marks, _ := formats.Marked(filepath.Join(n.data, "log"))
+	if _, err := os.Stat(filepath.Join(n.data, "state")); err == nil || len(marks) > 0 {
 		return nil
 	}
 	// Anything else on its disk is from a founding that was interrupted.

@@ -47,7 +47,7 @@ const (
 	HostsFile = "hosts.txt"
 
 	operatorTokenLife = 5 * 365 * 24 * time.Hour
-	passLife          = 24 * time.Hour // far more than a command needs, because a gateway's clock may be wrong
+	passLife          = 30 * 24 * time.Hour // far more than a command needs, because a gateway's clock may be wrong
 )
 
 // Settings hold for every node of a grid, those added later too.
@@ -245,7 +245,7 @@ func (p *Plan) Token() string { return p.token }
 // when that was revoked, and its port is plain HTTP.
 func (p *Plan) AdminSecret() string { return p.admin }
 
-// Pass returns a new, short-lived token of an operator. A gateway that accepts it is of this plan's grid,
+// Pass returns a new token of an operator, which is to be kept nowhere. A gateway that accepts it is of this plan's grid,
 // which no token from elsewhere could show.
 func (p *Plan) Pass() (string, error) {
 	return p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(passLife)})
