@@ -92,7 +92,13 @@ func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustD
 	if err != nil || group == grid.Gateways {
 		return nil, invalid("%.64q is not a group: give its number, or registry", r.Msg.Group)
 	}
-	trust := &control.Question{Kind: &control.Question_TrustDisks{TrustDisks: true}}
+	if len(r.Msg.Lives) == 0 {
+		return respond(s.livesOf(ctx, group))
+	}
+	if len(r.Msg.Lives) > s.cfg.Replicas {
+		return nil, invalid("a group has only %d replicas to vouch for", s.cfg.Replicas)
+	}
+	trust := &control.Question{Kind: &control.Question_TrustDisks{TrustDisks: &control.Lives{Lives: r.Msg.Lives}}}
 	response := new(apiv1.TrustDisksResponse)
 	for i, heard := range inParallel(s.replicasOf(group), func(node grid.NodeID) bool {
 		report, err := s.askNode(ctx, node, trust, 2*glanceTimeout)
@@ -103,10 +109,22 @@ func (s *Server) TrustDisks(ctx context.Context, r *connect.Request[apiv1.TrustD
 		}
 	}
 	if len(response.Replicas) == 0 {
-		return nil, unavailable("no replica of %s has answered", nameOf(group))
+		return nil, unavailable("no replica of %s has taken the word: they are out of touch, or have started again since it was given", nameOf(group))
 	}
 	s.note(ctx, "trust-disks", fmt.Sprintf("%s, replicas %v", nameOf(group), response.Replicas))
 	return connect.NewResponse(response), nil
+}
+
+// livesOf returns the lives of those of a group's replicas that answer.
+func (s *Server) livesOf(ctx context.Context, group grid.GroupID) (*apiv1.TrustDisksResponse, error) {
+	lives := inParallel(s.replicasOf(group), func(node grid.NodeID) uint64 {
+		report, _ := s.askNode(ctx, node, &control.Question{Kind: &control.Question_Health{Health: true}}, 2*glanceTimeout)
+		return report.GetHealth().GetLife()
+	})
+	if lives = slices.DeleteFunc(lives, func(life uint64) bool { return life == 0 }); len(lives) == 0 {
+		return nil, unavailable("no replica of %s has answered", nameOf(group))
+	}
+	return &apiv1.TrustDisksResponse{Lives: lives}, nil
 }
 
 // Drain closes a group, and says what is left to do.
@@ -146,7 +164,8 @@ func (s *Server) checkDrained(ctx context.Context, id uint32) error {
 
 // checkDead refuses a group that could be drained instead, which loses nothing. It also wants each live group
 // to have the table in which this one owns no service. Should this one come back at the last moment, it could
-// otherwise acknowledge an outcome that was sent by a stale route, and be unable to pass it on.
+// otherwise acknowledge an outcome that was sent by a stale route, and be unable to pass it on. A group that doesn't
+// answer is passed over only if it owns no service: it makes no outcomes, and may be the next to be retired.
 func (s *Server) checkDead(ctx context.Context, id uint32) error {
 	survey, err := s.survey(ctx, false, queryTimeout)
 	if err != nil {
@@ -166,7 +185,10 @@ func (s *Server) checkDead(ctx context.Context, id uint32) error {
 			return false
 		}
 		load := s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
-		return load != nil && load.Version < survey.Version
+		if load == nil {
+			return g.Services > 0
+		}
+		return load.Version < survey.Version
 	})
 	if i := slices.Index(behind, true); i >= 0 {
 		return errorf(connect.CodeFailedPrecondition, "group %d has yet to hear of the latest table: try again, or see meridian status", survey.Groups[i].Group)

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/store"
 )
 
@@ -16,6 +18,8 @@ type Chores struct {
 	Offers  map[grid.MoveID]Offer
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
+	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
+	Frozen []*control.Frozen
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
@@ -69,12 +73,19 @@ func (h *Host) offers() map[grid.MoveID]Offer {
 
 // track tells the store of which spaces it is to keep the changes. Changes that are larger than the service aren't
 // worth keeping: it is cheaper to copy it again.
+//
+// On full disks a paused move keeps only what there is room for. One that runs may never end if it does the same, and
+// it is what brings the space back. So its changes go only once they are pushing the group well past refusing writes.
 func (h *Host) track() {
 	var spaces []store.Tracked
-	offers := h.offers()
+	offers, disk := h.offers(), h.disk.usage()
 	for _, move := range inOrder(offers) {
 		if o := offers[move]; o.InRounds {
-			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: max(o.Bytes, h.moves.KeptChangesBytes.Use())})
+			keep := max(o.Bytes, h.moves.KeptChangesBytes.Use())
+			if d := h.departures[move]; d != nil && d.paused || !disk.Allows(diskspace.LargeReply) {
+				keep = min(keep, disk.Room()/int64(len(offers)))
+			}
+			spaces = append(spaces, store.Tracked{Space: o.Space, KeepBytes: keep})
 		}
 	}
 	h.env.Store.Track(spaces)
@@ -87,8 +98,11 @@ func (h *Host) Chores() *Chores {
 	}
 	h.choresChanged = false
 	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
-	for _, d := range h.departures {
-		c.Reach = append(c.Reach, grid.Registry, d.destination)
+	for _, move := range inOrder(h.departures) {
+		d := h.departures[move]
+		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
+			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move), Digest: d.service.sum.Digest})
+		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]

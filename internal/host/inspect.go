@@ -112,6 +112,7 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 	for _, parked := range h.parked {
 		load.Waiting += int64(len(parked.messages))
 	}
+	load.Waiting += int64(len(h.doubts.all))
 	for _, c := range h.heldCopies {
 		load.Waiting += int64(len(c.waiting.messages))
 	}
@@ -175,7 +176,7 @@ func (h *Host) stuck() (reasons []string) {
 	if trouble := h.diskTrouble(); trouble != "" {
 		reasons = append(reasons, trouble)
 	}
-	return reasons
+	return slices.Concat(reasons, h.describeDoubts(), h.describeFailures(), h.restingServices())
 }
 
 // SpaceOf returns the space of a service that runs here, for an export.
@@ -195,11 +196,28 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	}
 	r := wire.Read(value)
 	head := readHead(&r)
+	switch {
+	case head.deleted:
+		return nil, errDeleted
+	case head.importing:
+		return &control.ExportPage{Importing: true}, nil
+	}
 	page, err := image.ReadSpace(space, from, maxBytes)
 	if err != nil {
 		return nil, err
 	}
 	export := &control.ExportPage{Digest: head.data.Digest, Module: head.module[:]}
+	if len(from) == 0 {
+		for _, kind := range []struct {
+			tag   byte
+			count *uint32
+		}{{tagTimer, &export.Timers}, {tagPending, &export.Calls}, {tagKept, &export.Calls}, {tagTicket, &export.Replies}} {
+			count, err := countRecords(image, space, kind.tag, maxBytes)
+			if *kind.count += count; err != nil {
+				return nil, err
+			}
+		}
+	}
 	if len(page.Next) > 0 && page.Next[0] <= tagData {
 		export.Next = page.Next
 	}
@@ -209,4 +227,18 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 		}
 		return nil
 	})
+}
+
+// countRecords counts a service's records of one kind in a snapshot.
+func countRecords(image *store.Snapshot, space store.SpaceID, tag byte, pageBytes int) (count uint32, err error) {
+	for from := []byte{tag}; len(from) > 0 && from[0] == tag && err == nil; {
+		page, failure := image.ReadSpace(space, from, pageBytes)
+		from, err = page.Next, errors.Join(failure, store.EachPair(page.Pairs, func(key, _ []byte) error {
+			if key[0] == tag {
+				count++
+			}
+			return nil
+		}))
+	}
+	return count, err
 }

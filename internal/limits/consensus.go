@@ -25,15 +25,16 @@ type Consensus struct {
 	ElectionSpread Duration `default:"150ms" draw:"50ms..500ms"`
 	// RankGap is the time between the campaigns of replicas that learn at the same moment that the leader is gone.
 	RankGap Duration `default:"15ms" draw:"1us..100ms"`
+	// CommitPatience is how long a leader that some peer doesn't answer may commit nothing, before a follower gets to try.
+	// It must outlast a hand-over.
+	CommitPatience Duration `default:"3s" draw:"2s.."`
 	// VetoTime is how long a replica with a newer log has to object to an election that relies on OldDisks.
 	VetoTime Duration `default:"150ms" draw:"1ms.."`
 
 	// Recovery.
 
-	// Patience is how long a group waits for more replicas before it relies on OldDisks.
+	// Patience is how long a group waits for more replicas before it relies on OldDisks, or on an operator's word.
 	Patience Duration `default:"2s" draw:"1ms..4s"`
-	// VouchTime is how long an operator's word that no disk is old holds. It must outlast Patience and an election.
-	VouchTime Duration `default:"30s" draw:"10s.."`
 	// CaughtUpEntries is how far a replica's state may trail its log for it to count as caught up. A follower of a
 	// busy group always trails by a few.
 	CaughtUpEntries Entries `default:"256" draw:"4.."`
