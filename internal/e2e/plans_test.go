@@ -111,3 +111,20 @@ func TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone(t *testing.T) {
 	u.waitUntil("the grid is healthy", u.healthy)
 	u.run("restart 0/1")
 }
+
+// After a restart of all, a group waits for every replica. Up must leave it running, to be vouched for.
+func TestAGroupThatWaitsForABrokenReplicaCanBeMended(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	u.run("deploy examples/counter --address visits")
+	u.run("call visits add 5")
+	u.run("down")
+	u.must(os.WriteFile(filepath.Join(u.gridDir(), "nodes", "0-2", "node.pem"), nil, 0o600))
+	u.fails("up --detach --port 0", "only part of the grid", "0/2")
+	u.fails("replace 0/2", "other replicas of group 0 are ready")
+	u.run("trust-disks 0 --yes")
+	u.prints("call visits get", "5")
+	u.run("replace 0/2")
+	u.waitUntil("the grid is healthy", u.healthy)
+}
