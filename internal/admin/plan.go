@@ -46,8 +46,15 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 			s.cfg.Router.Meet(grid.GroupID(g.Group))
 		}
 	}
+	// A new registry has yet to be told of the first groups, and without them a grid would look healthy too soon.
+	var unlisted []*apiv1.Group
+	for _, id := range s.cfg.Groups {
+		if !slices.ContainsFunc(survey.Groups, func(g *apiv1.Group) bool { return g.Group == uint32(id) }) {
+			unlisted = append(unlisted, &apiv1.Group{Group: uint32(id)})
+		}
+	}
 	survey.Groups = slices.DeleteFunc(survey.Groups, (*apiv1.Group).GetRetired)
-	s.groups.Store(&survey.Groups)
+	s.groups.Store(new(slices.Concat(survey.Groups, unlisted)))
 	return survey, nil
 }
 

@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,4 +128,18 @@ func TestAGroupThatWaitsForABrokenReplicaCanBeMended(t *testing.T) {
 	u.prints("call visits get", "5")
 	u.run("replace 0/2")
 	u.waitUntil("the grid is healthy", u.healthy)
+}
+
+// The registry hears of a new grid's groups a moment after it starts. It never takes this one's address, so the moment lasts.
+func TestANewGridIsNotHealthyBeforeItsGroupsAre(t *testing.T) {
+	t.Parallel()
+	u, host := newUser(t), drawLoopback()
+	u.run("provision --dir grid --groups 1 --replicas 1 --hosts %s,%s --admin-host %[1]s", host, strings.Repeat("x", 300))
+	u.startNode("grid/nodes/registry-0")
+	u.startNode("grid/nodes/gateway-0")
+	secret, err := os.ReadFile(filepath.Join(u.home, "grid", "operator.token"))
+	u.must(err)
+	reach := " --endpoint http://" + host + ":7100 --token " + string(secret)
+	u.waitUntil("the registry answers", func() bool { _, _, err := u.try(nil, "audit"+reach); return err == nil })
+	u.fails("status --check"+reach, "0 is down")
 }

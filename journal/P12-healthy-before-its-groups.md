@@ -1,0 +1,12 @@
+# P12: a new grid was called healthy before its groups were
+
+**How it showed.** A test waited for `status --check` on a grid that had just been provisioned, killed one replica of three, and found that the
+group had never had a leader. It happened in a few of 90 starts on a busy machine.
+
+**The cause.** The registry starts empty, and the gateways tell it of the first groups. In between, `status` showed the registry alone.
+
+**The fix.** A gateway also shows the groups of its topology that the registry doesn't list yet. Then 90 of 90 starts passed.
+
+**The test.** `TestANewGridIsNotHealthyBeforeItsGroupsAre`, in `internal/e2e`.
+
+**What it costs.** Nothing.
