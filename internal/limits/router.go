@@ -62,7 +62,7 @@ type Router struct {
 
 	// Questions.
 
-	// FirstAskAgain is the wait before a question is asked again. It is short because a question costs no log entry.
+	// FirstAskAgain is the wait before a question is asked again. It is short because few questions cost a log entry.
 	FirstAskAgain Duration `default:"250ms" draw:"5ms.."`
 	// LookupTimeout is the wait for one group's table, after which others are asked. It must outlast a round trip.
 	LookupTimeout Duration `default:"300ms" draw:"50ms..1s"`
