@@ -8,11 +8,12 @@ client's key. Setting a value is safe to repeat, but not late.
 
 **The fix.** One rule, in `registry/keys.go`: any command may have a key, and all copies with that key get the first one's answer, be that
 a refusal. The API takes it in the header `Idempotency-Key`, and the command line draws one in `ask`, through which all its changes go.
-Keys are kept apart by subject. A repeated `IssueToken` gives the first one's token. `trust-disks` doesn't pass the registry, and has
-no key: see L7.
+Keys are kept apart by subject. A repeated `IssueToken` gives the first one's token. If a gateway turns a resend away
+for its limits or its token, the command says that an earlier copy may have been carried out. `trust-disks` doesn't pass the registry: it names the lives that it
+vouches for instead (L7).
 
 **The tests.** `TestACommandThatWasResentIsNotDoneAgainWhenItsFirstGatewayWakes` and `TestATokenThatIsAskedForTwiceIsMadeOnce` in
-`e2e`, and the registry's story `keys`.
+`e2e`, `TestARefusalAtTheDoorDoesNotSpeakForAnEarlierCopy` in `cli`, and the registry's story `keys`.
 
 **What it costs.** A second memo for each command, so the last 50,000 are remembered. A copy that is later than that is still done again. What the
 registry does with an entry, and its state, have changed (`entryFormat`, the registry's `stateFormat`).

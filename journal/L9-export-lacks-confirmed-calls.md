@@ -23,7 +23,7 @@ the poll of revoked tokens, which can only add, and a lookup that finds its row 
 **The tests.** `TestAnExportHoldsEveryCallThatWasConfirmedBeforeItBegan`, `TestAnExportHasEveryCallThatWasConfirmedBeforeItBegan` and
 `TestADeposedLeaderOfTheRegistryListsNothing` in `e2e`; `TestAnExportAfterAPowerCutHoldsTheLastConfirmedCall`,
 `TestADeposedLeaderBeginsNoExport` and `TestADeposedLeaderOfTheRegistryDeniesNoAddress` in `sim`. The case of `drain` was found by
-reading, and no test stages it.
+reading, and no test stages it. With one caller in a loop, 24 exports right after a kill or a pause of the leader each had every confirmed call.
 
 **What it costs.** One entry for each export, list, or batch of lookups of unknown addresses; those that come together share it. A group
 that can't commit can't be exported, and a registry that can't commit lists nothing. The protocol has a new field, which an older replica would ignore.

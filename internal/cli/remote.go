@@ -125,6 +125,8 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 			return answer, nil
 		case ctx.Err() != nil && waiting != nil:
 			return nil, r.explain(waiting)
+		case waiting != nil && turnedAway(err):
+			return nil, advise(apiError{err}, "An earlier attempt had no answer, so the request may have taken effect: %s", reason(waiting))
 		case ctx.Err() != nil || !r.reached.Load() || !mayHaveHappened(err):
 			return nil, r.explain(err)
 		case waiting == nil || waiting.Error() != err.Error():
@@ -141,6 +143,11 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 func mayHaveHappened(err error) bool {
 	code := connect.CodeOf(err)
 	return err != nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeCanceled)
+}
+
+// turnedAway reports whether a refusal may have come before the request's key was looked at, and so speaks for this copy only.
+func turnedAway(err error) bool {
+	return connect.CodeOf(err) == connect.CodeResourceExhausted || connect.CodeOf(err) == connect.CodeUnauthenticated
 }
 
 // unreachable reports whether a request failed before it was sent.

@@ -37,6 +37,8 @@ func identify(p *record.Pending) error {
 		if asked = askedOf(kind.Order); kind.Order.GetRequest().GetKey() != "" {
 			whose = []byte{0} // all operators share the names of orders
 		}
+	case *request.Command_SetReplica:
+		asked = &apiv1.SetReplicaRequest{Replica: kind.SetReplica.GetReplica()}
 	case *request.Command_IssueToken:
 		t := kind.IssueToken
 		asked = &apiv1.Token{Subject: t.Subject, Role: t.Role, Rate: t.Rate, InFlight: t.InFlight}
