@@ -1233,7 +1233,8 @@ func (x *CancelResponse) GetRefusals() []*Refusal {
 	return nil
 }
 
-// A paused move keeps its place and its copy, and doesn't freeze its service.
+// A paused move keeps its place and its copy, and doesn't freeze its service. Other moves may use its room meanwhile.
+// A pause that is granted while word of the freeze is on its way aborts the move.
 type SteerRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Ids            []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`

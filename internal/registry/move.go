@@ -30,9 +30,12 @@ func (r *Registry) queue(m *record.Move) {
 func (r *Registry) start(m *record.Move) {
 	v := m.View
 	m.Admitted = true
-	if m.Begun {
+	switch {
+	case m.Expected: // it has been resumed
+		r.pace(m)
+	case m.Begun:
 		r.expect(m)
-	} else {
+	case v.Phase == apiv1.Phase_PHASE_QUEUED:
 		r.enter(m, apiv1.Phase_PHASE_COPYING)
 		r.tell(v.Source, &control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: v.Id, Service: m.Service, Destination: v.Destination}}})
 	}
@@ -48,7 +51,7 @@ func (r *Registry) begun(from uint32, b *control.Begun) {
 	}
 	underrated := sizeOf(r.limits, b.Bytes) > sizeOf(r.limits, m.View.Bytes)
 	m.Begun, m.InRounds, m.View.Bytes = true, b.InRounds, max(b.Bytes, 0)
-	if m.Admitted = !underrated; m.Admitted {
+	if m.Admitted = m.Admitted && !underrated; !underrated {
 		r.expect(m)
 	}
 	r.gotOn(m)
@@ -60,15 +63,16 @@ func (r *Registry) expect(m *record.Move) {
 	r.tell(v.Destination, &control.Message{Kind: &control.Message_Expect{Expect: &control.Expect{
 		Move: v.Id, Service: m.Service, Source: v.Source, Bytes: v.Bytes, InRounds: m.InRounds, BytesPerSecond: v.RateLimit, Load: m.Load,
 	}}})
-	if v.Paused || v.RateLimit != 0 {
+	if !m.Admitted || v.RateLimit != 0 {
 		r.pace(m)
 	}
 }
 
-// pace tells the ends how the operator has steered the move.
+// pace tells the ends how the operator has steered the move. One that has been resumed is held until it has room again.
 func (r *Registry) pace(m *record.Move) {
 	v := m.View
-	r.tellEnds(m, &control.Message{Kind: &control.Message_Pace{Pace: &control.Pace{Move: v.Id, BytesPerSecond: v.RateLimit, Paused: v.Paused}}})
+	pace := &control.Pace{Move: v.Id, BytesPerSecond: v.RateLimit, Paused: v.Paused || m.Expected && !m.Admitted}
+	r.tellEnds(m, &control.Message{Kind: &control.Message_Pace{Pace: pace}})
 	if v.Paused {
 		v.BytesPerSecond = 0
 	}
@@ -101,7 +105,11 @@ func (r *Registry) progress(from uint32, p *control.Progress) {
 		v.Slowed = v.Slowed || p.Slowed
 	case p.Stage == control.Progress_VERIFYING && from == v.Destination:
 		m.BacklogBytes = 0
+	case p.Stage == control.Progress_FROZEN && from == v.Source && v.Paused:
+		r.abortPaused(m)
+		return
 	case p.Stage == control.Progress_FROZEN && from == v.Source:
+		m.Admitted = true // if it was waiting for room after a pause, it has nothing left to wait for
 		r.enter(m, apiv1.Phase_PHASE_FROZEN)
 		v.Copied = v.Bytes
 	default:
@@ -130,6 +138,10 @@ func (r *Registry) commit(from uint32, p *control.Prepared) {
 	if !ok || from != m.View.Destination || !m.Expected || !undecided(m) {
 		return
 	}
+	if m.View.Paused {
+		r.abortPaused(m)
+		return
+	}
 	r.env.Note("registry committed")
 	v, s := m.View, r.services[m.Service-1]
 	if r.backedUp(v.Destination) { // the service's records may name any other, so its owner must know them all
@@ -149,7 +161,7 @@ func (r *Registry) commit(from uint32, p *control.Prepared) {
 		SourceIndex: seal.GetSourceIndex(), DestinationIndex: p.DestinationIndex, Version: s.Version, Epoch: s.Epoch,
 		Digest: seal.GetDigest(), Bytes: seal.GetBytes(), Keys: seal.GetKeys(),
 	}
-	v.Bytes, v.Copied, v.Paused = seal.GetBytes(), seal.GetBytes(), false
+	v.Bytes, v.Copied = seal.GetBytes(), seal.GetBytes()
 	r.enter(m, apiv1.Phase_PHASE_FROZEN) // the source's word of it may still be on its way
 	r.enter(m, apiv1.Phase_PHASE_COMMITTED)
 	r.gotOn(m)
@@ -202,6 +214,11 @@ func (r *Registry) abort(m *record.Move, format string, args ...any) {
 	r.env.Note("registry aborted while " + m.View.Phase.Word())
 	m.View.AbortReason = fmt.Sprintf(format, args...)
 	r.end(m, apiv1.Phase_PHASE_ABORTED)
+}
+
+// abortPaused keeps a pause that was granted while word of the freeze was on its way. Only a decision thaws the service.
+func (r *Registry) abortPaused(m *record.Move) {
+	r.abort(m, "it was paused just as its service was frozen, so the service stays on group %d: order it again", m.View.Source)
 }
 
 // superviseMoves ends the moves whose time is up.

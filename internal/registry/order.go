@@ -272,12 +272,16 @@ func (r *Registry) steer(c *request.Command, q *apiv1.SteerRequest) (*apiv1.Stee
 			continue
 		}
 		if q.Paused != nil {
-			v.Paused = q.GetPaused()
+			v.Paused, m.Admitted = q.GetPaused(), m.Admitted && !q.GetPaused()
 		}
 		if q.BytesPerSecond != nil {
 			v.RateLimit = q.GetBytesPerSecond()
 		}
-		r.pace(m)
+		if v.Paused || m.Admitted || !m.Expected {
+			r.pace(m)
+		} else {
+			r.gotOn(m) // the ends are told when it has room again
+		}
 		response.Moves = append(response.Moves, r.view(m))
 	}
 	r.audit(c, 0, "steer", "%s:%s", someMoves(response.Moves), steering(q))

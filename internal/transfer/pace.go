@@ -11,9 +11,16 @@ const catchUpSpeed = 6
 // paceOf returns where the time is kept before which a copy asks for no more, and its rate.
 func (p *Puller) paceOf(l *pull) (pace *time.Duration, bytesPerSecond int64) {
 	if l.BytesPerSecond != 0 {
-		return &l.pace, l.BytesPerSecond
+		return &l.pace, max(l.BytesPerSecond, min(min(l.BytesPerSecond, p.BytesPerSecond)<<l.overruns(), p.BytesPerSecond))
 	}
 	return &p.sharedPace, p.BytesPerSecond
+}
+
+// overruns counts how often a round has had again all that it was expected to have. Each page comes from the newest checkpoint, so
+// a round would never reach the last key of a service that appends faster than its move's rate. So that doubles each
+// time, and the round takes at most three times as long as was planned, unless the service outruns even the ceiling.
+func (l *pull) overruns() int64 {
+	return min(max(0, (l.at.Bytes-l.roundBegan)/max(1, l.roundBytes, l.Copy.Bytes)-1), 24)
 }
 
 // charge puts off the next fetch by the time that some bytes take. A negative number takes back a charge.
