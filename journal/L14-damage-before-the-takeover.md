@@ -18,7 +18,7 @@ and all of them gave up their whole states. The group's other services, whose da
   durable only up to the entry before. So the source keeps its copy, no log is cut and no state is given up. Damage that the reading finds takes the old path:
   the copy is erased alone, the log is replayed, and the copy is fetched again.
 - A replica that has missed a copy asks its peers. It gives up its state only if a majority is in touch just then, and one of them reports a state past the
-  takeover, read and durable. Even then its disk keeps the old state until a peer sends the first page of a confirmed one.
+  takeover, read and durable. ([S8](S8-waiting-replicas-stop-their-group.md) has the rule for a takeover that isn't stable.) Even then its disk keeps the old state until a peer sends the first page of a confirmed one.
 
 To ask for a *majority* of newer states would be too much. Two of three take a service over, the source frees its copy, and one of the two is lost: the
 third could then never catch up, and the group would stop for good after losing only a minority.

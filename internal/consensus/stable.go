@@ -12,6 +12,7 @@ package consensus
 //     leader's log is given it as its new base.
 //  2. A replica gives up a healthy state only if that is older than the stable index, and others have reached that index.
 //     The index alone doesn't say so: a replica that has restarted may be one of those that have yet to reach it again.
+//     Or else a majority of the others say just now that they have states at least as new, and keep those (replica/witness.go).
 //  3. Whatever an entry needs from outside the log is kept until the stable index has passed that entry.
 //
 // By the second rule, some survivor has a state at the stable index or later. By the first, a survivor that holds

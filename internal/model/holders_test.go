@@ -97,7 +97,7 @@ type holdingRules uint16
 const (
 	truncatesAtStable  holdingRules = 1 << iota // no log is truncated beyond the stable index
 	rebasesAtStable                             // a replica behind the leader's log is rebased there, not at the commit
-	waitsAtTakeover                             // one that lacks the copy keeps its state until the takeover is stable
+	waitsAtTakeover                             // one that lacks the copy keeps its state until the takeover is stable, or a majority of others has one as new
 	releasesAtStable                            // the source keeps its copy until then
 	countsFlushed                               // an entry that is applied counts only once it is flushed too
 	reportsBoth                                 // and a leader never pairs an old report of what was applied with a newer one of what is flushed
@@ -338,7 +338,9 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 		offer(holdingStep{format: "$r fetches and verifies the copy", replica: i}, func(_ *holdings, h *holder) { h.copied = true })
 	}
 	// A source that is out of touch can't be told from one that has freed its copy, so this step doesn't ask.
-	outdated := stable >= takeover && m.count(w, func(peer *holder) bool { return m.vouched(peer) >= takeover }) > 0
+	newer := m.count(w, func(peer *holder) bool { return m.vouched(peer) >= takeover })
+	asNew := m.count(w, func(peer *holder) bool { return peer != h && min(m.vouched(peer), peer.last) >= h.applied })
+	outdated := newer > 0 && (stable >= takeover || asNew >= m.majority())
 	if h.waitsAt(takeover) && min(w.commit, h.last) >= takeover && (outdated || !m.has(waitsAtTakeover)) {
 		offer(holdingStep{format: "$r lacks the copy, and gives up its state", replica: i}, func(_ *holdings, h *holder) { h.eraseState() })
 	}

@@ -177,14 +177,12 @@ func (r *Replica) discardCopy(space store.SpaceID) {
 }
 
 // missedCopy reports whether the replica is waiting for a copy that it can't fetch, and may take a peer's state instead.
-// Until the takeover is stable the group may need this replica's state, and the source still has the copy. And the
-// stable index is only a memory: those who made it may have lost their copies since, so they are asked.
 func (r *Replica) missedCopy() bool {
 	s := &r.state
 	unavailable := func(c transfer.Status) bool { return c.Move == s.awaited && c.Unavailable }
-	missed := s.awaited != 0 && slices.ContainsFunc(s.copies, unavailable) && r.node.Stable() > s.applied
-	if missed {
-		r.inquire()
+	if s.awaited == 0 || !slices.ContainsFunc(s.copies, unavailable) {
+		return false
 	}
-	return missed && r.outdated()
+	r.inquire()
+	return r.outdated()
 }

@@ -23,6 +23,7 @@ type pull struct {
 	outranked  bool  // its sender has told it to give way
 	roundBegan int64 // at.Bytes then
 	roundBytes int64 // that the last round was expected to have, or 0
+	shunned    bool  // the source's replicas have all refused it in turn
 	lost       bool  // no replica has the changes since at.Since any more
 
 	catchUp // of the whole store

@@ -203,6 +203,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 		move: l.Copy.Move, image: l.image, since: l.at.Since, atLeast: l.oldestUseful(), insist: l.refusals >= p.Replicas-1,
 		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: from, end: w.end,
 	}
+	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
 	if w.taken == 0 && p.mayStripe(l) {
 		f.stripeBytes = p.stripeBytes(l)
 	}
@@ -262,6 +263,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 		p.seekImage(l)
 	default:
 		l.refusals, l.turns = l.refusals+1, l.turns+1
+		l.shunned = l.shunned || l.turns >= p.Replicas
 		p.turn(l)
 	}
 }

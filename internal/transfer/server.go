@@ -54,7 +54,7 @@ func (s *Server) Stock(shelf Shelf) {
 }
 
 // Confirm says, from any lane, up to which index the state is known not to have diverged. No later image
-// is given to a peer.
+// is given to a peer, and no later page to a move that can wait.
 func (s *Server) Confirm(index uint64) { s.confirmed.Store(index) }
 
 func (s *Server) stocked() Shelf {
@@ -90,9 +90,17 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 		return page{verdict: busy}
 	case shelf.Checkpoint < oldest:
 		s.NeedCheckpoint(oldest)
+		s.NeedWitnesses()
 		return page{verdict: soon}
 	}
-	return s.readCheckpoint(f, offer)
+	// A replica that has diverged would spoil every copy that it sends a page of.
+	s.NeedWitnesses()
+	p := s.readCheckpoint(f, offer)
+	if p.verdict == served && p.Index > s.confirmed.Load() && !f.unconfirmed {
+		p.Release()
+		return page{verdict: soon}
+	}
+	return p
 }
 
 func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {

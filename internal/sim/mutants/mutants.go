@@ -214,12 +214,8 @@ var mutants = []mutant{
 	}}},
 	{"give-up-a-state-at-the-takeover", []edit{{
 		"internal/replica/copies.go",
-		" && r.node.Stable() > s.applied",
-		"",
-	}, {
-		"internal/replica/copies.go",
-		" && r.outdated()",
-		"",
+		"return r.outdated()",
+		"return true",
 	}}},
 	{"release-before-the-takeover-is-stable", []edit{{
 		"internal/host/arrival.go",
