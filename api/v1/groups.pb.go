@@ -1430,9 +1430,11 @@ func (x *Replica) GetGeneration() uint32 {
 }
 
 type AddGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Addresses []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
+	// Only keep the number for these addresses, before their credentials are issued. This succeeds once for each number.
+	Reserve       bool `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *AddGroupRequest) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *AddGroupRequest) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
 }
 
 type AddGroupResponse struct {
@@ -1737,10 +1746,12 @@ func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
 }
 
 type SetReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation may not go down
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation must rise, unless the request is a repeat
+	// The request is refused if the directory has changed since it had this version. The default is its present one.
+	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetReplicaRequest) Reset() {
@@ -1778,6 +1789,13 @@ func (x *SetReplicaRequest) GetReplica() *Replica {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *SetReplicaRequest) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 type SetReplicaResponse struct {
@@ -2051,10 +2069,11 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"E\n" +
+	"generation\"_\n" +
 	"\x0fAddGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"(\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x18\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"(\n" +
 	"\x10AddGroupResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\bR\x05added\"8\n" +
 	"\fDrainRequest\x12\x14\n" +
@@ -2069,9 +2088,10 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\"\x15\n" +
-	"\x13RetireGroupResponse\"C\n" +
+	"\x13RetireGroupResponse\"p\n" +
 	"\x11SetReplicaRequest\x12.\n" +
-	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\"\x14\n" +
+	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\"\x14\n" +
 	"\x12SetReplicaResponse\"?\n" +
 	"\x11TrustDisksRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +

@@ -69,7 +69,7 @@ type Replica struct {
 	ticks      int
 
 	timelineLane world.Lane // made for the first question about the timeline
-	advanced     struct {   // when it last applied an entry, or had none to apply
+	advanced     struct {   // the entry that it is working toward, and since when: see stalledFor
 		index uint64
 		at    time.Duration
 	}
@@ -275,6 +275,7 @@ func (r *Replica) followLeadership() {
 	}
 	r.known = now
 	if r.leader != nil {
+		r.leader.reads.abandon()
 		r.leader = nil
 		r.applier.lane.Do(func() { r.applier.lead(nil) })
 	}
@@ -408,6 +409,7 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
+		r.leader.reads.settle(p.applied)
 	}
 	if news {
 		r.stand()
