@@ -17,7 +17,7 @@ L1's. What was missing is a test that could find such a bug, since the simulatio
 
 `host`: `TestLanesThatRunSideBySideChangeNoTrace` gives two real hosts and stores the same entries, and compares their traces and answers after each. On one of them copies land in
 one or two rounds, with any kind of warm cache, beside checkpoints and prefetches, each on its own goroutine and with naps at the disk. Without L1's fix it failed in 10 runs of 10,
-each within 0.3 s. With it, it passes; `-stress.moves` makes it longer.
+each within 0.3 s. With it, 20,000 moves passed; `-stress.moves` makes it longer.
 
 It has no transfer, verifier or scribe in it, so a rarer second cause there is not ruled out.
 

@@ -19,9 +19,13 @@ still in its first round after twenty, while its service appended faster than th
 Pinning one checkpoint for the round would keep the rate, but also all of the source's replaced tables, for as long as a slow copy takes. Ending the round at the
 last key doesn't help a service that appends in the middle of its keys. A service that outruns even the ceiling is stopped by the bounds on its size and its mirror.
 
+A seed then found a third way. A move that no majority could verify was never aborted, because its destination changed leaders every few seconds, and each new leader took the first
+figures that it heard for progress. Only a change that one leader has seen now counts, in a copy or in its verification.
+
 ## The tests
 
-`sim`: `TestAPausedMoveDoesNotKeepAnotherWaitingForEver`, `TestAMoveEndsThoughItsServiceAppendsFasterThanItIsCopied`. `registry`: the story `pausing`.
+`sim`: `TestAPausedMoveDoesNotKeepAnotherWaitingForEver`, `TestAMoveEndsThoughItsServiceAppendsFasterThanItIsCopied`,
+`TestAStuckMoveEndsThoughItsDestinationKeepsElectingLeaders`. `registry`: the story `pausing`.
 
 ## What it costs
 

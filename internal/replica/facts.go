@@ -110,11 +110,12 @@ type facts struct {
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
-	news          *control.Facts // for the next entry
-	agreed        map[chore]agreement
-	reported      map[grid.MoveID]int64
-	reportedAt    time.Duration
-	verifiedBytes int64 // by all replicas, at the last report
+	news        *control.Facts // for the next entry
+	agreed      map[chore]agreement
+	reported    map[grid.MoveID]int64
+	reportedAt  time.Duration
+	hasReported bool // on a majority's standings
+	checking    bool // some replica has got on with verifying since the last report
 	credits
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
@@ -151,6 +152,9 @@ func (f *facts) take(from int, s *control.Standing) {
 	}
 	if s.EraseRequest != f.standings[from].GetEraseRequest() {
 		f.requestedAt[from] = f.heardAt[from]
+	}
+	if before := f.standings[from]; before != nil { // what a new leader hears first is no progress
+		f.checking = f.checking || f.checkedBytes(s) != f.checkedBytes(before)
 	}
 	f.standings[from] = s
 	f.takeClocks(from, s)
@@ -345,6 +349,10 @@ func (f *facts) reportCopies() {
 		})
 		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
 	}
+	if !f.hasReported { // what a new leader hears first is no progress
+		_, f.hasReported = ofMajority(f, func(int, *control.Standing) int { return 0 })
+		return
+	}
 	for _, c := range copies {
 		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
@@ -363,21 +371,24 @@ func copyingBytes(s *control.Standing, move grid.MoveID) int64 {
 }
 
 // reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading
-// its copy back or fetching it late. A late copy may never catch up with the writes, so only its first rounds count.
+// its copy back or fetching it late.
 func (f *facts) reportChecks() {
-	before := f.verifiedBytes
-	f.verifiedBytes = 0
-	for _, s := range f.standings {
-		f.verifiedBytes += s.GetVerifiedBytes()
-		for _, c := range f.r.state.chores.Checks {
-			f.verifiedBytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
-		}
-	}
 	for _, c := range f.r.state.chores.Checks {
-		if f.verifiedBytes != before {
+		if f.checking {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Stage: control.Progress_VERIFYING})
 		}
 	}
+	f.checking = false
+}
+
+// checkedBytes changes while a replica reads copies back or fetches them late. A late copy may never catch up with the
+// writes, so only its first rounds count.
+func (f *facts) checkedBytes(s *control.Standing) int64 {
+	bytes := s.VerifiedBytes
+	for _, c := range f.r.state.chores.Checks {
+		bytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
+	}
+	return bytes
 }
 
 // audit compares the traces that replicas had at one index, and tells any that is outvoted.
