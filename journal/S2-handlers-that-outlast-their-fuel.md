@@ -10,7 +10,7 @@
   an entry may hold thousands of short runs, each of which had a free start. And it adds no branch, so the compiler's quadratic work doesn't grow.
 - **Joins** cost by the variables that their block may have set (`joinPrice`). Charging every local would have been ruinous for a C function with hundreds.
 - **Cold code:** a stretch costs 10, a branch 3 and a table 16. Conversions of floats cost 10, like other work on floats.
-- **Seeks** cost by the largest value that the service has ever stored, which is now in its head and moves with it. A `next` that goes on from the last costs what it did.
+- **Seeks** cost by the largest value that the service has ever stored, which is now in its head and moves with it. A `next` that goes on from the last costs a quarter of that, as a key does.
 
 | all of a message's fuel, on one core of an EPYC | before | after |
 |---|---|---|
@@ -22,7 +22,7 @@
 If a price is wrong again, no replica can cut the handler short, since they would then differ. The group waits for it once, keeps its leader, and makes the service
 rest: see [S1](S1-elections-feed-on-a-long-handler.md).
 
-**The tests.** `TestALoadThatMissesTheCacheCostsWhatItTakes`, `TestMovingLocalsWherePathsJoinCostsFuel`, `TestJumpsOverColdCodeCostFuel`, `TestSeeksBesideLargeValuesCostMoreAndStepsDoNot`,
+**The tests.** `TestALoadThatMissesTheCacheCostsWhatItTakes`, `TestMovingLocalsWherePathsJoinCostsFuel`, `TestJumpsOverColdCodeCostFuel`, `TestSeeksBesideLargeValuesCostMoreThanSteps`,
 `TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored` and `TestALargeGoModuleLoadsAndFitsItsFuel`; on real processes
 `TestAHandlerThatMissesTheProcessorsCacheDoesNotHoldUpItsGroup` and `TestScansBesideLargeValuesDoNotHoldUpTheirGroup`.
 

@@ -25,6 +25,8 @@ would leave the others' calls without an outcome.
 **The wrong guess** is the second row. A destination is sent all 24 modules at once, and unloaded half of them before they had been compiled. The
 replicas then kept those all the same, and made room by dropping the neighbour's.
 
+[S21](S21-tiny-modules-starve-a-neighbour.md) later gave modules a rank, and has small ones loaded together.
+
 ## What is left
 
 - Modules that come too late share one place, each for at least 100 ms, so their services wait for seconds. Nothing in `status` says so yet.

@@ -84,7 +84,7 @@ const (
 type Config struct {
 	Router *router.Router
 	Key    token.Key
-	// Check reports whether the replicas would load a module: see sandbox.Engine.Check.
+	// Check reports whether the replicas would load a module: see sandbox.Engine.CheckApart.
 	Check func(code []byte) error
 	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -87,8 +88,10 @@ func (s *Server) check(ctx context.Context, code []byte) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := s.cfg.Check(code); err != nil {
+	if err := s.cfg.Check(code); errors.Is(err, sandbox.ErrInvalidModule) {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	} else if err != nil {
+		return connect.NewError(connect.CodeInternal, err) // this machine's trouble
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ type crew struct {
 	putOff  [][]byte // outcomes to park
 	written int64    // bytes to charge to the disk credit
 	trace   uint64
-	wanted  *residence // a module that some service waits for, until the end of the entry
+	wanted  []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
 	handler       handler

@@ -37,7 +37,7 @@ func (h *Host) onModule(m *control.Module) {
 	}
 	hash := moduleHash(m.Hash)
 	if h.residences.byHash[hash] == nil {
-		r := &residence{hash: hash, codeBytes: len(m.Code), since: h.env.Now}
+		r := &residence{hash: hash, codeBytes: len(m.Code), since: h.env.Now, rank: h.env.Now}
 		h.makeRoomFor(r)
 		h.addResidence(r)
 	}

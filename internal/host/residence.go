@@ -15,8 +15,9 @@ import (
 // decides which modules are loaded. A service whose module is not sits out its turns, while the replicas load that
 // in the background as they do a new one.
 //
-// A module that has been idle is unloaded first. If all are in use, it is the one that was loaded last. So the modules
-// that came too late take turns in one place, and the others are not disturbed.
+// A module that has been idle is unloaded first. If all are in use, it is the one that came last, which then goes to the
+// back of the queue. So the modules that came too late take turns in a few places, and the others are not disturbed. One
+// that was only idle keeps its rank, and gets a place again before them.
 
 // A residence is what the group knows of a module that it has been given.
 type residence struct {
@@ -24,6 +25,7 @@ type residence struct {
 	codeBytes int
 	state     residenceState
 	since     grid.Time // when it entered this state
+	rank      grid.Time // when it came, or last lost its place while in use
 }
 
 type residenceState uint8
@@ -51,9 +53,9 @@ func (h *Host) setResidence(r *residence, state residenceState) {
 	h.addResidence(r)
 }
 
-// compareAge orders modules by when they entered their states.
+// compareAge orders modules by their ranks.
 func (r *residence) compareAge(o *residence) int {
-	return cmp.Or(cmp.Compare(r.since, o.since), bytes.Compare(r.hash[:], o.hash[:]))
+	return cmp.Or(cmp.Compare(r.rank, o.rank), bytes.Compare(r.hash[:], o.hash[:]))
 }
 
 // loadedPerByte is about the memory that a Go module takes with one instance, for each byte of its code.
@@ -64,7 +66,7 @@ func (h *Host) memoryOf(r *residence) int {
 	return r.codeBytes*loadedPerByte + h.limits.ProgramBytes.Get()/h.limits.MaxPrograms.Get()
 }
 
-// waitsForModule also asks for the module, if that has waited longest.
+// waitsForModule also asks for the module.
 func (s *service) waitsForModule() bool {
 	w, rs := s.crew, &s.crew.host.residences
 	if rs.in[loaded] == len(rs.byHash) || s.deleted {
@@ -72,25 +74,21 @@ func (s *service) waitsForModule() bool {
 	}
 	r := rs.byHash[s.module]
 	if r != nil && r.state == unloaded {
-		w.wanted = olderOf(w.wanted, r)
+		w.wanted = append(w.wanted, r)
 	}
 	return r != nil && r.state != loaded
 }
 
-func olderOf(a, b *residence) *residence {
-	if a == nil || b != nil && b.compareAge(a) < 0 {
-		return b
-	}
-	return a
-}
+// turnShare is the part of the memory for modules that changes hands in one turn: a Go module, or a dozen small ones.
+const turnShare = 8
 
-// reloadModule ends an entry. It has one module loaded at a time.
+// reloadModule ends an entry. It has modules loaded a few at a time.
 func (h *Host) reloadModule() {
-	var wanted *residence
+	var wanted []*residence
 	for _, w := range h.crews {
-		wanted, w.wanted = olderOf(wanted, w.wanted), nil
+		wanted, w.wanted = append(wanted, w.wanted...), nil
 	}
-	if wanted == nil || h.residences.in[reloading] > 0 {
+	if len(wanted) == 0 || h.residences.in[reloading] > 0 {
 		return
 	}
 	for _, r := range h.residences.byHash {
@@ -99,9 +97,16 @@ func (h *Host) reloadModule() {
 		}
 	}
 	h.env.Note("module loaded again")
-	h.makeRoomFor(wanted)
-	h.setResidence(wanted, reloading)
-	h.compiling[wanted.hash], h.choresChanged = struct{}{}, true
+	slices.SortFunc(wanted, (*residence).compareAge)
+	room := h.limits.ProgramBytes.Get() / turnShare
+	for i, r := range slices.Compact(wanted) {
+		if room -= h.memoryOf(r); room < 0 && i > 0 {
+			return
+		}
+		h.makeRoomFor(r)
+		h.setResidence(r, reloading)
+		h.compiling[r.hash], h.choresChanged = struct{}{}, true
+	}
 }
 
 // makeRoomFor unloads other modules until one more fits.
@@ -133,7 +138,9 @@ func (h *Host) makeRoomFor(next *residence) {
 	}
 	slices.SortFunc(others, func(a, b *residence) int { return cmp.Or(cmp.Compare(idleSince(a), idleSince(b)), b.compareAge(a)) })
 	for ; len(others) > 0 && h.limits.ProgramBytes.Exceeded(needed); others = others[1:] {
-		needed -= h.memoryOf(others[0])
+		if needed -= h.memoryOf(others[0]); idleSince(others[0]) == grid.Never {
+			others[0].rank = h.env.Now
+		}
 		h.setResidence(others[0], unloaded)
 	}
 }
@@ -141,13 +148,13 @@ func (h *Host) makeRoomFor(next *residence) {
 func (rs *residences) append(b []byte) []byte {
 	b = wire.Uint(b, len(rs.byHash))
 	for _, r := range slices.SortedFunc(maps.Values(rs.byHash), (*residence).compareAge) {
-		b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, r.hash[:]), r.codeBytes), r.state), r.since)
+		b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, r.hash[:]), r.codeBytes), r.state), r.since), r.rank)
 	}
 	return b
 }
 
 func (h *Host) readResidences(r *wire.Reader) {
 	for range r.Count() {
-		h.addResidence(&residence{readModuleHash(r), int(r.Uint()), min(residenceState(r.Uint()), reloading), grid.Time(r.Uint())})
+		h.addResidence(&residence{readModuleHash(r), int(r.Uint()), min(residenceState(r.Uint()), reloading), grid.Time(r.Uint()), grid.Time(r.Uint())})
 	}
 }

@@ -57,3 +57,38 @@ func TestModulesThatDoNotFitTakeTurnsAndNoHandlerWaitsForALoad(t *testing.T) {
 	g.restart()
 	g.expect(g.host.residences.append(nil), fmt.Sprint(before))
 }
+
+func TestAModuleThatWasOnlyIdleKeepsItsRankAndSmallOnesAreLoadedTogether(t *testing.T) {
+	const modules, first = 400, 10
+	g, ran := newBench(t), map[string]int{}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		ran[m.Self]++
+		return h.Reply(nil)
+	}
+	pass := func(d time.Duration) {
+		for range d / (20 * time.Millisecond) {
+			g.facts = new(control.Facts)
+			for _, hash := range g.host.compilingInOrder() {
+				g.facts.Compiled = append(g.facts.Compiled, hash[:])
+			}
+			g.wait(20 * time.Millisecond)
+		}
+	}
+	pass(defaults.Host.ModuleIdle.Get() + time.Second)
+	for id := range uint32(modules) {
+		hash := sha256.Sum256(fmt.Append(nil, id))
+		g.now = g.now.Add(time.Millisecond)
+		g.host.onModule(&control.Module{Hash: hash[:], Code: fmt.Append(nil, id)})
+		g.rows(&control.Row{Service: first + id, Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+	}
+	for n := range uint64(8) {
+		calls := [][]byte{call(a, n+1, n, "set")}
+		for id := range grid.ServiceID(modules) {
+			calls = append(calls, call(first+id, n+1, n, "set"))
+		}
+		g.stream(1, calls...)
+		pass(500 * time.Millisecond)
+		g.expect(ran["a"], fmt.Sprint(n+1))
+	}
+	g.expect(len(ran), fmt.Sprint(modules+1))
+}

@@ -27,7 +27,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	if err != nil {
 		return err
 	}
-	config.Check = engine.Check
+	config.Check = engine.CheckApart
 	listener, err := listen("clients", n.config.Public)
 	if err != nil {
 		return err

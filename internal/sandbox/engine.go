@@ -23,12 +23,13 @@ import (
 //
 // Compiled code lives as long as a Program uses it.
 type Engine struct {
-	cache     cache
-	compiling singleflight.Group
+	cache               cache
+	compiling, checking singleflight.Group
 
-	mu      sync.Mutex
-	modules map[[sha256.Size]byte]weak.Pointer[compiled] // nil once closed
-	latest  *compiled                                    // kept, as a Load tends to follow a Check
+	mu       sync.Mutex
+	modules  map[[sha256.Size]byte]weak.Pointer[compiled] // nil once closed
+	latest   *compiled                                    // kept, as a Load tends to follow a Check
+	accepted map[[sha256.Size]byte]bool                   // by CheckApart
 }
 
 // compiled is a module as machine code. Each has a runtime of its own, so that
@@ -57,17 +58,15 @@ func NewEngine(cacheDir string) (*Engine, error) {
 		}
 	}
 	return &Engine{
-		cache:   cache{dir: cacheDir, patience: cachePatience},
-		modules: map[[sha256.Size]byte]weak.Pointer[compiled]{},
+		cache:    cache{dir: cacheDir, patience: cachePatience},
+		modules:  map[[sha256.Size]byte]weak.Pointer[compiled]{},
+		accepted: map[[sha256.Size]byte]bool{},
 	}, nil
 }
 
 // Load returns a new instance of a module, initialised. It takes seconds for a Go
 // module that this machine has not seen before.
 func (e *Engine) Load(code []byte) (Program, error) {
-	if len(code) > MaxModule {
-		return nil, invalid(fmt.Errorf("it has %d bytes, and the limit is %d", len(code), MaxModule))
-	}
 	c, err := e.compiledFor(code)
 	if err != nil {
 		return nil, err
@@ -98,6 +97,9 @@ func (e *Engine) Close() error {
 }
 
 func (e *Engine) compiledFor(code []byte) (*compiled, error) {
+	if len(code) > MaxModule {
+		return nil, invalid(fmt.Errorf("it has %d bytes, and the limit is %d", len(code), MaxModule))
+	}
 	hash := sha256.Sum256(code)
 	c, err, _ := e.compiling.Do(string(hash[:]), func() (any, error) {
 		if c, err := e.find(hash); c != nil || err != nil {

@@ -84,10 +84,11 @@ func (p *instance) accessPrice() int64 {
 	return max(priceUncached, p.largest()/bytesPerAccessPrice)
 }
 
-// seekPrice returns the price of one more next. One that goes on from the last finds its blocks in hand.
+// seekPrice returns the price of one more next. One that goes on from the last has its blocks in hand, but for
+// those of values that its key had before.
 func (p *instance) seekPrice(from, to []byte) int64 {
 	if s := &p.scan; s.open && bytes.Equal(from, s.from) && bytes.Equal(to, s.to) {
-		return priceSeek
+		return max(priceSeek, p.largest()/bytesPerAccessPrice)
 	}
 	return max(priceSeek, p.largest()/bytesPerSeekPrice)
 }

@@ -15,6 +15,9 @@ func TestALargeGoModuleLoadsAndFitsItsFuel(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := runCheck(allowance{checkAllowance.bytes / 2, time.Hour, checkAllowance.initialise}, "", code); err != nil {
+		t.Error("with half the memory:", err)
+	}
 	began := time.Now()
 	p := load(t, code)
 	own, shared := p.(Resident).Bytes()

@@ -44,7 +44,7 @@ const (
 	blocksPerPrice = 16                      // marks scanned for one unit
 
 	// A table's block ends with a whole value, so a look-up may read the service's largest one in vain: a seek in each
-	// table that covers its key, and a get or a put in one. These are the bytes of that value for one unit.
+	// table that covers its key, and any other in one. These are the bytes of that value for one unit.
 	bytesPerSeekPrice   = 2
 	bytesPerAccessPrice = 8
 

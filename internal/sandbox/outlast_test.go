@@ -126,7 +126,7 @@ func (a *album) Next(from, _ []byte) (key, value []byte, ok bool) {
 	return append(bytes.Clone(from), 1), nil, true
 }
 
-func TestSeeksBesideLargeValuesCostMoreAndStepsDoNot(t *testing.T) {
+func TestSeeksBesideLargeValuesCostMoreThanSteps(t *testing.T) {
 	const funcNext = funcGet
 	withNext := func(m *Module) {
 		m.Imports[funcNext].Name, m.Imports[funcNext].Signature = "next", m.AddSignature(serviceImports["next"].signature.parse())
