@@ -1430,9 +1430,11 @@ func (x *Replica) GetGeneration() uint32 {
 }
 
 type AddGroupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Addresses []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"` // of its replicas, by index; none if every node has them already
+	// Only keep the number for these addresses, before their credentials are issued. This succeeds once for each number.
+	Reserve       bool `protobuf:"varint,3,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1481,13 @@ func (x *AddGroupRequest) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *AddGroupRequest) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
+	}
+	return false
 }
 
 type AddGroupResponse struct {
@@ -1737,10 +1746,12 @@ func (*RetireGroupResponse) Descriptor() ([]byte, []int) {
 }
 
 type SetReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation may not go down
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation must rise, unless the request is a repeat
+	// The request is refused if the directory has changed since it had this version. The default is its present one.
+	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SetReplicaRequest) Reset() {
@@ -1780,6 +1791,13 @@ func (x *SetReplicaRequest) GetReplica() *Replica {
 	return nil
 }
 
+func (x *SetReplicaRequest) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
 type SetReplicaResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1817,8 +1835,10 @@ func (*SetReplicaResponse) Descriptor() ([]byte, []int) {
 }
 
 type TrustDisksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"` // its number, or "registry"
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"` // its number, or "registry"
+	// The lives to vouch for, from an earlier response. With none, the request only asks for them.
+	Lives         []uint64 `protobuf:"fixed64,2,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1860,9 +1880,18 @@ func (x *TrustDisksRequest) GetGroup() string {
 	return ""
 }
 
+func (x *TrustDisksRequest) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 type TrustDisksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []uint32               `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"` // those that have heard
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []uint32               `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"` // those that have taken the word
+	// If the request named none: the lives of the running replicas. A life is one start of a replica.
+	Lives         []uint64 `protobuf:"fixed64,2,rep,packed,name=lives,proto3" json:"lives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1929,13 @@ func (*TrustDisksResponse) Descriptor() ([]byte, []int) {
 func (x *TrustDisksResponse) GetReplicas() []uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *TrustDisksResponse) GetLives() []uint64 {
+	if x != nil {
+		return x.Lives
 	}
 	return nil
 }
@@ -2033,10 +2069,11 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
-	"generation\"E\n" +
+	"generation\"_\n" +
 	"\x0fAddGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"(\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x18\n" +
+	"\areserve\x18\x03 \x01(\bR\areserve\"(\n" +
 	"\x10AddGroupResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\bR\x05added\"8\n" +
 	"\fDrainRequest\x12\x14\n" +
@@ -2051,14 +2088,17 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\"\x15\n" +
-	"\x13RetireGroupResponse\"C\n" +
+	"\x13RetireGroupResponse\"p\n" +
 	"\x11SetReplicaRequest\x12.\n" +
-	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\"\x14\n" +
-	"\x12SetReplicaResponse\")\n" +
+	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\"\x14\n" +
+	"\x12SetReplicaResponse\"?\n" +
 	"\x11TrustDisksRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"0\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
+	"\x05lives\x18\x02 \x03(\x06R\x05lives\"F\n" +
 	"\x12TrustDisksResponse\x12\x1a\n" +
-	"\breplicas\x18\x01 \x03(\rR\breplicas*\x80\x01\n" +
+	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x14\n" +
+	"\x05lives\x18\x02 \x03(\x06R\x05lives*\x80\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x16\n" +

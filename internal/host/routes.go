@@ -42,6 +42,8 @@ func (h *Host) Deliver(message []byte) {
 		switch {
 		case !h.knowsSender(from, message):
 			return
+		case kind == grid.KindInquiry && !h.knowsInquirer(from, message):
+			return
 		case kind.HasBacklog():
 			h.noteBacklog(from, grid.ReadBacklog(&fields))
 		case kind == grid.KindCall && s.nearlyFull(h.waitingPool()):
@@ -147,6 +149,7 @@ func (h *Host) onRow(change *control.Row) {
 		if r.deleted && !s.deleted {
 			h.bury(s)
 		}
+		s.hasten() // it has new code, or a new group
 	}
 	h.countLiving(id, +1)
 	h.deliverCopies(grid.MoveID(change.Move))

@@ -57,6 +57,7 @@ func (s *service) delist() {
 // A round is what the crews know of the rest of the group while they run: how things stood when they began.
 type round struct {
 	waiting, records, unanswered admission.Pool
+	streams                      admission.Pool
 	services, messages           int        // that are waiting
 	budget                       int64      // of the whole entry
 	slowCrew                     *crew      // the one that may run slow services, or nil
@@ -71,7 +72,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	for budget > 0 {
 		waiting := h.waitingPool()
 		h.round = round{
-			waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(),
+			waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
 			budget: whole, full: h.fullMailboxes(waiting), slowCrew: h.chooseSlowCrew(),
 		}
 		var all [store.Parts]*crew
@@ -220,7 +221,8 @@ func (s *service) clientsNext() bool {
 func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || s.mail.len() > 0
-	if !sweep && !timer && !mail && s.burial == nil {
+	kept := s.nextKept().at <= calendar
+	if !sweep && !timer && !kept && !mail && s.burial == nil {
 		return 0
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true
@@ -232,7 +234,10 @@ func (w *crew) step(s *service, client bool) int64 {
 		return stepWork
 	case sweep:
 		return stepWork + w.sweep(s)
-	case timer && (!mail || s.handled%2 == 0): // neither may starve the other
+	case !timer && !kept || mail && s.handled%2 == 1: // none may starve the others
+	case kept && (!timer || s.handled%4 < 2):
+		return stepWork + w.hearAgain(s)
+	default:
 		return stepWork + w.fireTimer(s)
 	}
 	return w.takeMessage(s, client)

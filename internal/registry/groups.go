@@ -117,10 +117,19 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 		return nil, invalid("a group has a number below %d, and at most %d replicas", grid.MaxGroups, grid.MaxReplicas)
 	}
 	i, known := r.findGroup(add.Group)
-	if known {
-		if r.state.Groups[i].Retired && len(add.Addresses) > 0 {
-			return nil, conflict("group %d has been retired, and its number is not used again", add.Group)
+	listed := slices.DeleteFunc(slices.Clone(r.state.Replicas), func(old *apiv1.Replica) bool { return old.Group != grid.GroupID(add.Group).String() })
+	switch {
+	case known && r.state.Groups[i].Retired && len(add.Addresses) > 0:
+		return nil, conflict("group %d has been retired, and its number is not used again", add.Group)
+	case add.Reserve && (known || len(listed) > 0):
+		return nil, conflict("the number %d has been given to another group meanwhile: try again", add.Group)
+	}
+	for _, old := range listed {
+		if founder := old.Generation <= 1; founder && int(old.Index) < len(add.Addresses) && old.Address != add.Addresses[old.Index] {
+			return nil, conflict("the grid has a group %d already, on other machines: its replica %d is at %s", add.Group, old.Index, old.Address)
 		}
+	}
+	if known {
 		return &apiv1.AddGroupResponse{}, nil
 	}
 	replicas := make([]*apiv1.Replica, len(add.Addresses))
@@ -130,10 +139,16 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 			return nil, err
 		}
 	}
+	if len(listed) == 0 {
+		r.state.Replicas = append(r.state.Replicas, replicas...)
+	}
+	r.state.DirectoryVersion++
+	if add.Reserve {
+		r.audit(c, 0, "reserve-group", "%d", add.Group)
+		return &apiv1.AddGroupResponse{}, nil
+	}
 	r.sendRows() // or the new group would get this entry's rows twice
 	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
-	r.state.Replicas = append(r.state.Replicas, replicas...)
-	r.state.DirectoryVersion++
 	r.sendTable(add.Group, 0)
 	r.audit(c, 0, "add-group", "%d", add.Group)
 	return &apiv1.AddGroupResponse{Added: true}, nil
@@ -146,7 +161,8 @@ func vetAddress(address string) error {
 	return nil
 }
 
-func (r *Registry) setReplica(c *request.Command, replica *apiv1.Replica) error {
+func (r *Registry) setReplica(c *request.Command, set *apiv1.SetReplicaRequest) error {
+	replica := set.GetReplica()
 	group, err := grid.ParseGroup(replica.GetGroup())
 	if err != nil {
 		return invalid("%.200s", err)
@@ -164,11 +180,19 @@ func (r *Registry) setReplica(c *request.Command, replica *apiv1.Replica) error 
 	}
 	replica.Group = group.String()
 	i := slices.IndexFunc(r.state.Replicas, func(old *apiv1.Replica) bool { return old.Group == replica.Group && old.Index == replica.Index })
+	generation := uint32(1) // which a founder has, whether it is listed or not
+	if i >= 0 {
+		generation = max(generation, r.state.Replicas[i].Generation)
+	}
 	switch {
+	case i >= 0 && replica.Generation == generation && replica.Address == r.state.Replicas[i].Address:
+		return nil
+	case replica.Generation <= generation: // two machines of one generation would both be counted
+		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, generation)
+	case set.DirectoryVersion != 0 && set.DirectoryVersion != r.state.DirectoryVersion:
+		return conflict("the grid's groups or replicas have changed meanwhile: try again")
 	case i < 0:
 		r.state.Replicas = append(r.state.Replicas, replica)
-	case replica.Generation < r.state.Replicas[i].Generation:
-		return conflict("replica %v/%d already has credentials of generation %d", group, replica.Index, r.state.Replicas[i].Generation)
 	default:
 		r.state.Replicas[i] = replica
 	}

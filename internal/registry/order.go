@@ -2,8 +2,10 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/registry/record"
 	"meridian/internal/registry/request"
@@ -22,7 +24,7 @@ type draft struct {
 // order queues the moves that are possible, and refuses each of the others with its reason.
 func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResponse, error) {
 	wanted := o.GetRequest()
-	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(&request.Order{Request: wanted, BackOf: o.BackOf})}
+	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(askedOf(o))}
 	if earlier := new(record.Order); order.Key != "" && r.shelf.get(named(orderKeyKeys, order.Key), earlier) {
 		if earlier.Fingerprint != order.Fingerprint {
 			return nil, keyTaken(order.Key)
@@ -91,7 +93,7 @@ func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
 func (r *Registry) draft(o *request.Order) (*draft, error) {
 	wanted := o.GetRequest()
 	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
-	case n == 0 && o.BackOf == 0:
+	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "":
 		return nil, invalid("the order has no moves")
 	case r.limits.MaxBatch.Exceeded(n):
 		return nil, invalid("an order has at most %d moves", r.limits.MaxBatch.Get())
@@ -99,6 +101,9 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 		return nil, invalid("a key has at most %d bytes", maxNameBytes)
 	case wanted.GetBytesPerSecond() < 0:
 		return nil, invalid("a rate can't be negative")
+	}
+	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
+		return nil, err
 	}
 	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool)}
 	for _, size := range o.Sizes {
@@ -222,7 +227,7 @@ func (r *Registry) choose(ids []uint64, order uint64) (moves []*record.Move, ref
 	case order != 0:
 		_, moves, err = r.movesOf(order)
 	}
-	for _, id := range ids {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		if m := r.move(id); m != nil {
 			moves = append(moves, m)
 		} else {

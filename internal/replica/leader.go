@@ -24,6 +24,7 @@ type leader struct {
 	facts   facts
 	scribes scribes
 	times   proposalTimes
+	reads   reads
 
 	batches         []machine.Inputs // each for one entry
 	queuedBytes     int
@@ -152,7 +153,8 @@ func (l *leader) refuseCalls(gateway uint16, calls []byte) (small []byte) {
 }
 
 func (l *leader) onSubmit(gateway uint16, content []byte) {
-	if id, body, err := grid.DecodeExchange(content); err == nil {
+	// Gateways refuse a larger command. Its entry might not fit a frame to the followers, and would end the log for good.
+	if id, body, err := grid.DecodeExchange(content); err == nil && len(body) <= grid.MaxFrameBytes/2 {
 		l.urgent = true
 		l.add(len(body), func(in machine.Inputs) machine.Inputs {
 			return in.Request(machine.Request{Gateway: gateway, ID: id, Body: body})
@@ -264,7 +266,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 
 // due says when the next entry is wanted, if at all.
 func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool) {
-	if l.queuedBytes > 0 || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
+	if l.queuedBytes > 0 || l.reads.needEntry(last) || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
 		return now, true
 	}
 	at, due = l.courier.acksDue, len(l.courier.unlogged) > 0
@@ -329,6 +331,7 @@ func (l *leader) tick() {
 	r := l.r
 	l.courier.tick()
 	l.facts.review()
+	l.facts.allowErasures()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	if !r.fit() || l.stuck() || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {

@@ -88,6 +88,7 @@ type state struct {
 	trace      uint64
 	checkpoint uint64
 	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
+	unread     uint64      // see progress
 	chores     host.Chores
 	choresAt   time.Duration // when they changed
 	compiled   [][]byte
@@ -274,6 +275,7 @@ func (r *Replica) followLeadership() {
 	}
 	r.known = now
 	if r.leader != nil {
+		r.leader.reads.abandon()
 		r.leader = nil
 		r.applier.lane.Do(func() { r.applier.lead(nil) })
 	}
@@ -388,6 +390,7 @@ func (r *Replica) onProgress(p progress) {
 	for _, index := range s.chores.Reached {
 		news = news || s.applied < index && index <= p.applied
 	}
+	news, s.unread = news || s.unread != p.unread, p.unread
 	if p.applied != s.applied {
 		s.appliedAt = r.world.Elapsed()
 	}
@@ -397,7 +400,7 @@ func (r *Replica) onProgress(p progress) {
 	s.applied, s.trace, s.checkpoint, s.awaited = p.applied, p.trace, p.checkpoint, p.awaited
 	if p.chores != nil {
 		s.chores, s.choresAt = *p.chores, r.world.Elapsed()
-		r.node.SetEager(!r.node.Busy()) // followers have these chores too, once they have applied as much
+		r.setEager(true) // followers have these chores too, once they have applied as much
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
@@ -406,11 +409,18 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
+		r.leader.reads.settle(p.applied)
 	}
 	if news {
 		r.stand()
 	}
 	r.settle()
+}
+
+// setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
+// double its packets in mid-move, so there it takes a frozen service that waits for them.
+func (r *Replica) setEager(awaited bool) {
+	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -449,9 +459,8 @@ func (r *Replica) tick() {
 	}
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
-	// A busy group's followers are never far behind, and hurrying them would double its packets in mid-move.
 	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
-	r.node.SetEager(awaited && !r.node.Busy())
+	r.setEager(awaited)
 	r.node.Tick()
 	r.settle()
 	if r.leader != nil {

@@ -37,7 +37,8 @@ type part struct {
 	misses     map[SpaceID]int // since the last cut
 	mostMissed SpaceID
 
-	// Opening an iterator costs more than a seek, so these two are kept until the disk changes.
+	// Opening an iterator costs more than a seek, so these two are kept until the disk changes. An ingest is counted
+	// only after it can be read, so whatever makes this lane rely on one must close them: Finish and Adopt do.
 	points, ranges    *pebble.Iterator
 	opened            uint64 // Store.ingests when they were
 	rangesEnd         []byte
@@ -124,11 +125,13 @@ func (s *Store) Remove(sp SpaceID, key []byte, size int) {
 }
 
 // Warm caches a page of pairs that the disk has, or will have before the space is next used. It takes only
-// room that is free.
+// room that is free. If a large pair causes a sweep all the same, that may evict a newer value of a later key, so the
+// rest of the page is dropped.
 func (s *Store) Warm(sp SpaceID, page []byte) {
 	c := s.partOf(sp).cache
+	sweeps := c.sweeps
 	c.findEach(sp, page, func(p place, key, value []byte) {
-		if !p.hasValue() && s.hasSpareRoom() {
+		if !p.hasValue() && s.hasSpareRoom() && c.sweeps == sweeps {
 			c.fill(p, sp, key, value, false)
 		}
 	})

@@ -27,6 +27,8 @@ const (
 	FounderFile = "founder"
 	// PeersFile holds the members that the node has learned of since it was provisioned.
 	PeersFile = "peers.json"
+	// RetiredGroupsFile lists the other groups that have left the grid, whose keys the node refuses.
+	RetiredGroupsFile = "retired-groups.json"
 	// AdmittedFile says that the group has accepted this replacement in place of its predecessor.
 	AdmittedFile = "admitted"
 	// RetiredFile says that the replica's group has left the grid, so that it never starts again.
@@ -59,7 +61,7 @@ type Config struct {
 	// PublicCertificate and PublicKey are PEM files. A gateway needs them off loopback.
 	PublicCertificate string `json:"public_certificate,omitempty"`
 	PublicKey         string `json:"public_key,omitempty"`
-	// OperatorDigest is the SHA-256, in hex, of the token that opens a replica's profiles. A replica
+	// OperatorDigest is the SHA-256, in hex, of the secret that opens a replica's profiles. A replica
 	// doesn't hold the key to tokens, with which it could make its own.
 	OperatorDigest string `json:"operator_digest,omitempty"`
 
