@@ -12,6 +12,7 @@ made the service rest was known only to a leader that had lost its office.
 - A stuck leader hands over only to a follower that has applied more (`leader.stuck`).
 - An election's entry takes no turns (`Env.Blank`). So no cause of elections can make work.
 - Every replica times the handlers that it runs, and remembers an overtime of a second or more until the log has one for that service. A new leader logs those.
+  A service that has rested still counts as slow for as long again, so several can't wake into one entry.
 - A replica's `StalledNanos` counts until it has applied all that it had, not just one entry. A leader that has been busy for a second and doesn't
   answer for its load makes its group degraded, and `status` names a service that rests.
 

@@ -221,6 +221,10 @@ func (h *Host) onOvertime(o *control.Overtime) {
 	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
 	// this gets a share of the time that falls as its steps get longer.
 	if least := &h.limits.HoldUp; least.Reached(over) {
-		s.restUntil = max(s.restUntil, h.env.Now.Add(h.limits.LongestRest.Clamp(over*(over/least.Get()))))
+		rest := h.limits.LongestRest.Clamp(over * (over / least.Get()))
+		s.restUntil = max(s.restUntil, h.env.Now.Add(rest))
+		// It is still slow when it wakes. Or several that have rested together would all run in one entry again.
+		s.slowUntil = max(s.slowUntil, s.restUntil.Add(rest))
+		s.crew.slowUntil = max(s.crew.slowUntil, s.slowUntil)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/knownbug"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -266,6 +267,7 @@ func TestAServiceThatHeldUpItsGroupRests(t *testing.T) {
 	g.expect(g.ran, "[a:1 b:7]")
 	g.wait(2 * time.Second)
 	g.expect(g.told(), "2 replied 1")
+	g.expect(g.host.rows[a].service.slow(), "true") // so it shares no entry with another that has rested
 }
 
 // The leader that ran the step has lost its office before it could log that.
@@ -385,4 +387,26 @@ func TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored(t *testing.T)
 		g.restart()
 	}
 	g.expect(told, "[0 500 500 500]")
+}
+
+// A service counts as slow only once it has had a long step, so each of a crowd that begins at once gets one.
+func TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd(t *testing.T) {
+	if knownbug.Open(t, "S2", `the neighbour waited for \S+ of others' handlers`) {
+		return
+	}
+	const offenders, first = 280, 10
+	g := newBench(t)
+	hash := sha256.Sum256([]byte("code"))
+	var calls [][]byte
+	for id := range grid.ServiceID(offenders) {
+		g.rows(&control.Row{Service: uint32(first + id), Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+		calls = append(calls, call(first+id, 1, 0, "endless"))
+	}
+	g.stream(1, calls...)
+	for g.stream(1, call(b, 1, 0, "set")); len(g.ran) == 0; {
+		g.wait(time.Millisecond)
+	}
+	if g.host.Work() > 2*time.Second {
+		t.Errorf("the neighbour waited for %v of others' handlers", g.host.Work())
+	}
 }

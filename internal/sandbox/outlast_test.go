@@ -157,3 +157,27 @@ func TestJumpsOverColdCodeCostFuel(t *testing.T) {
 		t.Errorf("%d jumps cost %d", hops, many.used-none.used)
 	}
 }
+
+// Each module calls its functions in turn, four times over. Those of the first fit the model of the cache.
+func TestCodeThatOverflowsTheCacheCostsMoreAndTheSameEachTime(t *testing.T) {
+	var each []int64
+	for _, functions := range []uint32{100, 500} {
+		var calls Code
+		for i := range functions {
+			calls = calls.Op(Call, funcHandle+2+i)
+		}
+		p := load(t, guest(slices.Repeat(calls, 4), func(m *Module) {
+			for range functions {
+				m.AddFunc(Signature{}, nil, slices.Repeat(Code{}.I32(0).Access(I32Load, 0).Op(Drop), 300))
+			}
+		}))
+		first, second := runCall(p, "m", ""), runCall(p, "m", "")
+		if first.err != "" || first != second {
+			t.Fatalf("two runs gave %+v and %+v", first, second)
+		}
+		each = append(each, first.used/int64(4*functions))
+	}
+	if each[0] > 1600 || each[1] < 3*each[0] {
+		t.Errorf("a call cost %d among few functions, and %d among many", each[0], each[1])
+	}
+}

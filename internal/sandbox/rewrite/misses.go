@@ -45,3 +45,37 @@ func (f *function) lookUp() {
 	f.pay(priceLookUp)
 	f.size.values += 2
 }
+
+// Code misses the cache too: megabytes of it run thirty times as slowly as a small loop. So the module also keeps a model of a
+// cache of whole functions, which leave it in the order that they came. A function's size is the price of all its stretches.
+// A clock advances by the size of each that is fetched, and each has a stamp of when that was. Filling the cache once is free,
+// since every message must.
+const (
+	codeClock     = Tags + TagsBytes
+	codeFreeUntil = codeClock + 8
+	codeStamps    = codeFreeUntil + 8
+	codeEnd       = codeStamps + 8*wasm.MaxFuncs
+
+	codeCache  = 512 << 10
+	priceFetch = 4 // times the size
+)
+
+// emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.
+func emptyCodeCache(c wasm.Code) wasm.Code {
+	c = c.I32(0).I32(0).Access(wasm.I64Load, codeClock).I64(codeCache+1).Op(wasm.I64Add).Access(wasm.I64Store, codeClock)
+	return c.I32(0).I32(0).Access(wasm.I64Load, codeClock).I64(codeCache).Op(wasm.I64Add).Access(wasm.I64Store, codeFreeUntil)
+}
+
+// fetch emits the look-up of the function, which is the module's nth.
+func (f *function) fetch(nth int) (size wasm.Blank) {
+	stamp, own := uint32(codeStamps+8*nth), f.scratch(wasm.I64)
+	clock := func(c wasm.Code) wasm.Code { return c.I32(0).Access(wasm.I64Load, codeClock) }
+	c := clock(f.out.I64(codeCache)).I32(0).Access(wasm.I64Load, stamp).Op(wasm.I64Sub).Op(wasm.I64LtS).Op(wasm.If)
+	c, size = clock(c.I32(0)).I64Blank()
+	c = c.Op(wasm.LocalTee, own).Op(wasm.I64Add).Access(wasm.I64Store, codeClock)
+	c = clock(c.I32(0)).Access(wasm.I64Store, stamp)
+	c = c.Op(wasm.GlobalGet, f.fuel).Get(own).I64(priceFetch).Op(wasm.I64Mul).I64(0)
+	c = clock(c.I32(0).Access(wasm.I64Load, codeFreeUntil)).Op(wasm.I64LtS).Op(wasm.Select)
+	f.out = c.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel).Op(wasm.End)
+	return size
+}

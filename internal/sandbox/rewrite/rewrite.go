@@ -4,7 +4,7 @@
 //
 //   - It pays for each instruction from the global Fuel before running it, and
 //     traps at the next call or loop once that is negative.
-//   - It also pays for the loads that would miss a small cache.
+//   - It also pays for the loads, and the code, that would miss a small cache.
 //   - Each call takes an upper bound of its native frame from the global Stack,
 //     and traps if that is negative, long before the engine's stack is full. So
 //     the depth reached doesn't depend on the engine's compiler.
@@ -17,8 +17,8 @@
 // below Base, which is added to every address that the guest uses, in a way that
 // can't wrap around:
 //
-//	0       savedGlobals    Tags   Base
-//	| marks | saved globals | tags | the guest's memory, from its address 0 ...
+//	0       savedGlobals    Tags     Base
+//	| marks | saved globals | caches | the guest's memory, from its address 0 ...
 package rewrite
 
 import (
@@ -43,7 +43,7 @@ const (
 
 	blockShift   = 9
 	savedGlobals = MaxMemory/BlockSize + 8
-	basePages    = (Tags+TagsBytes)/wasm.PageSize + 1
+	basePages    = codeEnd/wasm.PageSize + 1
 )
 
 // MaxStack is what Stack starts from, in bytes. wazero allows 50 MB.
@@ -91,7 +91,7 @@ func Module(m *wasm.Module, entry string) error {
 	}
 	maxPages := min(m.Memory.Max, MaxMemory/wasm.PageSize) + basePages
 	a.addTo(m, maxPages)
-	if err := wrapEntry(m, entry, restore.I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
+	if err := wrapEntry(m, entry, emptyCodeCache(restore).I64(MaxStack).Op(wasm.GlobalSet, a.stack)); err != nil {
 		return err
 	}
 	m.Exports = append(m.Exports, wasm.Export{Name: Save, Index: m.AddFunc(wasm.Signature{}, nil, save)})
@@ -115,7 +115,7 @@ func rewriteBodies(m *wasm.Module, a added) error {
 		}
 	}
 	for i, f := range m.Funcs {
-		rewritten, size, err := rewriteFunc(m, a, mutableGlobals, f)
+		rewritten, size, err := rewriteFunc(m, a, mutableGlobals, i, f)
 		if err == nil {
 			err = total.spend(size)
 		}

@@ -21,6 +21,9 @@ const (
 	maxPages      = 1 << 16
 )
 
+// MaxFuncs is the most functions that a module may define.
+const MaxFuncs = maxFuncs
+
 var sectionOrder = []byte{
 	sectionType, sectionImport, sectionFunction, sectionTable, sectionMemory, sectionGlobal,
 	sectionExport, sectionStart, sectionElement, sectionDataCount, sectionCode, sectionData,
