@@ -19,5 +19,8 @@ made the service rest was known only to a leader that had lost its office.
 **The tests.** `TestAStuckLeaderHandsOverOnlyToAFollowerThatIsAhead`, `TestAnElectionsEntryRunsNoHandler`, `TestAHoldUpIsRememberedUntilItIsLoggedAndThenNamed`,
 `TestALeaderThatAppliesAnEntryNowAndThenIsStalled`, a case in `health`, and on real processes `TestAHandlerThatLastsForSecondsDoesNotStopItsGroupForGood`.
 
+That test's handlers no longer last for seconds, so it was also run on a build with the price of a miss set to 0. With a timer, and with a call to itself, the neighbour waited once for 5 s,
+there were 1 and 0 elections, `status` called the group degraded and named the service, and the deletion went through.
+
 **What it costs.** After an election, calls that wait in mailboxes run one entry later. A follower that runs handlers reads the clock at each step, as a leader does.
 It changes what an entry does (`entryFormat`).
