@@ -89,6 +89,7 @@ func (c *Context) SendBy(deadline int64, address, method string, body []byte) er
 func (c *Context) Defer() Ticket { return Ticket(c.host.Defer()) }
 
 // ReplyTo answers a deferred call. It fails with ErrNoTicket if it is too late.
+// After ErrNoRoom or ErrTooLarge the call is still to be answered.
 func (c *Context) ReplyTo(t Ticket, body []byte) error { return c.host.ReplyTo(uint64(t), body) }
 
 // SetTimer arranges for the timer handler named method to get body, once, no

@@ -21,6 +21,7 @@ const (
 	KindBacklog           // callee to the caller's group: my Backlog, since no outcome may bring it soon
 	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
+	KindNoRoom            // caller to the callee's group: I have no room for large replies
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -130,7 +131,7 @@ func (m *Message) Decode(b []byte) error {
 		m.Status = Status(r.Uint())
 	case KindInquiry, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom:
 	default:
 		r.Fail()
 	}

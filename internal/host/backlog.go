@@ -29,6 +29,8 @@ type notice struct {
 	until     grid.Time // when the notice lapses
 	full      bool      // the callee is near its share of its group's memory
 
+	noRoomUntil grid.Time // as a caller, it has no room for large replies: see overflow.go
+
 	// What a callee says is a round trip old, and a flood can send it seconds of work in that time. So the group adds up
 	// the calls with deadlines that it has sent since. It then sends them as fast as they are served, and not in waves.
 	each        time.Duration // that one call adds to the wait
@@ -116,8 +118,10 @@ func (n *notice) book(now grid.Time) {
 func (h *Host) dropLapsedNotices() {
 	h.noticed = slices.DeleteFunc(h.noticed, func(id grid.ServiceID) bool {
 		r := &h.rows[id]
-		if r.notice.until <= h.env.Now {
+		if n := r.notice; max(n.until, n.noRoomUntil) <= h.env.Now {
 			r.notice = nil
+		} else if n.until <= h.env.Now {
+			*n = notice{noRoomUntil: n.noRoomUntil}
 		}
 		return r.notice == nil
 	})
@@ -229,7 +233,7 @@ func (h *Host) appendNotices(b []byte) []byte {
 	for _, id := range h.noticed {
 		n := h.rows[id].notice
 		b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, id), n.drainedAt), n.until), n.full)
-		b = wire.Uint(wire.Uint(b, n.each), n.bookedUntil)
+		b = wire.Uint(wire.Uint(wire.Uint(b, n.noRoomUntil), n.each), n.bookedUntil)
 	}
 	return b
 }
@@ -238,7 +242,7 @@ func (h *Host) readNotices(r *wire.Reader) {
 	h.recheckAt = grid.Time(r.Uint())
 	for range r.Count() {
 		if id := grid.ServiceID(r.Uint()); h.mustKnow(id, r) {
-			*h.noticeOf(id) = notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool(), time.Duration(r.Uint()), grid.Time(r.Uint())}
+			*h.noticeOf(id) = notice{grid.Time(r.Uint()), grid.Time(r.Uint()), r.Bool(), grid.Time(r.Uint()), time.Duration(r.Uint()), grid.Time(r.Uint())}
 		}
 	}
 }

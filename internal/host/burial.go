@@ -2,9 +2,11 @@ package host
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"meridian/internal/diskspace"
+	"meridian/internal/grid"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
@@ -13,6 +15,8 @@ import (
 // tells a client that resends what its call did. Its data is freed by dropping its whole space, so its records are
 // first copied to a new one. A burial is the progress of that copy. It takes the service's turns, a page at a time, and
 // the service does nothing else meanwhile.
+//
+// The copy must fit on the disk. If its large outcomes don't, the service keeps its old space until they do, or have expired.
 type burial struct {
 	from []byte    // the next key to copy
 	sum  store.Sum // of the new space
@@ -21,10 +25,46 @@ type burial struct {
 // bury begins to free a deleted service's data. Thousands may be deleted in one entry, so even the first page waits for a turn.
 func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
-	s.deleted, s.burial = true, &burial{from: []byte{tagOutcome}}
+	s.deleted = true
 	s.updateTimes()
-	s.save()
+	s.beginBurial()
 	s.enlistIn(&s.crew.turns.busy)
+}
+
+func (s *service) beginBurial() {
+	s.burial = &burial{from: []byte{tagOutcome}}
+	s.save()
+	s.unsaved = true // the step at hand may yet change the head
+}
+
+// mayBury reports whether the copy fits. The small outcomes always do.
+func (w *crew) mayBury(s *service) bool {
+	return s.largeBytes == 0 || w.host.disk.usage().Spare(diskspace.LargeReply)-w.written >= s.savedBytes
+}
+
+// retryBurial is part of a sweep, and returns when it wants the next.
+func (w *crew) retryBurial(s *service) grid.Time {
+	if !s.deleted || s.buried {
+		return grid.Never
+	}
+	if s.leaving == nil && w.mayBury(s) {
+		s.beginBurial()
+	}
+	return s.clock.Add(w.limits.SweepRest.Get())
+}
+
+// describeUnburied is for status.
+func (h *Host) describeUnburied() []string {
+	n := 0
+	for s := range h.services {
+		if s.deleted && !s.buried && !s.crew.mayBury(s) {
+			n++
+		}
+	}
+	if n == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d deleted services keep their space for up to %v, until their clients' large replies have expired", n, h.env.Limits.Client.OutcomeLife.Get())}
 }
 
 // buryPage takes a step of a burial between rounds.
@@ -35,8 +75,15 @@ func (h *Host) buryPage(s *service) {
 }
 
 func (w *crew) buryPage(s *service) {
-	// The copy must fit on a full disk, so there the large outcomes expire now.
-	b, fit := s.burial, w.host.disk.usage().Spare(diskspace.LargeReply) >= s.savedBytes
+	b := s.burial
+	if b.sum.Keys == 0 {
+		if !w.mayBury(s) {
+			w.env.Note("burial put off")
+			s.burial, s.sweepAt, s.unsaved = nil, s.clock, true
+			return
+		}
+		w.written += s.largeBytes // at once, so that the next burial doesn't count on the same space
+	}
 	var page, next []byte
 	w.scanKept(s, b.from, func(key, value []byte) bool {
 		if w.choresDone() {
@@ -44,10 +91,8 @@ func (w *crew) buryPage(s *service) {
 			return false
 		}
 		w.charge(recordWork, len(value)*writeByteWork)
-		if key[0] == tagOutcome && !fit && len(value) > w.limits.HeldOutcomeBytes.Get() {
-			s.savedBytes -= int64(len(value))
-			value = readOutcome(value).expired().encode()
-			s.savedBytes += int64(len(value))
+		if key[0] == tagOutcome {
+			w.written -= s.ifLarge(value)
 		}
 		page = wire.Bytes(wire.Bytes(page, key), value)
 		return true
@@ -67,7 +112,7 @@ func (w *crew) buryPage(s *service) {
 	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
 	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
 	s.chargeRecords(s.recordBytes())
-	s.sweepAt, s.unsaved = s.clock, true // which ends its deferred replies
+	s.buried, s.sweepAt, s.unsaved = true, s.clock, true // which ends its deferred replies
 }
 
 // scanKept visits the records that a deleted service keeps, in order from a key on. A scan would step over all the

@@ -172,7 +172,7 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 	}
 	used, ended := w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
 	if !ended {
-		w.keepBody(s, keptID(m.Number), m.Body)
+		w.keepBody(s, m)
 	}
 	return used
 }

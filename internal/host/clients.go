@@ -202,10 +202,6 @@ func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, mess
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
 	w.charge(outcomeWork, len(o.body)*writeByteWork)
-	if o.status == grid.Expired {
-		w.refuse(message, grid.Expired)
-		return
-	}
 	if o.status != deferred {
 		w.answer(s, c.Gateway, id, o)
 		return
@@ -262,12 +258,6 @@ func (o outcome) encode() []byte {
 	return append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
 }
 
-// expired returns what is kept of an outcome whose body can't be: a resend learns only that it comes too late.
-func (o outcome) expired() outcome {
-	o.status, o.body = grid.Expired, nil
-	return o
-}
-
 func readOutcome(value []byte) outcome {
 	r := wire.Read(value)
 	return outcome{grid.Status(r.Uint()), grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, grid.Time(r.Uint()), r.Rest()}
@@ -294,11 +284,20 @@ const outcomeKeyBytes = 1 + 16 + 8
 // heldSize is about the memory that an outcome takes while it waits for a checkpoint.
 func heldSize(value []byte) int { return len(value) + 4*outcomeKeyBytes }
 
+// ifLarge returns what a saved outcome adds to head.largeBytes.
+func (s *service) ifLarge(value []byte) int64 {
+	if len(value) > s.crew.limits.HeldOutcomeBytes.Get() {
+		return int64(len(value))
+	}
+	return 0
+}
+
 // saveOutcome needs the call to have none. Whether it is held in memory differs between replicas, which a mirror must
 // not see.
 func (s *service) saveOutcome(id clientCallID, o outcome) {
 	w, value := s.crew, o.encode()
 	s.savedBytes += int64(outcomeKeyBytes + len(value))
+	s.largeBytes += s.ifLarge(value)
 	w.written += int64(outcomeKeyBytes + len(value))
 	s.chargeWrite(len(o.body))
 	if w.limits.HeldOutcomeBytes.Exceeded(len(value)) || s.mirrored() != nil || w.limits.HeldOutcomesBytes.Reached(w.heldBytes) {
@@ -329,6 +328,7 @@ func (s *service) dropOutcome(id clientCallID) {
 	}
 	if value != nil {
 		s.savedBytes -= int64(outcomeKeyBytes + len(value))
+		s.largeBytes -= s.ifLarge(value)
 	}
 	s.crew.charge(outcomeWork, len(value)*undoByteWork)
 }

@@ -107,6 +107,9 @@ func (h *Host) advanceDoubts() (wake grid.Time) {
 // flush does this group's part, and reports whether that is done.
 func (h *Host) flush(f *owedFlush) bool {
 	if f.marks == nil {
+		if h.forwardsOverflow() {
+			return false
+		}
 		f.marks = h.env.Streams.Flush()
 	}
 	for group, mark := range f.marks {

@@ -196,12 +196,15 @@ func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int
 	return used, false
 }
 
-// keepBody can't be refused: the outcome has come, and can't be had again.
-func (w *crew) keepBody(s *service, id keptID, body []byte) {
-	s.insert(id.bodyKey(), body)
-	w.written += int64(len(body))
-	s.chargeWrite(len(body))
-	w.charge(0, len(body)*writeByteWork)
+// keepBody can't be refused: the outcome has come, and can't be had again. But its callee can be told to send no more.
+func (w *crew) keepBody(s *service, m *grid.Message) {
+	s.insert(keptID(m.Number).bodyKey(), m.Body)
+	w.written += int64(len(m.Body))
+	s.chargeWrite(len(m.Body))
+	w.charge(0, len(m.Body)*writeByteWork)
+	if !w.diskAllows(diskspace.Write) || w.limits.StoredBytes.Exceeded(s.data.Bytes+s.keptBytes) {
+		w.refuseLargeReplies(m)
+	}
 }
 
 // hearAgain tries the kept outcome that is due first.

@@ -28,8 +28,9 @@ import (
 // The spaces of the store. A service's is named for what brought it, so that neither A → B → A nor a
 // second attempt at a move meets old keys, or their cleanup.
 const (
-	tableSpace  store.SpaceID = 1
-	moduleSpace store.SpaceID = 2
+	tableSpace    store.SpaceID = 1
+	moduleSpace   store.SpaceID = 2
+	overflowSpace store.SpaceID = 8
 )
 
 func bornSpace(id grid.ServiceID) store.SpaceID   { return scatter(1<<48 | store.SpaceID(id)) }
@@ -80,6 +81,7 @@ type Host struct {
 	pumpedAt   grid.Time
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
+	overflows  map[grid.ServiceID]overflow
 	doubts     doubts
 	residences residences
 	compiling  map[moduleHash]struct{}
@@ -165,7 +167,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
 	h.merge(h.desk())
 	h.reloadModule()
-	return min(wake, h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
+	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 
 func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }

@@ -113,6 +113,9 @@ func (h *Host) describeLoad(q *control.LoadQuestion) *control.Load {
 		load.Waiting += int64(len(parked.messages))
 	}
 	load.Waiting += int64(len(h.doubts.all))
+	for _, o := range h.overflows {
+		load.Waiting += int64(o.next - o.first)
+	}
 	for _, c := range h.heldCopies {
 		load.Waiting += int64(len(c.waiting.messages))
 	}
@@ -176,7 +179,7 @@ func (h *Host) stuck() (reasons []string) {
 	if trouble := h.diskTrouble(); trouble != "" {
 		reasons = append(reasons, trouble)
 	}
-	return slices.Concat(reasons, h.describeDoubts(), h.describeFailures())
+	return slices.Concat(reasons, h.describeUnburied(), h.describeDoubts(), h.describeFailures())
 }
 
 // SpaceOf returns the space of a service that runs here, for an export.

@@ -18,7 +18,7 @@ import (
 //     and its callers' groups are told to stop (backlog.go). Calls that were on their way are still taken, since
 //     other groups may have held many while this one was down. Only when the pool is nearly used up is such a call
 //     shed: it keeps its place in the order, without its body, and is rejected in its turn. Nothing is ever pushed back,
-//     because two groups that did so could wait for each other.
+//     because two groups that did so could wait for each other. An outcome that has no room waits on the disk (overflow.go).
 //   - Records are what a service remembers: its unanswered calls, with their bodies, and its deferred replies, sessions,
 //     callers and timers. When it is over its share, it gets no new ones.
 //
@@ -33,7 +33,7 @@ const (
 	sessionBytes = 128
 	ticketBytes  = 128
 	timerBytes   = 128
-	// callBytes covers the call's record and a reply of up to keptReplyBytes, which is never dropped.
+	// callBytes covers the call's record and a reply of up to keptReplyBytes, which never overflows.
 	callBytes      = 256
 	keptReplyBytes = 128
 )
@@ -102,9 +102,6 @@ func (h *Host) fit(message []byte, held int) []byte {
 			return nil
 		}
 	}
-	if kind == grid.KindOutcome {
-		held /= 2 // a reply can't be had again, so it may use twice the share
-	}
 	if pool.Admits(held, chargeFor(message)) || kind != grid.KindClientCall && pool.Lends() {
 		return message
 	}
@@ -115,19 +112,11 @@ func (h *Host) fit(message []byte, held int) []byte {
 	case kind == grid.KindClientCall:
 		h.desk().refuse(message, grid.Busy)
 		return nil
-	case m.Decode(message) != nil:
+	case kind != grid.KindCall || m.Decode(message) != nil:
 		return message
-	case kind == grid.KindCall:
-		h.env.Note("call shed")
-		m.Method, m.Body, m.Deadline = nil, nil, shed
-	case kind != grid.KindOutcome || len(m.Body) <= keptReplyBytes:
-		return message
-	case m.Status == grid.Replied:
-		h.env.Note("reply dropped")
-		m.Status, m.Body = grid.NoReply, nil
-	default:
-		m.Body = m.Body[:keptReplyBytes]
 	}
+	h.env.Note("call shed")
+	m.Method, m.Body, m.Deadline = nil, nil, shed
 	h.desk().countRefusal(m.To, control.Refused_SHED)
 	return m.Append(nil)
 }

@@ -62,33 +62,64 @@ func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 	}
 }
 
-// A service that is slow to take its replies must not be sent more than its group can hold.
-func TestALargeReplyToAFullMailboxBecomesNoReply(t *testing.T) {
+// A service that is slow to take its replies must not be sent more than its group's memory can hold. This replaces
+// TestALargeReplyToAFullMailboxBecomesNoReply.
+func TestALargeReplyToAFullMailboxWaitsOnTheDisk(t *testing.T) {
 	g := newBench(t)
 	s := g.host.rows[a].service
-	deliver := func(status grid.Status, size int) string {
-		sent := grid.Message{Kind: grid.KindOutcome, To: s.id, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}
+	deliver := func(status grid.Status, size int) (inMemory bool) {
+		sent, before := grid.Message{Kind: grid.KindOutcome, To: s.id, Epoch: 1, From: far, Number: 7, Status: status, Body: make([]byte, size)}, s.mailBytes
 		g.host.Deliver(sent.Append(nil))
-		var got grid.Message
-		for message := range s.mail.all {
-			if err := got.Decode(message); err != nil {
-				t.Fatal(err)
-			}
-		}
-		return fmt.Sprint(got.Number, got.Status, len(got.Body))
+		return s.mailBytes > before
 	}
 	for g.host.waitingPool().Lends() {
-		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
+		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "true")
 	}
-	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
-	g.expect(deliver(grid.Replied, keptReplyBytes), fmt.Sprint(7, grid.Replied, keptReplyBytes))
-	g.expect(deliver(grid.Rejected, 1<<10), fmt.Sprint(7, grid.Rejected, keptReplyBytes))
+	g.expect(deliver(grid.Replied, keptReplyBytes), "true")
+	g.expect(deliver(grid.Rejected, 1<<10), "false")
+	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "false")
+	g.expect(deliver(grid.Replied, 1), "false") // it keeps its place
 
 	// Nothing is lent any more, but a neighbour's replies may still take twice its share.
 	for s = g.host.rows[b].service; s.mailBytes/2 < g.host.waitingPool().Share(); {
-		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.Replied, grid.MaxBodyBytes))
+		g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "true")
 	}
-	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), fmt.Sprint(7, grid.NoReply, 0))
+	g.expect(deliver(grid.Replied, grid.MaxBodyBytes), "false")
+	g.expect(g.host.overflows, "map[1:{0 3} 2:{0 1}]")
+	g.settle()
+	g.expect(fmt.Sprint(len(g.host.overflows), g.host.waitingPool().Used), "0 0")
+	g.expect(len(g.sent) == 2 && g.sent[0].Kind == grid.KindNoRoom && g.sent[0].To == far, "true")
+}
+
+func TestACallerWithNoRoomIsGivenNoLargeReplyForAWhile(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil))
+	g.restart()
+	g.stream(1, call(b, 1, 0, "large"), call(b, 2, 1, "set"))
+	g.wait(time.Second)
+	g.stream(1, call(b, 3, 2, "large"))
+	g.settle()
+	g.expect(g.outcomes(), "[1:rejected 2:replied 3:replied]")
+}
+
+// The handler ignores ErrNoRoom, as the example bank does, so it would never give its reply.
+func TestATimersReplyThatHasNoRoomIsGivenLater(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindCall {
+			_, _ = h.Defer()
+			return h.SetTimer(nil, 0, []byte("reply"), nil)
+		}
+		if err := h.ReplyTo(1, make([]byte, grid.MaxBodyBytes)); err != sandbox.ErrNoRoom {
+			return err
+		}
+		return nil
+	}
+	g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil), call(a, 1, 0, "later"))
+	g.wait(time.Millisecond)
+	g.expect(g.outcomes(), "[]")
+	g.passSeconds(2 * time.Second)
+	g.expect(g.outcomes(), "[1:replied]")
 }
 
 // A client's call can be refused without loss.

@@ -136,6 +136,6 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 // are still rejected. It has none of the old one's records.
 func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
 	s := h.newService(id, recreatedSpace(id, epoch))
-	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true}
+	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true}
 	h.adopt(s)
 }

@@ -44,6 +44,9 @@ func (h *Host) Deliver(message []byte) {
 			return
 		case kind == grid.KindInquiry && !h.knowsInquirer(from, message):
 			return
+		case kind == grid.KindNoRoom:
+			h.noticeOf(from).noRoomUntil = h.env.Now.Add(h.limits.NoticeLife.Use())
+			return
 		case kind.HasBacklog():
 			h.noteBacklog(from, grid.ReadBacklog(&fields))
 		case kind == grid.KindCall && s.nearlyFull(h.waitingPool()):
@@ -53,7 +56,9 @@ func (h *Host) Deliver(message []byte) {
 	if kind == grid.KindBacklog {
 		return
 	}
-	if message = h.fit(message, s.mailBytes); message != nil {
+	if endsCall(kind) {
+		h.postOutcome(s, message)
+	} else if message = h.fit(message, s.mailBytes); message != nil {
 		h.post(s, message)
 	}
 }

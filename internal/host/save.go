@@ -61,7 +61,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	b = h.appendMoves(h.doubts.append(b))
+	b = h.appendMoves(h.appendOverflows(h.doubts.append(b)))
 	parts, h.savedParts = append(h.savedParts, b), nil
 	return parts
 }
@@ -112,7 +112,7 @@ func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
 		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, choresChanged: true,
-		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID]parked{},
+		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID]parked{}, overflows: map[grid.ServiceID]overflow{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
 		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},
@@ -157,6 +157,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
 	h.doubts = readDoubts(&r)
+	h.readOverflows(&r)
 	if h.readMoves(&r); r.Err() != nil {
 		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}

@@ -79,8 +79,10 @@ type head struct {
 	lastTicket uint64
 	data       store.Sum // of its own keys
 	savedBytes int64     // of clients' outcomes
+	largeBytes int64     // of those that are over HeldOutcomeBytes
 	importing  bool
 	deleted    bool
+	buried     bool // it is deleted, and its data has been freed
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -95,6 +97,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
+	b = wire.Bool(wire.Uint(b, d.largeBytes), d.buried)
 	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
 }
 
@@ -103,6 +106,7 @@ func readHead(r *wire.Reader) head {
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
+		largeBytes: int64(r.Uint()), buried: r.Bool(),
 		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }

@@ -166,7 +166,14 @@ func TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes(t *testing.T) {
 		t.Fatalf("the checkpoint that frees the service must write %d bytes", dirty)
 	}
 	g.expect(g.client(1, g.now, "set"), "1 replied")
-	g.expect(g.client(2, g.now, "large"), "2 expired")
+	g.expect(len(g.client(2, g.now, "large")), fmt.Sprint(len("2 replied ")+grid.MaxBodyBytes))
+	g.expect(g.client(3, g.now, "set"), "3 rejected "+errDeleted.Error())
+	g.restart()
+	old := g.host.rows[a].service.space
+	g.passSeconds(grid.OutcomeLife + 10*time.Second)
+	if s := g.host.rows[a].service; s.space == old || s.size() > 0 {
+		t.Fatalf("its outcomes have expired, and the service still has %d bytes", s.size())
+	}
 }
 
 func TestALowDiskKeepsOnlyTheOldCopiesThatADestinationMayDependOn(t *testing.T) {

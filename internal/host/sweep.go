@@ -22,7 +22,7 @@ func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
 	idle := w.expireSessions(s)
 	awaited := min(w.expireTickets(s), w.expireHolds(s))
-	next := min(idle, awaited, w.askToForget(s))
+	next := min(idle, awaited, w.askToForget(s), w.retryBurial(s))
 	s.sweepAt = grid.Never
 	if next > s.clock {
 		next = max(next, s.clock.Add(w.limits.SweepRest.Use()))

@@ -16,7 +16,7 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 // fixed lists their numeric constants, and their functions with a duration or a size written out, by the reason
 // why no seed needs to change them.
 var fixed = map[string]string{
-	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.modulePartBytes
+	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		host.outcomeKeyBytes host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
 		host.shed replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts

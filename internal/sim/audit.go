@@ -59,8 +59,6 @@ type audit struct {
 	services map[string]*service
 	// excusable reports whether a reject has a cause that the run has brought about.
 	excusable func(reason string) bool
-	// repliesDropped says that a mailbox has been too full for large replies.
-	repliesDropped bool
 	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
 	deadGroupRetired bool
 
@@ -191,8 +189,7 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
 		}
 	case grid.NoReply:
-		dropped := a.repliesDropped && o.ending == witness.LargeReply
-		if o.ending < witness.AfterCalls && !dropped || known && (!ran || a.answered[o.callee][o.callID]) {
+		if o.ending < witness.AfterCalls || known && (!ran || a.answered[o.callee][o.callID]) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:

@@ -35,7 +35,7 @@ func (s *simulation) conclude() {
 	s.await(patience, s.laggingReplicas)
 
 	s.checkMoves()
-	a := audit{excusable: s.excusable, repliesDropped: s.ranInto("Host.WaitingBytes"), deadGroupRetired: s.deadGroupRetired()}
+	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired()}
 	if err := a.check(s.services, s.clients.outcomes); err != nil {
 		s.fail("%w", err)
 	}

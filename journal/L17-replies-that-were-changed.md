@@ -1,0 +1,21 @@
+# L17: a reply that had been given became "no reply" or `expired`
+
+**How it showed.** Of 300 replies of 1 MiB that came while their caller was frozen, 108 reached it as `NoReply`. And after a delete on very full disks, a resend
+of a call with a large reply was told `expired`.
+
+**The cause.** Both were deliberate. A reply that had no room in memory lost its body, and a deleted service's large outcomes were left out of the copy of its records.
+
+**The fix.** An outcome that has no room waits on the disk, in the group's custody ([`host/overflow.go`](../internal/host/overflow.go)). Its callee is told, and gives that caller no large
+reply for a second, so those calls are rejected before they have an effect. The same notice goes out when a [kept outcome](L8-failed-handlers-lose-timers-and-outcomes.md) is written to full
+disks or beyond its service's limit. Reserving room when a call is made was the other way: at 1 MiB a call, a group could have had 256 unanswered.
+
+`ReplyTo` in a timer's or an outcome's handler no longer returns `ErrNoRoom` for lack of room toward the caller. It stops the handler, which is tried again.
+
+A deleted service whose large outcomes don't fit keeps its old space until they do or have expired, and `status` says so.
+
+**The tests.** `TestRepliesThatComeDuringAFreezeAreNotDropped`, `TestAnOverflowFollowsItsServiceAsTheStreamHasRoom`, `TestALargeReplyToAFullMailboxWaitsOnTheDisk`,
+`TestACallerWithNoRoomIsGivenNoLargeReplyForAWhile`, `TestATimersReplyThatHasNoRoomIsGivenLater`, `TestAResendGetsALargeReplyAfterADeleteOnFullDisks` and
+`TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes`, all in `host`. The simulation's audit has lost its excuse for dropped replies.
+
+**What it costs.** With under 256 MiB left, a delete may free its space up to 5 minutes later. An overflow has no fixed bound: it can grow by what is in flight each time that a notice
+lapses, and is written even to full disks. Outcomes that wait for a row of the table stay in memory whatever their size. `savedFormat`, `entryFormat` and the protocol's version change.
