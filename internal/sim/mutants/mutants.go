@@ -27,6 +27,11 @@ var mutants = []mutant{
 		" && q.restarted+q.blank >= majority",
 		"",
 	}}},
+	{"vouch-for-any-life", []edit{{
+		"internal/consensus/trust.go",
+		"	if !slices.Contains(lives, n.trust.life) {",
+		"	if slices.Contains(lives, 0) {",
+	}}},
 	{"take-opening-again-for-a-restart", []edit{{
 		"internal/consensus/trust.go",
 		"	if !n.trust.counts() {\n		return Memory{}",
@@ -196,6 +201,11 @@ var mutants = []mutant{
 		"internal/replica/space.go",
 		"min(r.state.checkpoint, r.node.Stable())",
 		"r.state.checkpoint",
+	}}},
+	{"erase-on-the-stable-index-alone", []edit{{
+		"internal/replica/erase.go",
+		" && f.heldSince(stable, f.requestedAt[i])",
+		"",
 	}}},
 	{"rebase-at-the-commit", []edit{{
 		"internal/consensus/storage.go",
