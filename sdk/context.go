@@ -84,7 +84,8 @@ func (c *Context) SendBy(deadline int64, address, method string, body []byte) er
 }
 
 // Defer leaves the current call unanswered, for a later handler to ReplyTo.
-// If none does within two minutes, the caller's outcome is NoReply.
+// If none does within two minutes, the caller's outcome is NoReply. Outages don't count,
+// nor does waiting for the outcomes of this handler's calls.
 // Only a call's handler may defer, and only once.
 func (c *Context) Defer() Ticket { return Ticket(c.host.Defer()) }
 

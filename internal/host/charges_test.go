@@ -148,11 +148,14 @@ func TestManyRecordsAreSavedAndExpiredInSteps(t *testing.T) {
 	g.drain(func() { g.atMost("unsaved records", s.unsavedRecords, defaults.Host.MaxUnsavedRecords.Get()) })
 	left := s.tickets.len()
 	g.expect(left, fmt.Sprint(calls))
-	g.now = g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute)
-	g.drain(func() {
+	inSteps := func() {
 		g.atMost("replies expired in one entry", left-s.tickets.len(), defaults.Host.SweepItems.Get())
 		left = s.tickets.len()
-	})
+	}
+	for end := g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute); g.now < end; {
+		g.now = g.now.Add(time.Second)
+		g.drain(inSteps)
+	}
 	g.expect(left, "0")
 }
 

@@ -241,7 +241,11 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 		next := clientCallID{id, known.dropped + 1}
 		if expiredBy != grid.Never {
 			value := s.savedOutcome(next)
-			if known.checkAt = readOutcome(value).expires; known.checkAt > expiredBy {
+			o := readOutcome(value)
+			if o.status == deferred && o.expires <= expiredBy { // it lasts as long as its ticket
+				o.expires = expiredBy.Add(w.env.Limits.Client.OutcomeLife.Get())
+			}
+			if known.checkAt = o.expires; known.checkAt > expiredBy {
 				w.charge(outcomeWork, len(value)*readByteWork)
 				return
 			}

@@ -181,9 +181,10 @@ func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int
 	used, err := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: k.note[:k.handler], Context: k.note[k.handler:],
 		Status: sandbox.Status(k.status), Body: body, Caller: w.host.rows[k.callee].address,
-	}, nil, 0)
+	}, nil, legacy{serves: k.serves})
 	switch w.handler.verdict {
 	case decided:
+		s.giveBack(k.serves, s.replyClock().Sub(k.sentAt))
 		return used, true
 	case diskFull:
 		w.env.Note("outcome put off by a full disk")

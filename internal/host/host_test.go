@@ -313,7 +313,9 @@ func TestACallWithoutItsBodyNeverRuns(t *testing.T) {
 func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
 	g := newBench(t)
 	g.expect(g.client(1, g.now, "defer"), "")
-	g.wait(grid.MaxReplyWait + time.Second)
+	g.passSeconds(grid.MaxReplyWait - time.Second)
+	g.expect(g.told(), "")
+	g.passSeconds(grid.MaxReplyWait / 12)
 	g.expect(g.told(), "1 no reply")
 }
 

@@ -137,19 +137,25 @@ type (
 	pendingCall struct {
 		callee  grid.ServiceID
 		bytes   int32
-		handler int32  // the length of the handler's name
-		note    []byte // that name, then the context
+		handler int32     // the length of the handler's name
+		note    []byte    // that name, then the context
+		serves  ticketID  // or 0: see tickets.go
+		sentAt  grid.Time // by the reply clock, if it serves one
 	}
 )
 
 func (n callNumber) appendKey(b []byte) []byte { return wire.Uint(append(b, tagPending), n) }
 
 func (p pendingCall) appendValue(b []byte) []byte {
+	b = wire.Uint(wire.Uint(b, p.serves), p.sentAt)
 	return append(wire.Uint(wire.Uint(wire.Uint(b, p.callee), int(p.bytes)), int(p.handler)), p.note...)
 }
 
 func readPendingCall(r *wire.Reader) pendingCall {
-	return pendingCall{grid.ServiceID(r.Uint()), int32(r.Uint()), int32(r.Uint()), slices.Clone(r.Rest())}
+	return pendingCall{
+		serves: ticketID(r.Uint()), sentAt: grid.Time(r.Uint()),
+		callee: grid.ServiceID(r.Uint()), bytes: int32(r.Uint()), handler: int32(r.Uint()), note: slices.Clone(r.Rest()),
+	}
 }
 
 // A callee is a service to which this one has unanswered calls.
@@ -195,7 +201,7 @@ type (
 	ticketID uint64
 	ticket   struct {
 		asker
-		deadline grid.Time
+		deadline grid.Time // by the reply clock
 	}
 )
 
@@ -251,15 +257,16 @@ type (
 		at           grid.Time
 		method, body []byte
 		failure      *failure // or nil
+		serves       ticketID // or 0: see tickets.go
 	}
 )
 
 func (n timerName) appendKey(b []byte) []byte { return append(append(b, tagTimer), n...) }
 
 func (t timer) appendValue(b []byte) []byte {
-	return append(wire.Bytes(wire.Uint(t.failure.append(b), t.at), t.method), t.body...)
+	return append(wire.Bytes(wire.Uint(wire.Uint(t.failure.append(b), t.serves), t.at), t.method), t.body...)
 }
 
 func readTimer(r *wire.Reader) timer {
-	return timer{failure: readFailure(r), at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Rest())}
+	return timer{failure: readFailure(r), serves: ticketID(r.Uint()), at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Rest())}
 }

@@ -72,6 +72,8 @@ type head struct {
 	calendar   grid.Time     // what its handlers see, as of its last step
 	forgotten  grid.Time     // no client's call with a stamp up to this may run: see clients.go
 	sweepAt    grid.Time     // no record expires before this
+	stoodStill time.Duration // of its clock, in which it could give no deferred reply: see tickets.go
+	countedTo  grid.Time     // up to which that is known
 	timersWait grid.Time     // no timer fires before its calendar shows this
 	handled    uint64        // messages, which seeds its randomness
 	chances    uint64        // how often its failures have been made due: see hasten
@@ -97,7 +99,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
-	b = wire.Bool(wire.Uint(b, d.largeBytes), d.buried)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
 	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
 }
 
@@ -106,7 +108,7 @@ func readHead(r *wire.Reader) head {
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
-		largeBytes: int64(r.Uint()), buried: r.Bool(),
+		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(),
 		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }

@@ -20,6 +20,7 @@ func (s *service) sweepBy(at grid.Time) {
 // sweep ends whatever has waited too long in one service, and returns the fuel to charge for finding that.
 func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
+	w.countStandstill(s)
 	idle := w.expireSessions(s)
 	awaited := min(w.expireTickets(s), w.expireHolds(s))
 	next := min(idle, awaited, w.askToForget(s), w.retryBurial(s))
@@ -57,32 +58,6 @@ func due[K, V any](s *service, records iter.Seq2[K, V], at func(V) grid.Time, co
 }
 
 // Each of the following returns when it next has something to do.
-
-func (w *crew) expireTickets(s *service) grid.Time {
-	ids, next := due(s, s.tickets.rows.all, func(t ticket) grid.Time {
-		if s.deleted {
-			return s.clock
-		}
-		return t.deadline
-	}, cmp.Compare)
-	for _, id := range ids {
-		w.charge(recordWork, 0)
-		w.env.Note("no reply")
-		w.env.Limits.Client.MaxReplyWait.Use()
-		w.redeem(s, id, grid.NoReply, nil)
-	}
-	return next
-}
-
-// redeem gives the outcome that was put off.
-func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) {
-	t, _ := s.tickets.get(id)
-	s.tickets.remove(s, id)
-	if t.service == 0 {
-		s.dropOutcome(clientCallID{t.session, t.number})
-	}
-	w.conclude(s, &t.asker, status, body)
-}
 
 func (w *crew) expireHolds(s *service) grid.Time {
 	ids, next := due(s, maps.All(s.earlyClients), func(held *hold) grid.Time { return held.until }, clientCallID.compare)

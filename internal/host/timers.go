@@ -76,8 +76,10 @@ func (w *crew) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
-	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, t.charge(name))
+	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, legacy{t.serves, t.charge(name)})
 	switch w.handler.verdict {
+	case decided:
+		s.giveBack(t.serves, s.calendar.Sub(t.at))
 	case diskFull:
 		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)

@@ -46,6 +46,8 @@ type outcome struct {
 	route  grid.Route // only clients are told
 	// mayExpire says that a client's call was truly older than its outcome is kept.
 	mayExpire bool
+	// longTimer says that a client had asked for the reply to be put off for about as long as it may be, or longer.
+	longTimer bool
 	waited    time.Duration
 }
 
@@ -189,7 +191,8 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
 		}
 	case grid.NoReply:
-		if o.ending < witness.AfterCalls || known && (!ran || a.answered[o.callee][o.callID]) {
+		excused := o.ending == witness.Never || o.ending == witness.AfterTimer && o.longTimer || o.ending >= witness.AfterCalls && o.callee.doomed
+		if !excused || known && (!ran || a.answered[o.callee][o.callID]) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:

@@ -79,7 +79,7 @@ func (s *simulation) performBy(deadline grid.Time, from *session, task witness.T
 	task.Reserve = s.shared.Host.StoredBytes.Get() < 1<<30
 	s.clients.forgot = s.clients.forgot || task.Ending == witness.Never
 	return s.call(from, witness.Method, task.Encode(), func(o *outcome) {
-		o.ending = task.Ending
+		o.ending, o.longTimer = task.Ending, task.Timer+task.Timer/8 >= s.shared.Client.MaxReplyWait.Get()
 		s.clients.outcomes = append(s.clients.outcomes, o)
 	})
 }

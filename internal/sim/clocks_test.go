@@ -341,11 +341,11 @@ func TestADeadlineKeepsItsLengthAcrossAMove(t *testing.T) {
 		unanswered := s.ask(c, witness.Task{Ending: witness.Never})
 		for _, destination := range []grid.GroupID{1, 0, 1} {
 			s.pass(time.Second)
-			s.Leap(grid.MaxReplyWait / 4)
+			s.pass(grid.MaxReplyWait / 4)
 			s.move(c, destination)
 		}
 		s.expect(unanswered.outcome == nil, "the deadline has come early")
-		s.Leap(grid.MaxReplyWait / 4)
+		s.pass(grid.MaxReplyWait / 4)
 		s.await(10*time.Second, s.clients.pending)
 	})
 }
