@@ -60,36 +60,35 @@ func (s *service) giveBack(id ticketID, waited time.Duration) {
 	}
 }
 
-// awaitedTickets returns those that wait for something which serves them.
-func (w *crew) awaitedTickets(s *service) map[ticketID]bool {
+// waits returns for how long tickets have been waiting for something that serves them.
+func (w *crew) waits(s *service) map[ticketID]time.Duration {
 	w.charge((s.pending.len()+s.kept.len()+s.timers.len())*reviewWork, 0)
-	awaited := map[ticketID]bool{}
+	waits := map[ticketID]time.Duration{}
+	note := func(id ticketID, waited time.Duration) { waits[id] = max(waits[id], waited) }
 	for _, p := range s.pending.rows.all {
-		awaited[p.serves] = true
+		note(p.serves, grid.MaxSpan)
 	}
 	for _, k := range s.kept.rows.all {
-		awaited[k.serves] = true
+		note(k.serves, grid.MaxSpan)
 	}
 	for _, t := range s.timers.rows.all {
-		if t.at <= s.calendar {
-			awaited[t.serves] = true
-		}
+		note(t.serves, s.calendar.Sub(t.at))
 	}
-	return awaited
+	return waits
 }
 
 // expireTickets is part of a sweep, and returns when it wants the next.
 func (w *crew) expireTickets(s *service) grid.Time {
-	var awaited map[ticketID]bool
+	var waits map[ticketID]time.Duration
 	ids, next := due(s, func(yield func(ticketID, grid.Time) bool) {
 		for id, t := range s.tickets.rows.all {
 			at := t.deadline.Add(s.stoodStill)
-			if at <= s.clock && awaited == nil {
-				awaited = w.awaitedTickets(s)
+			if at <= s.clock && waits == nil {
+				waits = w.waits(s)
 			}
 			if s.deleted {
 				at = s.clock
-			} else if at <= s.clock && awaited[id] {
+			} else if at <= s.clock && at.Add(waits[id]) > s.clock {
 				at = grid.Never
 			}
 			if !yield(id, at) {
