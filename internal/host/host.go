@@ -131,6 +131,8 @@ func (h *Host) obey(m *control.Message) {
 		h.onFlush(m.Flush)
 	case *control.Message_Module:
 		h.onModule(m.Module)
+	case *control.Message_DropModule:
+		h.onDropModule(m.DropModule)
 	case *control.Message_Begin:
 		h.onBegin(m.Begin)
 	case *control.Message_Expect:
@@ -164,7 +166,11 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	h.storeBehind = facts.GetStoreBehind()
 	h.ringAlarms()
 	h.recheckHeld()
-	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
+	budget := max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond)
+	if h.env.Blank {
+		budget = 0 // nothing paces elections, and a long handler can cause them
+	}
+	wake := h.takeTurns(budget)
 	h.merge(h.desk())
 	h.reloadModule()
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)

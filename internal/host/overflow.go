@@ -28,7 +28,7 @@ func endsCall(kind grid.Kind) bool { return kind == grid.KindOutcome || kind == 
 
 // roomForOutcome reports whether a service's mailbox may take one. Those may use twice its share.
 func (h *Host) roomForOutcome(s *service, charge int) bool {
-	pool := h.waitingPool()
+	pool := h.waitingMemory()
 	return pool.Admits(s.mailBytes/2, charge) || pool.Lends()
 }
 

@@ -61,6 +61,7 @@ type service struct {
 	unsavedRecords int
 	meter          meter
 	sampled        sampledCall
+	unlogged       holdUp
 	heldSince      grid.Time // it has held its clients, or 0
 }
 
@@ -82,6 +83,7 @@ type head struct {
 	data       store.Sum // of its own keys
 	savedBytes int64     // of clients' outcomes
 	largeBytes int64     // of those that are over HeldOutcomeBytes
+	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
 	deleted    bool
 	buried     bool // it is deleted, and its data has been freed
@@ -100,7 +102,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
-	return wire.Bool(wire.Bool(wire.Uint(appendSum(b, d.data), d.savedBytes), d.importing), d.deleted)
+	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
 func readHead(r *wire.Reader) head {
@@ -109,7 +111,7 @@ func readHead(r *wire.Reader) head {
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(),
-		data: readSum(r), savedBytes: int64(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
+		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }
 

@@ -1,0 +1,113 @@
+//go:build slow
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"meridian/internal/localgrid/gridtest"
+)
+
+// A machine that has been replaced goes on saying that it is ready, until it hears of that.
+func TestReplacingLiveMachinesLeavesTheirGroupAMajority(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, _ := u.provisionOnLoopback(3)
+	u.run("deploy examples/counter --address visits%s", reach)
+	u.run("call visits add 5%s", reach)
+	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "grid"))))
+	var both sync.WaitGroup
+	var replaced atomic.Int32
+	for _, line := range []string{"replace 0/1 --dir grid", "replace 0/2 --dir copy"} {
+		both.Go(func() {
+			if _, _, err := u.try(nil, line); err == nil {
+				replaced.Add(1)
+			}
+		})
+	}
+	if both.Wait(); replaced.Load() != 1 {
+		u.Fatalf("%d of two replacements at once were granted", replaced.Load())
+	}
+	u.fails("replace 0/0 --dir grid", "other replicas of group 0 are ready")
+	u.fails("replace 0/0 --dir copy --unchecked", "other replicas of group 0 are ready")
+	u.prints("call visits get"+reach, "5")
+
+	u.run("provision --dir staging --groups 1 --replicas 3 --hosts %s", drawLoopback())
+	u.fails("replace registry/0 --dir staging"+reach, "another grid's")
+	u.fails("replace 0/0 --dir staging", "can't be asked")
+	u.run("replace 0/0 --dir staging --unchecked")
+}
+
+func TestAGroupsNumberIsNotTakenTwice(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.provisionOnLoopback(1)
+	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "grid"))))
+	u.mentions("add-group --dir grid --hosts "+drawLoopback(), "--join 1")
+	u.mentions("add-group --dir copy --hosts "+drawLoopback(), "--join 2")
+	u.run("add-group --dir grid --join 1")
+	u.run("add-group --dir copy --join 2")
+}
+
+// The file that permits a founding comes back with a backup of the node's folder.
+func TestUpDoesNotFoundAReplicaThatHasRun(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.run("deploy examples/counter --address visits")
+	u.run("call visits add 5")
+	u.run("down")
+	u.must(os.WriteFile(filepath.Join(u.gridDir(), "nodes", "0-0", "founder"), nil, 0o600))
+	u.run("up --detach --port 0")
+	u.prints("call visits get", "5")
+}
+
+func TestABackupOfTheAuthorityIsEnoughToReplaceAMachine(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, nodes := u.provisionOnLoopback(3)
+	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
+	u.must(nodes["0-1"].Process.Kill())
+	u.run("replace 0/1 --dir backup")
+	u.startNode("backup/nodes/0-1")
+	u.waitUntil("the replacement is ready", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })
+}
+
+func TestEndingAllTokensLeavesTheOperatorANewOne(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	ended := []string{u.manifest().Token, u.run("token create shop --role operate")}
+	u.run("token end-all --yes")
+	u.run("replace gateway/0")
+	for _, token := range ended {
+		u.fails("services --token "+token, "not issued")
+	}
+	u.run("token create shop")
+}
+
+func TestANodeWhoseFolderIsLostCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	u.fault("kill", "0/2")
+	u.must(os.RemoveAll(filepath.Join(u.gridDir(), "nodes", "0-2")))
+	u.fails("up --detach --port 0", "only part of the grid", "0-2")
+	u.run("replace 0/2")
+	u.waitUntil("the grid is healthy", u.healthy)
+}
+
+func TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	script := "#!/bin/sh\n[ \"$1\" = node ] || exec " + gridtest.Binary(u) + " \"$@\"\nexit 1\n"
+	u.must(os.WriteFile(filepath.Join(u.home, "next"), []byte(script), 0o700))
+	u.fails("restart --binary next", "keeps its old program")
+	u.waitUntil("the grid is healthy", u.healthy)
+	u.run("restart 0/1")
+}
