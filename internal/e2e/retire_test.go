@@ -55,6 +55,13 @@ func TestADeadGroupIsRetired(t *testing.T) {
 
 	// Its replicas come back with north still on their disks, learn that they are retired, and stop.
 	u.fault("restart", "1")
+	u.waitUntil("a call is too new to have run on the dead group", func() bool {
+		_, stderr, err := u.try(nil, "call north total")
+		if err == nil {
+			u.Fatal("a deleted service has replied")
+		}
+		return !strings.Contains(stderr, "expired")
+	})
 	u.fails("call north total", "deleted")
 	g, err := localgrid.Open(u.gridDir())
 	u.must(err)

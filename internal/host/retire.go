@@ -133,9 +133,10 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 }
 
 // recreateDeleted stands in for a deleted service whose owner was retired while it was dead, so that calls to it
-// are still rejected. It has none of the old one's records.
+// are still rejected. It has none of the old one's records, so it has forgotten every call that the old one could have run.
 func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
 	s := h.newService(id, recreatedSpace(id, epoch))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true}
+	s.forgotten = h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())
 	h.adopt(s)
 }

@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
@@ -120,6 +121,10 @@ var headKey = []byte{tagHead}
 func (h *Host) create(id grid.ServiceID, row *control.Row) {
 	s := h.newService(id, bornSpace(id))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
+	if s.importing {
+		// Its data may hold another service's tickets, maybe from another grid. Its own begin far from any of those.
+		s.lastTicket = 1<<61 | machine.Mix(machine.Mix(0, uint64(id)), uint64(h.env.Wall()))>>3
+	}
 	h.adopt(s)
 }
 

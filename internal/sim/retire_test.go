@@ -127,6 +127,7 @@ func TestCallsToTheDeletedServicesOfADeadGroupEnd(t *testing.T) {
 		s.pass(time.Second)
 		g := s.retireDead()
 		s.outcomeOf(s.ask(caller, relay(lost, 2)))
+		s.pass(grid.MaxStampLead) // until then, a call with such a stamp might have run on the dead group
 		s.expect(s.outcomeOf(s.ask(lost, witness.Task{})).status == grid.Rejected, "a client's call was not rejected")
 		s.comeBackAndGo(g)
 		s.readDiaries()

@@ -1,0 +1,11 @@
+# L22: a resend to a service that was lost with its group was told "no effect"
+
+**How it showed.** A call ran, its group died, and the operator deleted the service and retired the group. The resend was rejected, though the first run may have paid another bank.
+
+**The cause.** The stand-in for such a service has no sessions, and began as one that had forgotten none.
+
+**The fix.** It begins with everything forgotten up to the latest stamp that the dead group could have accepted: the wall time, and `MaxStampLead`.
+
+**The test.** `TestAResendToAServiceThatWasLostWithItsGroupIsNotRejected`.
+
+**What it costs.** For a minute after the retirement, new calls to those services are `expired` too, instead of rejected. `entryFormat` changes.
