@@ -129,9 +129,11 @@ func TestDeferredRepliesStopAtTheLimitOfSavedOutcomes(t *testing.T) {
 		return h.ReplyTo(1, []byte("small"))
 	}
 	g.expect(g.client(1, g.now, "defer"), "")
-	// A call is let in only if there is room for a small reply to each that has been put off.
-	s.savedBytes = defaults.Host.MaxSavedBytes.Get() - int64(defaults.Host.SmallReplyBytes.Get())
-	g.expect(g.client(2, g.now, "defer"), "2 busy")
+	// A reply is put off only if there is room for a small one to each, within as much again as may be saved.
+	s.clientTickets = int(defaults.Host.MaxSavedBytes.Get()) / defaults.Host.SmallReplyBytes.Get()
+	g.expect(g.client(2, g.now, "defer"), "2 rejected "+errTickets.Error())
+	s.clientTickets, s.savedBytes = 1, defaults.Host.MaxSavedBytes.Get()
+	g.expect(g.client(3, g.now, "defer"), "3 busy")
 	s.savedBytes = 2 * defaults.Host.MaxSavedBytes.Get()
 	g.stream(1, call(a, 1, 0, "reply"))
 	g.expect(fmt.Sprint(refusals, " ", g.told()), "1 1 replied small")

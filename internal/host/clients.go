@@ -104,7 +104,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		}
-		if !w.limits.MaxSavedBytes.Reached(s.promisedBytes()) && (exists || s.mayAddSession()) &&
+		if !w.limits.MaxSavedBytes.Reached(s.savedBytes) && (exists || s.mayAddSession()) &&
 			w.diskAllows(diskspace.ClientCall) {
 			return w.runClientCall(s, &c, known)
 		}
@@ -276,10 +276,10 @@ func (s *service) savedOutcome(id clientCallID) []byte {
 	return value
 }
 
-// promisedBytes is what the service's saved outcomes may come to. A small reply is never refused, so each reply that has
-// been put off counts as one.
+// promisedBytes is what the replies that have been put off may add to the saved outcomes. A small reply is never refused,
+// so each of those to a client counts as one.
 func (s *service) promisedBytes() int64 {
-	return s.savedBytes + int64(s.tickets.len()*s.crew.limits.SmallReplyBytes.Get())
+	return int64(s.clientTickets * s.crew.limits.SmallReplyBytes.Get())
 }
 
 // outcomeKeyBytes is the size of an outcome's key.

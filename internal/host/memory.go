@@ -208,7 +208,11 @@ func (s *service) remembersCallers() time.Duration {
 	return l.ForgetAfter.Get()
 }
 
-func (s *service) mayDefer() bool {
+// mayDefer refuses only the call that would wait, and never the one that would end the waiting.
+func (s *service) mayDefer(to *asker) bool {
+	if to.service == 0 && s.crew.limits.MaxSavedBytes.Reached(s.promisedBytes()) {
+		return false
+	}
 	held := s.tickets.len() * ticketBytes
 	return s.mayRecord(held, held, ticketBytes)
 }

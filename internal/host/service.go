@@ -50,6 +50,7 @@ type service struct {
 	earlyBytes     int // the part of that for clients' early calls
 	unanswered     tally
 	timerBytes     int
+	clientTickets  int
 	failedTimers   int
 	keptCharge     int                     // of its kept outcomes, in memory
 	keptBytes      int64                   // of their bodies, in the store
@@ -140,6 +141,9 @@ func (h *Host) adopt(s *service) {
 	}
 	for name, t := range s.timers.rows.all {
 		s.countTimer(name, t, +1)
+	}
+	for _, t := range s.tickets.rows.all {
+		s.countTicket(t.asker, +1)
 	}
 	for _, k := range s.kept.rows.all {
 		s.countKept(k, +1)

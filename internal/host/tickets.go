@@ -48,8 +48,15 @@ func (s *service) addTicket(id ticketID, to asker) {
 		s.countedTo = s.clock
 	}
 	wait := s.crew.env.Limits.Client.MaxReplyWait.Get()
+	s.countTicket(to, +1)
 	s.tickets.put(s, id, ticket{to, s.replyClock().Add(wait)})
 	s.sweepBy(s.clock.Add(s.crew.limits.ReplyTick.Clamp(wait)))
+}
+
+func (s *service) countTicket(to asker, sign int) {
+	if to.service == 0 {
+		s.clientTickets += sign
+	}
 }
 
 // giveBack extends a ticket, if it is still there, by time in which it could only wait.
@@ -112,6 +119,7 @@ func (w *crew) expireTickets(s *service) grid.Time {
 func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) {
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
+	s.countTicket(t.asker, -1)
 	if t.service == 0 {
 		s.dropOutcome(clientCallID{t.session, t.number})
 	}

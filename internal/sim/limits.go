@@ -92,7 +92,7 @@ func (s *simulation) ranInto(names ...string) bool {
 var rejectingLimits = map[string][]string{
 	"wrote or sent too much":    {"Host.MaxEffectBytes", "Host.MaxEffects"},
 	"limit of stored bytes":     {"Host.StoredBytes"},
-	"replies have been put off": {"Host.RecordBytes"},
+	"replies have been put off": {"Host.RecordBytes", "Host.MaxSavedBytes"},
 	"too many timers":           {"Host.MaxTimers", "Host.MaxTimerBytes", "Host.RecordBytes"},
 	"memory for waiting calls":  {"Host.WaitingBytes"},
 	"too large":                 {"Host.MaxNoteBytes"},

@@ -1,0 +1,11 @@
+# S13: deferred replies kept out the call that would give them
+
+**How it showed.** With 32,479 clients waiting for news, the call that brought the news was told `busy`, until all of them had been told "no reply".
+
+**The cause.** Each ticket, also a service's, counted as 4 KiB of saved outcomes, and at the limit of those every client's call was refused.
+
+**The fix.** Only clients' tickets count, against the second 128 MiB, and that is checked in `Defer`. So the call that would wait is rejected, and no other.
+
+**The test.** `TestDeferredRepliesDoNotKeepOutTheCallThatWouldGiveThem`.
+
+**What it costs.** A service's 32,769th waiting client is rejected, where it was told `busy`. `entryFormat` changes.
