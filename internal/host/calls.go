@@ -35,7 +35,13 @@ func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally
 	} else if kind, part = kind+s.keptCharge, part+s.keptCharge; w.limits.StoredBytes.Exceeded(s.keptBytes) {
 		return false
 	}
-	return s.mayRecord(kind, part, callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
+	fits := false
+	if more := callBytes + int(p.bytes); w.stalled(r.Owner) {
+		fits = s.fitsIn(&w.host.round.allRecords, kind, s.recordBytes()+part, more)
+	} else {
+		fits = s.mayRecord(kind-s.stranded(), part, more)
+	}
+	return fits && !w.tooBusy(r, deadline) &&
 		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes)) && w.streamFits(r.Owner, sent.bytes, int(p.bytes))
 }
 

@@ -68,6 +68,8 @@ type Host struct {
 	parkedBytes  int
 	noticed      []grid.ServiceID // those whose rows have a notice
 	recheckAt    grid.Time        // when the services that hold their clients next get a turn, or Never
+	stranded     int              // the charge for stranded calls, when they were last counted: see memory.go
+	strandedAt   grid.Time        // when they may next be
 	round        round
 	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
 	lastSlowCrew int

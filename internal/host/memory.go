@@ -163,16 +163,55 @@ func (s *service) chargeRecords(bytes int) {
 // kind has a reserve of its own. Beyond that, no part of the records may take more than half of the service's share, so
 // that its sessions, or its calls to one callee that is stuck, leave room for all else that it does.
 func (s *service) mayRecord(kind, part, more int) bool {
-	h := s.crew.host
-	pool := &h.round.records
-	if kind+more <= pool.Reserve {
+	return s.fitsIn(&s.crew.host.round.records, kind, s.recordBytes()-s.stranded()+part, more)
+}
+
+func (s *service) fitsIn(pool *admission.Pool, kind, held, more int) bool {
+	if kind+more <= pool.Reserve || held < pool.Share() || held+more <= pool.EqualPart() {
 		return true
 	}
-	if held := s.recordBytes() + part; held < pool.Share() || held+more <= pool.EqualPart() {
-		return true
-	}
-	h.limits.RecordBytes.Use()
+	s.crew.limits.RecordBytes.Use()
 	return false
+}
+
+// Calls to a group that doesn't answer are stranded. They count against further calls to such a group, and against nothing
+// else: a small call takes far more of the records than of the stream, so they could fill the pool before the stream's bound
+// stopped them. The records may thus take up to twice as much while a group is down.
+
+// stranded returns the charge for the service's stranded calls.
+func (s *service) stranded() int { return min(s.strandedCharge, s.unanswered.charge()) }
+
+// countStranded is called in each entry. It looks at every callee, so it counts only now and then, and only if that matters.
+func (h *Host) countStranded() {
+	if pool := h.recordPool(); h.env.Now < h.strandedAt || h.stranded == 0 && pool.Used < pool.Size/strandedShare {
+		return
+	}
+	h.strandedAt, h.stranded = h.env.Now.Add(h.limits.Stalled.Get()), 0
+	stalled := false
+	for group := range grid.Registry {
+		stalled = stalled || h.desk().stalled(group)
+	}
+	for s := range h.services {
+		if s.strandedCharge = 0; !stalled {
+			continue
+		}
+		for id, c := range s.callees.rows.all {
+			if h.desk().stalled(h.rows[id].Owner) {
+				s.strandedCharge += c.charge()
+			}
+		}
+		h.stranded += s.strandedCharge
+	}
+}
+
+// strandedShare is the part of the pool that must be used for that: one in this many.
+const strandedShare = 16
+
+// unstrandedPool is recordPool without the stranded calls.
+func (h *Host) unstrandedPool() admission.Pool {
+	pool := h.recordPool()
+	pool.Used = max(0, pool.Used-h.stranded)
+	return pool
 }
 
 // recordKinds counts those that have a reserve each: unanswered calls, deferred replies, sessions, callers and timers.

@@ -56,6 +56,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
+	b = wire.Uint(wire.Uint(b, h.stranded), h.strandedAt)
 	b = wire.Uint(h.residences.append(b), len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
@@ -152,6 +153,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.readNotices(&r)
 	h.overrun, h.lastSlowCrew = int64(r.Uint()), int(r.Uint()%store.Parts)
+	h.stranded, h.strandedAt = int(r.Uint()), grid.Time(r.Uint())
 	h.readResidences(&r)
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
@@ -191,7 +193,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 
 func (s *service) appendState(b []byte) []byte {
 	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
-	b = s.burial.append(s.conduct.append(wire.Uint(b, s.wokenTurns)))
+	b = s.burial.append(s.conduct.append(wire.Uint(wire.Uint(b, s.strandedCharge), s.wokenTurns)))
 	b = wire.Uint(b, len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = s.crew.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
@@ -207,7 +209,7 @@ func (s *service) appendState(b []byte) []byte {
 func (s *service) readState(r *wire.Reader) {
 	s.sum, s.debt = readSum(r), r.Int()
 	s.readBacklog(r)
-	s.wokenTurns, s.conduct, s.burial = int(r.Uint()), readConduct(r), readBurial(r)
+	s.strandedCharge, s.wokenTurns, s.conduct, s.burial = int(r.Uint()), int(r.Uint()), readConduct(r), readBurial(r)
 	s.crew.slowUntil = max(s.crew.slowUntil, s.slowUntil)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))

@@ -33,16 +33,17 @@ type service struct {
 	outcomes map[clientCallID][]byte // those not yet written
 
 	// These stay with the group.
-	mail         mailbox // from services
-	clients      mailbox
-	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
-	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
-	debt         int64                  // fuel used beyond its turns; negative during a turn
-	clientsAhead int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
-	inTurns      bool
-	wokenTurns   int // that it has had since it was idle, ahead of those with a backlog
-	leaving      *departure
-	burial       *burial
+	mail           mailbox // from services
+	clients        mailbox
+	early          map[earlyKey][]byte    // calls from services that wait for the one that they name
+	earlyClients   map[clientCallID]*hold // calls from clients that wait for a lower number
+	debt           int64                  // fuel used beyond its turns; negative during a turn
+	clientsAhead   int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
+	inTurns        bool
+	wokenTurns     int // that it has had since it was idle, ahead of those with a backlog
+	strandedCharge int // its part of Host.stranded
+	leaving        *departure
+	burial         *burial
 	conduct
 
 	// These are derived, or this replica's own.

@@ -57,6 +57,7 @@ func (s *service) delist() {
 // A round is what the crews know of the rest of the group while they run: how things stood when they began.
 type round struct {
 	waiting, records, unanswered admission.Pool
+	allRecords                   admission.Pool // with the stranded calls
 	streams                      admission.Pool
 	services, messages           int        // that are waiting
 	budget                       int64      // of the whole entry
@@ -68,11 +69,12 @@ type round struct {
 // it wants the next entry.
 func (h *Host) takeTurns(budget int64) grid.Time {
 	h.dropLapsedNotices()
+	h.countStranded()
 	whole := budget
 	for budget > 0 {
 		waiting := h.waitingPool()
 		h.round = round{
-			waiting: waiting, records: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
+			waiting: waiting, records: h.unstrandedPool(), allRecords: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
 			budget: whole, full: h.fullMailboxes(waiting), slowCrew: h.chooseSlowCrew(),
 		}
 		var all [store.Parts]*crew

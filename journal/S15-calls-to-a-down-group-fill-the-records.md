@@ -1,0 +1,12 @@
+# S15: a group that was down made its callers' other calls fail
+
+**How it showed.** Thirteen services made small calls to a group that was down, until they were refused. A call within the healthy group then had no room either.
+
+**The cause.** A small call takes 10 bytes of its stream and 256 of the pool of records, so the pool filled long before the stream's bound was reached.
+
+**The fix.** Once a second, if a sixteenth of the pool is used, the host adds up the calls to groups that acknowledge nothing. They count against further calls to such groups, and are left out
+when any other record is judged.
+
+**The test.** `TestSmallCallsToAGroupThatIsDownDoNotStopTheirCallersOtherCalls`.
+
+**What it costs.** The records may take twice as much memory while a group is down. For the first 2 s of an outage such calls still count against everything. `savedFormat` and `entryFormat` change.
