@@ -18,7 +18,7 @@ its 600 repeating timers. Nobody was told.
 - Kept outcomes count against their service's calls and stored bytes. An outcome's first call is exempt, or kept outcomes that each make a call would wait for each other.
 
 **The tests.** `internal/host/failed_continuations_test.go`; `TestABankThatHasReachedItsLimitOfStoredBytesLosesNoRefund` and `TestARefundThatIsKeptMovesWithItsBank`
-in `sim`; `TestNeighboursCannotMakeAServiceLoseItsTimersAndOutcomes` on real processes; `TestAnUnknownTimerOrOutcomeTraps` in `sandbox`.
+in `sim`, where `TestSeedsWithHandlersThatTrap` also runs whole seeds with handlers that trap now and then; `TestNeighboursCannotMakeAServiceLoseItsTimersAndOutcomes` on real processes; `TestAnUnknownTimerOrOutcomeTraps` in `sandbox`.
 
 **What it costs.** A handler that always fails runs once a minute for each timer or outcome, at its service's expense. A service whose kept outcomes fill its share,
 and whose handlers each need two calls or more, stays so until it is upgraded. A service's records, transcripts, and what an entry does have all changed: `savedFormat`,

@@ -107,7 +107,9 @@ func (w stopwatch) Lap(time.Duration) time.Duration {
 }
 
 func (m *member) load(code []byte) (sandbox.Program, error) {
-	if program, ok := witness.Load(code, m); ok {
+	if program, ok := witness.Load(code, m); ok && m.s.wrap != nil {
+		return m.s.wrap(program), nil
+	} else if ok {
 		return program, nil
 	}
 	return m.s.load(code)

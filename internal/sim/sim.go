@@ -53,6 +53,10 @@ var ErrInterrupted = errors.New("interrupted")
 func Run(ctx context.Context, seed uint64, log io.Writer) Result {
 	s := newSimulation(seed, log)
 	s.interruption = ctx.Err
+	return s.run()
+}
+
+func (s *simulation) run() Result {
 	s.setup = drawSetup(s.Universe)
 	return s.play(func() {
 		s.boot()
@@ -82,6 +86,8 @@ type simulation struct {
 	interruption func() error
 	// load compiles modules other than the witness, if the run has any.
 	load func(code []byte) (sandbox.Program, error)
+	// wrap, if set, is put around the witness.
+	wrap func(sandbox.Program) sandbox.Program
 
 	groups   []*group // those that run services, by number
 	registry *group
