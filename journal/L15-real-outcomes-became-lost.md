@@ -10,8 +10,10 @@ takes the newest route.
 doubt, until the grid has been flushed twice with the caller in one place ([`host/doubts.go`](../internal/host/doubts.go) has the argument).
 One flush before the inquiries would not do: a move that commits afterwards opens a new way to overtake.
 
-**The tests.** `TestAnOutcomeThatFullDisksHavePutOffIsNotReplacedByLost`, `TestLostIsBelievedOnlyAfterTwoFlushesInWhichTheRealOutcomeHasNotCome` and
-`TestLostIsDoubtedAgainByACallerThatHasMoved` in `host`; `TestABankWithFullDisksLosesNoRefundWhenAnotherGroupIsRetired`,
+A deleted service also answered `Lost` for calls that it knew it had not run. Now only one that was on the dead group does.
+
+**The tests.** `TestAnOutcomeThatFullDisksHavePutOffIsNotReplacedByLost`, `TestLostIsBelievedOnlyAfterTwoFlushesInWhichTheRealOutcomeHasNotCome`,
+`TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun` and `TestLostIsDoubtedAgainByACallerThatHasMoved` in `host`; `TestABankWithFullDisksLosesNoRefundWhenAnotherGroupIsRetired`,
 `TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` and `TestRetiringEmptyGroupsLosesNoOutcomeOfServicesThatKeepMoving` in `sim`.
 
 **What it costs.** A caller hears `Lost` only once the registry and every live group have answered, so it waits while any is down; `status` names them. Rejects don't wait. A flush

@@ -18,4 +18,4 @@ A deleted service whose large outcomes don't fit keeps its old space until they 
 `TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes`, all in `host`. The simulation's audit has lost its excuse for dropped replies.
 
 **What it costs.** With under 256 MiB left, a delete may free its space up to 5 minutes later. An overflow has no fixed bound: it can grow by what is in flight each time that a notice
-lapses, and is written even to full disks. Outcomes that wait for a row of the table stay in memory whatever their size. `savedFormat`, `entryFormat` and the protocol's version change.
+lapses, until the disks are so full that the group leaves outcomes in their streams. Outcomes that wait for a row of the table stay in memory whatever their size. `savedFormat`, `entryFormat` and the protocol's version change.

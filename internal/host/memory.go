@@ -113,7 +113,12 @@ func (h *Host) fit(message []byte, held int) []byte {
 	case kind == grid.KindClientCall:
 		h.desk().refuse(message, grid.Busy)
 		return nil
-	case kind != grid.KindCall || m.Decode(message) != nil:
+	case m.Decode(message) != nil:
+		return message
+	case kind != grid.KindCall:
+		if kind == grid.KindOutcome && h.knows(m.From) { // it waits for a row, and no overflow can take it before
+			h.desk().refuseLargeReplies(&m)
+		}
 		return message
 	}
 	h.env.Note("call shed")

@@ -105,7 +105,7 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 		w.charge(outcomeWork, 0)
 		switch to := (&asker{service: m.From, number: r.Uint()}); {
 		case deferred[to.number]:
-		case to.number > c.lastRun && !s.deleted: // a deleted service's records may have been lost too
+		case to.number > c.lastRun && !s.standIn:
 			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
 		default:
 			w.conclude(s, to, grid.Lost, []byte(reasonOutcomeLost))
@@ -136,7 +136,7 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 // are still rejected. It has none of the old one's records, so it has forgotten every call that the old one could have run.
 func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
 	s := h.newService(id, recreatedSpace(id, epoch))
-	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true}
+	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true, standIn: true}
 	s.forgotten = h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())
 	h.adopt(s)
 }

@@ -119,3 +119,13 @@ func TestLostIsDoubtedAgainByACallerThatHasMoved(t *testing.T) {
 	g.stream(1, (&grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, Number: 1, CallersEpoch: 0}).Append(nil))
 	g.expect(fmt.Sprint(*heard, len(g.host.doubts.all)), "0 1")
 }
+
+// Only a service that was on the dead group doesn't know what it has run.
+func TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 1, 0, "set"))
+	g.rows(&control.Row{Service: uint32(a), Address: "a", Epoch: 1, Deleted: true})
+	g.restart()
+	g.stream(1, inquiry(1, 2))
+	g.expect(g.outcomes(), "[1:replied 1:lost 2:rejected]")
+}

@@ -90,6 +90,7 @@ type head struct {
 	importing  bool
 	deleted    bool
 	buried     bool // it is deleted, and its data has been freed
+	standIn    bool // it is deleted, and its records were lost with a dead group
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -105,6 +106,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
+	b = wire.Bool(b, d.standIn)
 	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
@@ -113,7 +115,7 @@ func readHead(r *wire.Reader) head {
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
-		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(),
+		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }
