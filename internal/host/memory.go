@@ -17,7 +17,7 @@ import (
 //     and its callers' groups are told to stop (backlog.go). Calls that were on their way are still taken, since
 //     other groups may have held many while this one was down. Only when the pool is nearly used up is such a call
 //     shed: it keeps its place in the order, without its body, and is rejected in its turn. Overload is never pushed back,
-//     because two groups that did so could wait for each other.
+//     because two groups that did so could wait for each other. An outcome that has no room waits on the disk (overflow.go).
 //   - Records are what a service remembers: its unanswered calls, with their bodies, and its deferred replies, sessions,
 //     callers and timers. When it is over its share, it gets no new ones.
 //
@@ -32,7 +32,7 @@ const (
 	sessionBytes = 128
 	ticketBytes  = 128
 	timerBytes   = 128
-	// callBytes covers the call's record and a reply of up to keptReplyBytes, which is never dropped.
+	// callBytes covers the call's record and a reply of up to keptReplyBytes, which never overflows.
 	callBytes      = 256
 	keptReplyBytes = 128
 )
@@ -103,9 +103,6 @@ func (s *service) countHolds(n int) {
 // it has refused.
 func (h *Host) fit(message []byte, held int) []byte {
 	kind, pool := grid.Kind(message[0]), h.waitingPool()
-	if kind == grid.KindOutcome {
-		pool, held = h.waitingMemory(), held/2 // a reply can't be had again, so it may use twice the share
-	}
 	if pool.Admits(held, chargeFor(message)) || kind != grid.KindClientCall && pool.Lends() {
 		return message
 	}
@@ -118,18 +115,15 @@ func (h *Host) fit(message []byte, held int) []byte {
 		return nil
 	case m.Decode(message) != nil:
 		return message
-	case kind == grid.KindCall:
-		h.env.Note("call shed")
-		if m.Method, m.Body, m.Deadline = nil, nil, shed; pool.Size < h.limits.WaitingBytes.Get() {
-			m.Deadline = shedForDisks
+	case kind != grid.KindCall:
+		if kind == grid.KindOutcome && h.knows(m.From) { // it waits for a row, and no overflow can take it before
+			h.desk().refuseLargeReplies(&m)
 		}
-	case kind != grid.KindOutcome || len(m.Body) <= keptReplyBytes:
 		return message
-	case m.Status == grid.Replied:
-		h.env.Note("reply dropped")
-		m.Status, m.Body = grid.NoReply, nil
-	default:
-		m.Body = m.Body[:keptReplyBytes]
+	}
+	h.env.Note("call shed")
+	if m.Method, m.Body, m.Deadline = nil, nil, shed; pool.Size < h.limits.WaitingBytes.Get() {
+		m.Deadline = shedForDisks
 	}
 	h.desk().countRefusal(m.To, control.Refused_SHED)
 	return m.Append(nil)
@@ -174,16 +168,55 @@ func (s *service) chargeRecords(bytes int) {
 // kind has a reserve of its own. Beyond that, no part of the records may take more than half of the service's share, so
 // that its sessions, or its calls to one callee that is stuck, leave room for all else that it does.
 func (s *service) mayRecord(kind, part, more int) bool {
-	h := s.crew.host
-	pool := &h.round.records
-	if kind+more <= pool.Reserve {
+	return s.fitsIn(&s.crew.host.round.records, kind, s.recordBytes()-s.stranded()+part, more)
+}
+
+func (s *service) fitsIn(pool *admission.Pool, kind, held, more int) bool {
+	if kind+more <= pool.Reserve || held < pool.Share() || held+more <= pool.EqualPart() {
 		return true
 	}
-	if held := s.recordBytes() + part; held < pool.Share() || held+more <= pool.EqualPart() {
-		return true
-	}
-	h.limits.RecordBytes.Use()
+	s.crew.limits.RecordBytes.Use()
 	return false
+}
+
+// Calls to a group that doesn't answer are stranded. They count against further calls to such a group, and against nothing
+// else: a small call takes far more of the records than of the stream, so they could fill the pool before the stream's bound
+// stopped them. The records may thus take up to twice as much while a group is down.
+
+// stranded returns the charge for the service's stranded calls.
+func (s *service) stranded() int { return min(s.strandedCharge, s.unanswered.charge()) }
+
+// countStranded is called in each entry. It looks at every callee, so it counts only now and then, and only if that matters.
+func (h *Host) countStranded() {
+	if pool := h.recordPool(); h.env.Now < h.strandedAt || h.stranded == 0 && pool.Used < pool.Size/strandedShare {
+		return
+	}
+	h.strandedAt, h.stranded = h.env.Now.Add(h.limits.Stalled.Get()), 0
+	stalled := false
+	for group := range grid.Registry {
+		stalled = stalled || h.desk().stalled(group)
+	}
+	for s := range h.services {
+		if s.strandedCharge = 0; !stalled {
+			continue
+		}
+		for id, c := range s.callees.rows.all {
+			if h.desk().stalled(h.rows[id].Owner) {
+				s.strandedCharge += c.charge()
+			}
+		}
+		h.stranded += s.strandedCharge
+	}
+}
+
+// strandedShare is the part of the pool that must be used for that: one in this many.
+const strandedShare = 16
+
+// unstrandedPool is recordPool without the stranded calls.
+func (h *Host) unstrandedPool() admission.Pool {
+	pool := h.recordPool()
+	pool.Used = max(0, pool.Used-h.stranded)
+	return pool
 }
 
 // recordKinds counts those that have a reserve each: unanswered calls, deferred replies, sessions, callers and timers.
@@ -219,7 +252,11 @@ func (s *service) remembersCallers() time.Duration {
 	return l.ForgetAfter.Get()
 }
 
-func (s *service) mayDefer() bool {
+// mayDefer refuses only the call that would wait, and never the one that would end the waiting.
+func (s *service) mayDefer(to *asker) bool {
+	if to.service == 0 && s.crew.limits.MaxSavedBytes.Reached(s.promisedBytes()) {
+		return false
+	}
 	held := s.tickets.len() * ticketBytes
 	return s.mayRecord(held, held, ticketBytes)
 }

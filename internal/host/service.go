@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/wire"
 )
@@ -32,16 +33,17 @@ type service struct {
 	outcomes map[clientCallID][]byte // those not yet written
 
 	// These stay with the group.
-	mail         mailbox // from services
-	clients      mailbox
-	early        map[earlyKey][]byte    // calls from services that wait for the one that they name
-	earlyClients map[clientCallID]*hold // calls from clients that wait for a lower number
-	debt         int64                  // fuel used beyond its turns; negative during a turn
-	clientsAhead int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
-	inTurns      bool
-	wokenTurns   int // that it has had since it was idle, ahead of those with a backlog
-	leaving      *departure
-	burial       *burial
+	mail           mailbox // from services
+	clients        mailbox
+	early          map[earlyKey][]byte    // calls from services that wait for the one that they name
+	earlyClients   map[clientCallID]*hold // calls from clients that wait for a lower number
+	debt           int64                  // fuel used beyond its turns; negative during a turn
+	clientsAhead   int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
+	inTurns        bool
+	wokenTurns     int // that it has had since it was idle, ahead of those with a backlog
+	strandedCharge int // its part of Host.stranded
+	leaving        *departure
+	burial         *burial
 	conduct
 
 	// These are derived, or this replica's own.
@@ -49,6 +51,7 @@ type service struct {
 	earlyBytes     int // the part of that for clients' early calls
 	unanswered     tally
 	timerBytes     int
+	clientTickets  int
 	failedTimers   int
 	keptCharge     int                     // of its kept outcomes, in memory
 	keptBytes      int64                   // of their bodies, in the store
@@ -73,6 +76,8 @@ type head struct {
 	calendar   grid.Time     // what its handlers see, as of its last step
 	forgotten  grid.Time     // no client's call with a stamp up to this may run: see clients.go
 	sweepAt    grid.Time     // no record expires before this
+	stoodStill time.Duration // of its clock, in which it could give no deferred reply: see tickets.go
+	countedTo  grid.Time     // up to which that is known
 	timersWait grid.Time     // no timer fires before its calendar shows this
 	handled    uint64        // messages, which seeds its randomness
 	chances    uint64        // how often its failures have been made due: see hasten
@@ -80,9 +85,12 @@ type head struct {
 	lastTicket uint64
 	data       store.Sum // of its own keys
 	savedBytes int64     // of clients' outcomes
+	largeBytes int64     // of those that are over HeldOutcomeBytes
 	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
 	deleted    bool
+	buried     bool // it is deleted, and its data has been freed
+	standIn    bool // it is deleted, and its records were lost with a dead group
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -97,6 +105,8 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
+	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
+	b = wire.Bool(b, d.standIn)
 	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
@@ -105,6 +115,7 @@ func readHead(r *wire.Reader) head {
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
+		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }
@@ -114,6 +125,10 @@ var headKey = []byte{tagHead}
 func (h *Host) create(id grid.ServiceID, row *control.Row) {
 	s := h.newService(id, bornSpace(id))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, importing: row.Importing}
+	if s.importing {
+		// Its data may hold another service's tickets, maybe from another grid. Its own begin far from any of those.
+		s.lastTicket = 1<<61 | machine.Mix(machine.Mix(0, uint64(id)), uint64(h.env.Wall()))>>3
+	}
 	h.adopt(s)
 }
 
@@ -129,6 +144,9 @@ func (h *Host) adopt(s *service) {
 	}
 	for name, t := range s.timers.rows.all {
 		s.countTimer(name, t, +1)
+	}
+	for _, t := range s.tickets.rows.all {
+		s.countTicket(t.asker, +1)
 	}
 	for _, k := range s.kept.rows.all {
 		s.countKept(k, +1)
