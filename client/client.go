@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/outcome"
 )
 
 // Config says how to reach a grid. Only Gateways and Token are needed.
@@ -122,6 +123,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		if err == nil {
 			conn.Close()
 			return c, nil
+		}
+		if e, ok := errors.AsType[*Error](err); ok && e.Code == outcome.Forbidden.String() {
+			return c, nil // a token that may only view is valid all the same
 		}
 		if failures = append(failures, err); isFinal(err) {
 			break

@@ -27,7 +27,7 @@ const (
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"` // who holds it; sessions and limits belong to the subject
+	Subject       string                 `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"` // who holds it; sessions and services belong to the subject, and limits to the token
 	Role          string                 `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`       // call, view, deploy or operate
 	Issued        *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=issued,proto3" json:"issued,omitempty"`
 	Expires       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
@@ -261,8 +261,11 @@ func (x *IssueTokenResponse) GetToken() *Token {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // also of a token that was made with the grid's credentials, and so is not listed
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // or the token itself, of which only the id is kept
+	// Takes an id that is not listed, as that of a token which was made with the grid's credentials. Nothing then checks
+	// that any token has it. Otherwise such an id is NOT_FOUND, unless it is the caller's own.
+	Unlisted      bool `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,8 +307,16 @@ func (x *RevokeTokenRequest) GetId() string {
 	return ""
 }
 
+func (x *RevokeTokenRequest) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
 type RevokeTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +349,13 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_access_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevokeTokenResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 type ListTokensRequest struct {
@@ -632,10 +650,12 @@ const file_api_v1_access_proto_rawDesc = "" +
 	"\tin_flight\x18\x05 \x01(\rR\binFlight\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
-	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"$\n" +
+	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"@\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse\"\x13\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\bunlisted\x18\x02 \x01(\bR\bunlisted\"%\n" +
+	"\x13RevokeTokenResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x13\n" +
 	"\x11ListTokensRequest\"@\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.meridian.v1.TokenR\x06tokens\"<\n" +

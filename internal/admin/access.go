@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,16 @@ import (
 )
 
 const defaultTokenLife = 30 * 24 * time.Hour
+
+// mayChange asks the registry whether a service is the caller's, for what is done past its log. The answer holds for
+// ever, since a service never changes hands and its address is never used again.
+func (s *Server) mayChange(ctx context.Context, address string) error {
+	if Caller(ctx).Role.Allows(token.Operate) {
+		return nil
+	}
+	where := &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}
+	return s.submit(ctx, &request.Command{ToChange: true, Kind: where}, nil, commandTimeout)
+}
 
 // IssueToken hands a token out only after the registry has listed it, so none exists that can't be found.
 func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueTokenRequest]) (*connect.Response[apiv1.IssueTokenResponse], error) {
@@ -41,9 +52,19 @@ func (s *Server) IssueToken(ctx context.Context, r *connect.Request[apiv1.IssueT
 	return respond(&apiv1.IssueTokenResponse{Secret: secret, Token: listed}, err)
 }
 
-// RevokeToken ends a token.
+// RevokeToken ends a token. What it is given may be a secret, so only an id goes to the registry, or into an error.
 func (s *Server) RevokeToken(ctx context.Context, r *connect.Request[apiv1.RevokeTokenRequest]) (*connect.Response[apiv1.RevokeTokenResponse], error) {
-	return command[apiv1.RevokeTokenResponse](ctx, s, &request.Command{Kind: &request.Command_RevokeToken{RevokeToken: r.Msg}})
+	q := r.Msg
+	if strings.Contains(q.Id, ".") || len(q.Id) > maxTextBytes {
+		claims, err := s.cfg.Key.Verify(strings.TrimSpace(q.Id), time.Time{}) // also if this clock says that it has expired
+		if err != nil {
+			return nil, invalid("nothing was revoked: this is neither an id nor a whole token of this grid: see meridian token list")
+		}
+		q.Id, q.Unlisted = claims.ID, true
+	}
+	q.Unlisted = q.Unlisted || q.Id == Caller(ctx).ID
+	err := s.submit(ctx, &request.Command{Kind: &request.Command_RevokeToken{RevokeToken: q}}, nil, commandTimeout)
+	return respond(&apiv1.RevokeTokenResponse{Id: q.Id}, err)
 }
 
 // ListTokens lists the tokens that the registry knows.

@@ -33,7 +33,7 @@ import (
 // Roles gives the least role for each procedure. One that is missing here is allowed to nobody.
 var Roles = map[string]token.Role{
 	apiv1connect.GridCallProcedure:  token.Call,
-	apiv1connect.GridWhereProcedure: token.Call,
+	apiv1connect.GridWhereProcedure: token.Any,
 
 	apiv1connect.GridListServicesProcedure: token.View,
 	apiv1connect.GridListMovesProcedure:    token.View,
@@ -192,7 +192,7 @@ func inParallel[T, R any](items []T, f func(T) R) []R {
 // submit puts a command in the registry's log, and reads the response's body into body.
 func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
 	caller := Caller(ctx)
-	c.Subject, c.Token = caller.Subject, caller.ID
+	c.Subject, c.Token, c.Operator = caller.Subject, caller.ID, caller.Role.Allows(token.Operate)
 	if size := proto.Size(c); size > maxCommandBytes {
 		return invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
 	}

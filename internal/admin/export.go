@@ -27,6 +27,9 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 	if _, err := Vet(r.Msg); err != nil { // the gateway does this only for procedures that don't stream
 		return err
 	}
+	if err := s.mayChange(ctx, address); err != nil {
+		return err
+	}
 	source, page, err := s.beginExport(ctx, address)
 	if err != nil {
 		return err
@@ -135,7 +138,11 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		return nil, invalid("an address has from 1 to %d bytes", grid.MaxAddressBytes)
 	case len(in.Page) > maxImportPageBytes:
 		return nil, invalid("a page has at most %d bytes", maxImportPageBytes)
-	case len(in.Page) > 0:
+	}
+	if err := s.mayChange(ctx, in.Address); err != nil {
+		return nil, err
+	}
+	if len(in.Page) > 0 {
 		if err := s.call(ctx, in.Address, grid.MethodImport, in.Page); err != nil {
 			return nil, err
 		}

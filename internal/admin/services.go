@@ -51,6 +51,9 @@ func (s *Server) awaitFounding(ctx context.Context) {
 
 // Upgrade gives a service new code.
 func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
+	if err := s.mayChange(ctx, r.Msg.Address); err != nil { // before its module is stored
+		return nil, err
+	}
 	hash, err := s.storeModule(ctx, r.Msg.Module)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ import (
 
 const (
 	maxOnwardCalls   = 1024
+	maxChainCalls    = 32 // the work grows with the square of this
 	maxExplainedWait = 10 * time.Minute
 	defaultSlowCalls = 3
 	maxSlowCalls     = 20
@@ -32,6 +33,9 @@ const (
 func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRequest]) (*connect.Response[apiv1.Explanation], error) {
 	addresses, wait := []string{r.Msg.Address}, r.Msg.Wait.AsDuration()
 	for _, chain := range r.Msg.Onward {
+		if len(chain.Addresses) > maxChainCalls {
+			return nil, invalid("a chain has at most %d onward calls", maxChainCalls)
+		}
 		addresses = append(addresses, chain.Addresses...)
 	}
 	if !r.Msg.Start.IsValid() || wait <= 0 || wait > maxExplainedWait || len(addresses)+len(r.Msg.Onward) > 2*maxOnwardCalls {

@@ -20,12 +20,12 @@ func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token",
 		Short: "Create, list and revoke tokens",
-		Long: `A token has one role, which includes those before it:
+		Long: `A token has one role, which includes those before it, except that view may not call:
 
   call      call services, and ask where they are
   view      see status, services, moves and plans
-  deploy    deploy, upgrade, delete, export and import
-  operate   move services, look after groups, and manage tokens`,
+  deploy    deploy, and upgrade, delete, export and import what its subject has deployed
+  operate   do that to any service, move services, look after groups, and manage tokens`,
 		Example: `  meridian token create shop --role call --life 720h
   meridian token list`,
 		Args: arguments(),
@@ -38,14 +38,15 @@ func tokenCommand() *cobra.Command {
 func tokenCreateCommand() *cobra.Command {
 	var role string
 	var life time.Duration
+	var rate, inFlight uint32
 	cmd := &cobra.Command{
 		Use:     "create SUBJECT",
 		Short:   "Print a new token for a person or a program",
-		Long:    "Sessions, limits and the audit trail go by SUBJECT. The grid doesn't keep the token, so it is shown only once.",
+		Long:    "Sessions, services and the audit trail go by SUBJECT, and limits by the token.\nThe grid doesn't keep the token, so it is shown only once.",
 		Example: "  SHOP_TOKEN=$(meridian token create shop --role call)",
 		Args:    arguments("SUBJECT"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{Subject: args[0], Role: role, Life: durationpb.New(life)})
+			issued, err := ask(ctx, r, r.api.IssueToken, &apiv1.IssueTokenRequest{Subject: args[0], Role: role, Life: durationpb.New(life), Rate: rate, InFlight: inFlight})
 			if err != nil {
 				return err
 			}
@@ -56,6 +57,8 @@ func tokenCreateCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&role, "role", "call", "call, view, deploy or operate")
 	cmd.Flags().DurationVar(&life, "life", 30*24*time.Hour, "how long it lasts")
+	cmd.Flags().Uint32Var(&rate, "rate", 0, "calls and requests a second, at each gateway; 0 is no limit")
+	cmd.Flags().Uint32Var(&inFlight, "in-flight", 0, "calls without an outcome, at each gateway; 0 is 524,288")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", completeRoles))
 	return cmd
 }
@@ -87,20 +90,27 @@ func tokenListCommand() *cobra.Command {
 }
 
 func tokenRevokeCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "revoke ID",
-		Short:   "End a token, at every gateway within a few seconds",
-		Long:    `ID is not the token itself, but its name in "meridian token list" and "meridian audit --json".`,
+	var unlisted bool
+	cmd := &cobra.Command{
+		Use:   "revoke ID",
+		Short: "End a token, at every gateway within a few seconds",
+		Long: `ID is the token's name in "meridian token list", or the token itself.
+The first operator's token is not listed. Give that itself, or its id from "meridian audit --json" with --unlisted.`,
 		Example: "  meridian token revoke 7f3a9c01d2e4b856",
 		Args:    arguments("ID"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
-			answer, err := ask(ctx, r, r.api.RevokeToken, &apiv1.RevokeTokenRequest{Id: args[0]})
+			answer, err := ask(ctx, r, r.api.RevokeToken, &apiv1.RevokeTokenRequest{Id: args[0], Unlisted: unlisted})
 			if err != nil {
 				return err
 			}
-			return r.say(answer, "Token %s is revoked.", args[0])
+			if unlisted {
+				return r.say(answer, "If any token has the id %s, it is revoked.", answer.Id)
+			}
+			return r.say(answer, "Token %s is revoked.", answer.Id)
 		}),
 	}
+	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "take an id that is not listed, and so can't be checked")
+	return cmd
 }
 
 func auditCommand() *cobra.Command {

@@ -217,10 +217,11 @@ func (b *bearer) bind(parent context.Context) (context.Context, func()) {
 	}
 }
 
-// mayCall keeps the platform's own methods, which write a service's state directly, for those who deploy.
+// mayCall keeps the platform's own methods, which write a service's state directly, for operators. A service's
+// creator reaches them through Import, which asks the registry whose it is.
 func (b *bearer) mayCall(method []byte) *denial {
-	if method[0] == '$' && !b.Role.Allows(token.Deploy) {
-		return forbidden(b, token.Deploy)
+	if method[0] == '$' && !b.Role.Allows(token.Operate) {
+		return forbidden(b, token.Operate)
 	}
 	return nil
 }

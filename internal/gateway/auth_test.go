@@ -21,7 +21,8 @@ import (
 
 // The roles that the API's documentation promises, written out apart from the table that enforces them.
 var promisedRoles = map[token.Role]string{
-	token.Call:   "Call Where",
+	token.Any:    "Where",
+	token.Call:   "Call",
 	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory",
 	token.Deploy: "Deploy Upgrade Delete Export Import",
 	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks " +
@@ -30,7 +31,7 @@ var promisedRoles = map[token.Role]string{
 
 func endpoints(t *testing.T) map[string]token.Role {
 	needs := map[string]token.Role{
-		"/v1/call/s/add": token.Call, "/v1/call/s/$import": token.Deploy, pipeline.Path: token.Call, "/metrics": token.View,
+		"/v1/call/s/add": token.Call, "/v1/call/s/$import": token.Operate, pipeline.Path: token.Call, "/metrics": token.View,
 		"/debug/pprof/": token.Operate, "/debug/pprof/heap": token.Operate, "/debug/pprof/symbol": token.Operate,
 		"/debug/pprof/profile?seconds=1": token.Operate, "/debug/pprof/trace?seconds=0.01": token.Operate,
 	}
@@ -68,7 +69,7 @@ func TestEveryEndpointNeedsAValidTokenWithItsRole(t *testing.T) {
 				t.Errorf("%s with %s: %d", path, name, got)
 			}
 		}
-		for role := range promisedRoles {
+		for _, role := range []token.Role{token.Call, token.View, token.Deploy, token.Operate} {
 			got := status(g.token(token.Claims{Role: role}))
 			if got == http.StatusUnauthorized || got == http.StatusNotFound || (got == http.StatusForbidden) == role.Allows(needed) {
 				t.Errorf("%s needs %s, and with %s: %d", path, needed, role, got)

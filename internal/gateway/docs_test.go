@@ -37,7 +37,7 @@ func TestTheDocumentsHaveEveryCode(t *testing.T) {
 func TestTheDocumentedMetricsExist(t *testing.T) {
 	g := newTestGrid(t)
 	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.View})
-	gateway.do(http.MethodPost, "/meridian.v1.Grid/Call", secret, "")
+	gateway.do(http.MethodPost, "/meridian.v1.Grid/Where", secret, "")
 	for _, name := range regexp.MustCompile("`(meridian_[a-z_]+)`").FindAllStringSubmatch(httpPage(t), -1) {
 		eventually(t, name[1]+" is served", func() bool {
 			_, metrics := gateway.do(http.MethodGet, "/metrics", secret, "")

@@ -46,6 +46,14 @@ func (r *Registry) listAudit(q *apiv1.AuditRequest) *apiv1.AuditResponse {
 	return response
 }
 
+// mayChange keeps a service, if there is one, for the subject that created it and for operators.
+func (r *Registry) mayChange(c *request.Command, address string) error {
+	if s, ok := r.addresses.Get(address); ok && s.Creator != c.Subject && !c.Operator {
+		return request.Refuse(request.Response_FORBIDDEN, "%q was not deployed by %q: only the subject that deployed it, or an operator, may do this", address, c.Subject)
+	}
+	return nil
+}
+
 // Gateways sign and check tokens. The registry never sees one: it lists them, and says which are revoked.
 
 func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
@@ -65,13 +73,17 @@ func (r *Registry) issueToken(c *request.Command, t *apiv1.Token) error {
 	return nil
 }
 
-// revokeToken also takes an id that it doesn't know, since a token can be made with the grid's key alone.
-func (r *Registry) revokeToken(c *request.Command, id string) error {
+// revokeToken can be told to take an id that it doesn't know, since a token can be made with the grid's key alone.
+func (r *Registry) revokeToken(c *request.Command, q *apiv1.RevokeTokenRequest) error {
+	id := q.Id
 	if id == "" || len(id) > maxNameBytes {
 		return invalid("%.64q is not a token's id", id)
 	}
 	t := &apiv1.Token{Id: id}
 	if !r.shelf.get(named(tokenKeys, id), t) {
+		if !q.Unlisted {
+			return notFound("nothing was revoked: no listed token has this id: see meridian token list, or give the token itself")
+		}
 		if err := r.roomForToken(uint32(r.limits.MaxTokens.Get())); err != nil {
 			return err
 		}

@@ -24,7 +24,11 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	if where := c.GetWhere(); where != nil { // a read: answering it again is right
-		r.respond(asker, request.NewResponse(r.where(where)))
+		if err := r.mayChange(c, where.Address); c.ToChange && err != nil {
+			r.respond(asker, request.NewResponse(nil, err))
+		} else {
+			r.respond(asker, request.NewResponse(r.where(where)))
+		}
 		return
 	}
 	if waits := c.GetLongestWaits(); waits != nil { // a repeat changes nothing, so it needs no memo
@@ -68,7 +72,7 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 	case *request.Command_IssueToken:
 		return nil, r.issueToken(c, kind.IssueToken)
 	case *request.Command_RevokeToken:
-		return nil, r.revokeToken(c, kind.RevokeToken.Id)
+		return nil, r.revokeToken(c, kind.RevokeToken)
 	case *request.Command_Note:
 		r.audit(c, 0, kind.Note.Action, "%s", kind.Note.Detail)
 		return nil, nil

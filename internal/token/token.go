@@ -26,13 +26,16 @@ import (
 // A Role says what a token may do.
 type Role string
 
-// The roles. Each includes those before it.
+// The roles. Each includes those before it, except that View may not call: it is given to dashboards and wall screens.
 const (
 	Call    Role = "call"    // call services, and ask where they are
 	View    Role = "view"    // read status and metrics
-	Deploy  Role = "deploy"  // create, upgrade, delete, export and import services
+	Deploy  Role = "deploy"  // create services, and upgrade, delete, export and import the subject's own
 	Operate Role = "operate" // move services, change the grid, and issue tokens
 )
+
+// Any is no token's role. It is what is needed for something that all of them allow.
+const Any Role = "any"
 
 var roles = []Role{Call, View, Deploy, Operate}
 
@@ -47,7 +50,10 @@ func ParseRole(s string) (Role, error) {
 // Allows reports whether a token with role r may do what needs the other role. Nothing allows an unknown one.
 func (r Role) Allows(needed Role) bool {
 	rank := slices.Index(roles, needed)
-	return rank >= 0 && slices.Index(roles, r) >= rank
+	if needed == Any {
+		rank = 0
+	}
+	return rank >= 0 && slices.Index(roles, r) >= rank && (r != View || needed != Call)
 }
 
 // Claims are what a token says of its bearer. Limits hold at each gateway separately.

@@ -62,11 +62,11 @@ func TestForgeriesAreInvalid(t *testing.T) {
 func TestEachRoleIncludesThoseBeforeIt(t *testing.T) {
 	for i, role := range roles {
 		for j, needed := range roles {
-			if role.Allows(needed) != (i >= j) {
+			if role.Allows(needed) != (i >= j && (role != View || needed != Call)) {
 				t.Errorf("%s allows %s: %t", role, needed, role.Allows(needed))
 			}
 		}
-		if role.Allows("") || Role("root").Allows(role) {
+		if role.Allows("") || Role("root").Allows(role) || Role("root").Allows(Any) || Any.Allows(role) || !role.Allows(Any) {
 			t.Errorf("an unknown role counts beside %s", role)
 		}
 	}

@@ -103,7 +103,7 @@ const (
 type GridClient interface {
 	// Call runs a method of a service. Role: call.
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
-	// Where says which group owns a service. The answer is never stale. Role: call.
+	// Where says which group owns a service. The answer is never stale. Role: any.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
 	// Deploy creates services, all or none, and returns when they can be called. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
@@ -574,7 +574,7 @@ func (c *gridClient) Audit(ctx context.Context, req *connect.Request[v1.AuditReq
 type GridHandler interface {
 	// Call runs a method of a service. Role: call.
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
-	// Where says which group owns a service. The answer is never stale. Role: call.
+	// Where says which group owns a service. The answer is never stale. Role: any.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
 	// Deploy creates services, all or none, and returns when they can be called. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)

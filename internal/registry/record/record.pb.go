@@ -385,6 +385,7 @@ type Service struct {
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"` // of the table, when any of the above last changed
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"` // a stamp
+	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                // the subject that deployed it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +481,13 @@ func (x *Service) GetMovedAt() int64 {
 		return x.MovedAt
 	}
 	return 0
+}
+
+func (x *Service) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
 }
 
 type Move struct {
@@ -1164,7 +1172,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"missedFrom\"4\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05ready\x18\x02 \x01(\bR\x05ready\"\xde\x01\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\"\xf8\x01\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1174,7 +1182,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
-	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\xf5\x02\n" +
+	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12\x18\n" +
+	"\acreator\x18\x14 \x01(\tR\acreator\"\xf5\x02\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +

@@ -30,6 +30,7 @@ const (
 	Response_INVALID     Response_Code = 3
 	Response_NOT_FOUND   Response_Code = 5
 	Response_EXISTS      Response_Code = 6
+	Response_FORBIDDEN   Response_Code = 7
 	Response_FULL        Response_Code = 8
 	Response_CONFLICT    Response_Code = 9
 	Response_UNAVAILABLE Response_Code = 14
@@ -42,6 +43,7 @@ var (
 		3:  "INVALID",
 		5:  "NOT_FOUND",
 		6:  "EXISTS",
+		7:  "FORBIDDEN",
 		8:  "FULL",
 		9:  "CONFLICT",
 		14: "UNAVAILABLE",
@@ -51,6 +53,7 @@ var (
 		"INVALID":     3,
 		"NOT_FOUND":   5,
 		"EXISTS":      6,
+		"FORBIDDEN":   7,
 		"FULL":        8,
 		"CONFLICT":    9,
 		"UNAVAILABLE": 14,
@@ -87,9 +90,11 @@ func (Response_Code) EnumDescriptor() ([]byte, []int) {
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
 // the registry checks the rest. Each line names the body of its Response.
 type Command struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"` // who gives it, for the audit trail
-	Token   string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`     // the id of the token that was shown
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Subject  string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`                     // who gives it, for the audit trail
+	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                         // the id of the token that was shown
+	Operator bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                 // that token has the role operate, so it may change any subject's service
+	ToChange bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"` // with where: refuse it unless the subject may change the service
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -156,6 +161,20 @@ func (x *Command) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Command) GetOperator() bool {
+	if x != nil {
+		return x.Operator
+	}
+	return false
+}
+
+func (x *Command) GetToChange() bool {
+	if x != nil {
+		return x.ToChange
+	}
+	return false
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1354,10 +1373,12 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x94\b\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xcd\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\x121\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
+	"\boperator\x18\x1e \x01(\bR\boperator\x12\x1b\n" +
+	"\tto_change\x18\x1f \x01(\bR\btoChange\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1439,19 +1460,20 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x03 \x01(\rR\vdestination\x12\x1c\n" +
-	"\tcommitted\x18\x04 \x01(\bR\tcommitted\"\xfa\x01\n" +
+	"\tcommitted\x18\x04 \x01(\bR\tcommitted\"\x89\x02\n" +
 	"\bResponse\x123\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1f.meridian.request.Response.CodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06moving\x18\x05 \x01(\bR\x06moving\"_\n" +
+	"\x06moving\x18\x05 \x01(\bR\x06moving\"n\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x03\x12\r\n" +
 	"\tNOT_FOUND\x10\x05\x12\n" +
 	"\n" +
-	"\x06EXISTS\x10\x06\x12\b\n" +
+	"\x06EXISTS\x10\x06\x12\r\n" +
+	"\tFORBIDDEN\x10\a\x12\b\n" +
 	"\x04FULL\x10\b\x12\f\n" +
 	"\bCONFLICT\x10\t\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x0eB$Z\"meridian/internal/registry/requestb\x06proto3"
