@@ -92,7 +92,7 @@ func TestLentSessionsAreReusedButNeverAfterAFailure(t *testing.T) {
 
 func TestBadCallsAreRefusedAndHoldNoRoom(t *testing.T) {
 	g := newTestGrid(t)
-	gateway, ada := g.open(0, Config{}), g.token(token.Claims{Role: token.View})
+	gateway, ada := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
 	for _, c := range []struct {
 		target, body string
 		headers      []string

@@ -134,7 +134,10 @@ func TestAnAbandonedRequestIsChargedUntilTheRouterLetsGo(t *testing.T) {
 	var sent atomic.Int64
 	for range 64 {
 		clients.Go(func() {
-			for post(t.Context(), apiv1connect.GridWhereProcedure, secret, request, "Content-Encoding", "gzip", "Connect-Timeout-Ms", "50") != http.StatusTooManyRequests {
+			for status := 0; status != http.StatusTooManyRequests; {
+				ctx, hangUp := context.WithCancel(t.Context())
+				status = post(ctx, apiv1connect.GridWhereProcedure, secret, request, "Content-Encoding", "gzip", "Connect-Timeout-Ms", "50")
+				hangUp()
 				if sent.Add(1) > 20_000 {
 					t.Error("no request is refused")
 					return
