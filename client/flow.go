@@ -18,9 +18,11 @@ import (
 // hazard, and also the proof by which a flow goes on:
 //
 //   - A call that may have run is never dropped, even when its caller has stopped waiting. It is resent until
-//     it has an outcome, or is too old to run. Otherwise a stray attempt could run after a later call.
+//     it has an outcome, or the grid says that it is too old to run. Otherwise a stray attempt could run after a
+//     later call. The client's own clock is no judge of that.
 //   - A call whose every attempt was refused can be dropped. Nothing behind that hole has run or ever will,
 //     so those calls lose their numbers.
+//   - So can one in doubt, if the service lacks the number before it after that call has expired.
 //   - After a hole the flow is closed: it gives out no numbers until the calls before the hole have ended.
 //     Then it begins again from 1, under a name that has never been used.
 //   - An overloaded service leaves holes all the time, so those are filled instead. The gateway refuses the numbers
@@ -34,6 +36,7 @@ type flow struct {
 	generation uint64
 	name       []byte // of the session, as the grid sees it
 	number     uint64 // the last one given out
+	expired    uint64 // the highest whose call has expired
 	closed     bool
 
 	first, last *call
@@ -69,6 +72,7 @@ type call struct {
 	sentAt    time.Duration // of the latest attempt
 	tag       uint64        // of the attempt that is in flight; 0 if none is
 	doubted   bool          // some earlier attempt may have run, or may yet
+	orphaned  bool          // the call before it had expired when the latest attempt was sent
 	overdue   bool          // counted in its flow's
 	refusal   outcome.Code  // of the latest attempt; 0 if there was none
 }
@@ -80,8 +84,6 @@ const (
 	attemptTimeout = 10 * time.Second
 	// flowLife is how long an idle flow is kept: well inside the time that a service remembers it.
 	flowLife = grid.SessionLife / 4
-	// callLife is how long after its stamp a call could still run.
-	callLife = grid.OutcomeLife + grid.MaxStampLead
 
 	// maxOverdue is where a flow stops sending, so that a dead group can't fill the client with calls that may
 	// not be dropped.
@@ -98,7 +100,7 @@ func newFlow(key flowKey) *flow {
 }
 
 func (f *flow) begin(generation uint64) {
-	f.generation, f.number, f.closed = generation, 0, false
+	f.generation, f.number, f.expired, f.closed = generation, 0, 0, false
 	f.name = strconv.AppendUint(append(append(f.name[:0], f.session.name...), '.'), generation, 10)
 }
 
@@ -223,6 +225,7 @@ func (l *link) send(c *call) {
 	f := c.flow
 	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
 	c.tag, c.sentAt, l.attempts[l.tag] = l.tag, l.now, c
+	c.orphaned = c == f.first && f.expired != 0 && f.expired == c.number-1
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
 	patience := attemptTimeout
 	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
@@ -243,12 +246,15 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	if o.RetryAfter > 0 {
 		f.refusal.Code, f.refusal.RetryAfter, f.refusal.Body = o.Code, o.RetryAfter, append(f.refusal.Body[:0], o.Body...)
 	}
+	c.doubted = c.doubted && o.Code != outcome.Forbidden // every attempt had this token
 	switch code := o.Code; {
 	case code == outcome.Timeout:
 		c.doubted = true
 		l.tryAgain(c)
 	case code.Kind() != outcome.Refusal:
-		f.pause, f.closed = 0, f.closed || !code.Ran()
+		if f.pause, f.closed = 0, f.closed || !code.Ran(); code == outcome.Expired {
+			f.expired = max(f.expired, c.number)
+		}
 		l.report(c, o)
 		l.remove(c)
 	case code == outcome.Overloaded && !c.doubted:
@@ -257,7 +263,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		}
 	case f.behindHole(c) && (code.Retryable() || isGap(code)):
 		c.refusal = outcome.Overloaded // it will have another number
-	case c.doubted || c.prev != nil && isGap(code):
+	case c.doubted && !(c.orphaned && isGap(code)) || c.prev != nil && isGap(code):
 		c.refusal = code
 		l.tryAgain(c)
 	case isGap(code):
@@ -363,21 +369,13 @@ func (l *link) explain(c *call, code outcome.Code, cause error) *Error {
 	return e
 }
 
-// sweep ends what has waited too long. Calls expire in order, so it looks only at the first that is timely and at the
-// oldest that is overdue.
-func (l *link) sweep(f *flow, nowMillis int64) {
+// sweep ends the waits that have been too long. Those end in order, so it looks only at the first call that is timely.
+func (l *link) sweep(f *flow) {
 	for c := f.timely; c != nil && c.deadline <= l.now; c = f.timely {
 		// Abandoning a call may remove it, and any behind it.
 		if l.abandon(c, nil); c.flow != nil {
 			c.overdue, f.timely = true, c.next
 			f.overdue++
-		}
-	}
-	for c := f.first; c != nil && c.overdue && nowMillis-c.firstSent > callLife.Milliseconds(); c = f.first {
-		if f.closed = true; c == f.hole {
-			l.unnumber(c)
-		} else {
-			l.remove(c)
 		}
 	}
 	l.advance(f)

@@ -217,9 +217,8 @@ func (l *link) tend() {
 }
 
 func (l *link) sweepAll() {
-	nowMillis := time.Now().UnixMilli()
 	l.busy = slices.DeleteFunc(l.busy, func(f *flow) bool {
-		l.sweep(f, nowMillis)
+		l.sweep(f)
 		f.listed = f.first != nil
 		return !f.listed
 	})

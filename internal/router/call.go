@@ -57,6 +57,7 @@ func (r *Router) Then(f func()) { r.lane.Do(f) }
 type waiter struct {
 	done     func(Outcome)
 	tag      uint64
+	joined   bool          // the call was under way when it came
 	until    time.Duration // its timeout
 	patience time.Duration // the latest to which that may be put off
 }
@@ -87,6 +88,7 @@ type call struct {
 	doubted  bool         // an attempt that is not among the open ones may run
 	sent     bool
 	wasTaken bool
+	late     bool             // it came after its deadline, so it may be a resend that only wants its outcome
 	open     []grid.AttemptID // those that have not been turned away, oldest first
 	opened   time.Duration    // none of them was sent before this
 	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when
@@ -127,7 +129,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 		s.setState(c, held)
 	}
 	f.received = max(f.received, in.Received)
-	w := waiter{done, in.Tag, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
+	w := waiter{done, in.Tag, len(c.waiters) > 0, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
 	if len(in.Method)+len(in.Body) < len(c.payload) {
 		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
 		last := c.waiters[len(c.waiters)-1]
@@ -148,7 +150,7 @@ func (r *Router) newCall(f *flow, in *Call) *call {
 	c.flow, c.number, c.firstSent, c.deadline = f, in.Number, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
-	c.arrived, c.sentAt = r.now, r.now
+	c.arrived, c.sentAt, c.late = r.now, r.now, r.pastDeadline(c)
 	return c
 }
 
@@ -403,8 +405,12 @@ func (r *Router) finish(c *call, o Outcome) {
 	r.leaveFlow(c)
 	r.timers.stop(c)
 	for _, w := range c.waiters {
-		o.Tag = w.tag
-		w.done(o)
+		if o.Tag = w.tag; w.joined && (o.Code == outcome.Gap || o.Code == outcome.UnknownSession) {
+			// The service may have said so before this waiter came, and a client draws conclusions from when it was.
+			w.done(Outcome{Tag: w.tag, Code: outcome.Unavailable})
+		} else {
+			w.done(o)
+		}
 	}
 	if !r.limits.MaxSpareCalls.Reached(len(r.spare)) && !r.limits.MaxSparePayload.Exceeded(cap(c.payload)) {
 		clear(c.waiters)

@@ -57,3 +57,11 @@ func TestAnAddressThatNobodyWaitsForIsNotLookedUp(t *testing.T) {
 		t.Errorf("groups %v were asked", asked)
 	}
 }
+
+func TestAGapIsNotReportedToOneWhoCameAfterTheAttempt(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 3)
+	s.call("a", 3)
+	s.answer(0, grid.Gap, grid.Route{Owner: 0, Epoch: 1}, 3)
+	s.wantOutcomes("3:gap 3:unavailable")
+}

@@ -92,7 +92,7 @@ func (r *Router) dispatch(s *service, c *call) {
 	case r.limits.LastChance.Undercut(c.waiters[len(c.waiters)-1].patience - r.now):
 		// An attempt just before the timeout would only turn a clean refusal into a doubt.
 		r.giveUp(c)
-	case r.pastDeadline(c) && c == c.flow.last():
+	case r.pastDeadline(c) && !c.late && c == c.flow.last():
 		// No later number waits for this one, so the group needn't hear of it.
 		r.leaveHole(c.flowID, c.number)
 		r.finish(c, r.refusal(s, outcome.Overloaded, 0))
@@ -167,8 +167,9 @@ func (r *Router) overloaded(s *service, in *Call) (excess time.Duration, overloa
 		return 0, false
 	}
 	left := max(in.Timeout, in.Patience)
-	if in.Deadline != 0 {
-		left = min(left, max(0, in.Deadline.Sub(r.wall.Now())))
+	// One that comes after its deadline needs no handler, only its record or a reject, and no wait is too long for that.
+	if now := r.wall.Now(); in.Deadline != 0 && in.Deadline >= now {
+		left = min(left, in.Deadline.Sub(now))
 	}
 	standing := r.mustStopGrowing(r.standing(s))
 	wait := s.queue.Wait(r.now, s.backlog())

@@ -1,0 +1,11 @@
+# S11: a resend after its deadline was never answered by a busy service
+
+**How it showed.** A call ran, its reply was lost, and each resend was refused as `overloaded`. The client may not drop such a call, so its session was stuck.
+
+**The cause.** The router refused whatever would wait for over half of the time to its deadline, and that was 0.
+
+**The fix.** A call that comes after its deadline is judged without it, and is not dropped from the queue for it. It goes to the group without its body, for its saved outcome or a reject.
+
+**The test.** `TestACallThatHasRunIsAnsweredWhenItIsResentAfterItsDeadlineToABusyService`.
+
+**What it costs.** A new call that is already late waits its turn for a reject, where it used to be refused at once. No format changes.
