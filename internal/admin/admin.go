@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -72,6 +73,8 @@ var Roles = map[string]token.Role{
 // MaxRequestBytes is the size of the largest request that makes sense: a module, in JSON.
 const MaxRequestBytes = sandbox.MaxModule*4/3 + 8<<20
 
+const maxKeyBytes = 256
+
 const (
 	commandTimeout = 15 * time.Second
 	deployTimeout  = 90 * time.Second // the registry gives up sooner, and says why
@@ -86,6 +89,8 @@ type Config struct {
 	Key    token.Key
 	// Check reports whether the replicas would load a module: see sandbox.Engine.Check.
 	Check func(code []byte) error
+	// Learn, if set, returns when the Router no longer reaches any machine that the directory shows to be replaced.
+	Learn func(*apiv1.DirectoryResponse) error
 	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID
 	Replicas int // in every group
@@ -121,6 +126,7 @@ func New(cfg Config) *Server {
 
 // Run flies the autopilot and records the moves' longest waits, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
+	ctx = watching(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { s.fly(ctx) })
 	running.Go(func() { s.recordLongestWaits(ctx) })
@@ -138,6 +144,14 @@ func WithCaller(ctx context.Context, c token.Claims) context.Context {
 func Caller(ctx context.Context) token.Claims {
 	c, _ := ctx.Value(callerKey{}).(token.Claims)
 	return c
+}
+
+type requestKey struct{}
+
+// WithKey gives a request the key that its client sends with every copy of it, so that the registry carries it out once.
+// The key is for the one command that makes the change: any other that the request needs goes without.
+func WithKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, requestKey{}, key)
 }
 
 type holdKey struct{}
@@ -193,6 +207,10 @@ func inParallel[T, R any](items []T, f func(T) R) []R {
 func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Message, timeout time.Duration) error {
 	caller := Caller(ctx)
 	c.Subject, c.Token, c.Operator = caller.Subject, caller.ID, caller.Role.Allows(token.Operate)
+	c.Key, _ = ctx.Value(requestKey{}).(string)
+	if len(c.Key) > maxKeyBytes || !utf8.ValidString(c.Key) {
+		return invalid("a key is text of at most %d bytes", maxKeyBytes)
+	}
 	if size := proto.Size(c); size > maxCommandBytes {
 		return invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
 	}
@@ -206,10 +224,20 @@ func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Mess
 	return err
 }
 
-// query asks the registry's leader outside the log.
+type watchingKey struct{}
+
+// watching marks the queries of one who asks again and again, and so loses only time by an answer that is a little old.
+// They cost the registry no log entry.
+func watching(ctx context.Context) context.Context {
+	return context.WithValue(ctx, watchingKey{}, true)
+}
+
+// query asks the registry's leader. Unless the asker is watching, the answer has every change that was made before.
 func (s *Server) query(ctx context.Context, q *request.Query, body proto.Message, timeout time.Duration) (*request.Response, error) {
 	q.MinIndex = max(q.MinIndex, s.seen.Load())
-	report, err := s.ask(ctx, grid.Registry, q.Question(), timeout)
+	question := q.Question()
+	question.Confirmed = ctx.Value(watchingKey{}) == nil
+	report, err := s.ask(ctx, grid.Registry, question, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -279,7 +307,7 @@ func respond[T any](body *T, err error) (*connect.Response[T], error) {
 // note records in the audit trail something that goes past the registry, if the registry is there.
 func (s *Server) note(ctx context.Context, action, detail string) {
 	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: action, Detail: detail}}}
-	if s.submit(ctx, c, nil, 2*time.Second) != nil {
+	if s.submit(WithKey(ctx, ""), c, nil, 2*time.Second) != nil {
 		s.cfg.Log.Warn("left out of the audit trail, as the registry is down", "action", action, "detail", detail, "subject", c.Subject)
 	}
 }

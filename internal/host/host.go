@@ -59,7 +59,7 @@ type Host struct {
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
 	living  int                       // services that run here and have not been deleted
-	parked  map[grid.ServiceID]parked // by the row that they wait for; or outcomes that wait for disk space
+	parked  map[grid.ServiceID]parked // by the row that they wait for
 
 	crews        [store.Parts]*crew
 	steadyAlarms alarmQueue
@@ -80,6 +80,7 @@ type Host struct {
 	pumpedAt   grid.Time
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
+	doubts     doubts
 	residences residences
 	compiling  map[moduleHash]struct{}
 
@@ -113,6 +114,8 @@ func (h *Host) Control(from grid.GroupID, m *control.Message) {
 		h.onChanges(from, m.Changes)
 	case *control.Message_Held:
 		h.onHeld(from, m.Held)
+	case *control.Message_Flushed:
+		h.onFlushed(from)
 	}
 }
 
@@ -122,8 +125,12 @@ func (h *Host) obey(m *control.Message) {
 		h.onRows(m.Rows)
 	case *control.Message_Retire:
 		h.onRetire(m.Retire)
+	case *control.Message_Flush:
+		h.onFlush(m.Flush)
 	case *control.Message_Module:
 		h.onModule(m.Module)
+	case *control.Message_DropModule:
+		h.onDropModule(m.DropModule)
 	case *control.Message_Begin:
 		h.onBegin(m.Begin)
 	case *control.Message_Expect:
@@ -157,10 +164,14 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	h.storeBehind = facts.GetStoreBehind()
 	h.ringAlarms()
 	h.recheckHeld()
-	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
+	budget := max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond)
+	if h.env.Blank {
+		budget = 0 // nothing paces elections, and a long handler can cause them
+	}
+	wake := h.takeTurns(budget)
 	h.merge(h.desk())
 	h.reloadModule()
-	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
+	return min(wake, h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 
 func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }

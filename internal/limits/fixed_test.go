@@ -18,12 +18,12 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.modulePartBytes
 		host.outcomeKeyBytes host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
-		host.shed replica.firstSteadyTime`,
+		host.shed host.shedForDisks replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond replica.leastStolen router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.keptBufferBytes host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead`,
-	"it shapes only what is reported": `host.maxBlockedReported host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
+	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
@@ -32,7 +32,7 @@ var fixed = map[string]string{
 		registry.passingRelief transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.stealMemory replica.stealFloor replica.stealRatio`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
-		host.timerBytes host.callBytes host.keptReplyBytes`,
+		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,
 	"an operator's setting, which seeds draw in sim.drawTuning": `replica.DefaultTuning replica.maxIntakeBytes`,
 	"the autopilot's, which runs outside the simulation":        `registry.budgetPeriod registry.newAutopilot`,

@@ -95,6 +95,9 @@ type Command struct {
 	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                         // the id of the token that was shown
 	Operator bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                 // that token has the role operate, so it may change any subject's service
 	ToChange bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"` // with where: refuse it unless the subject may change the service
+	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
+	Key  string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	Down []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"` // groups that the gateway can't reach, and that a Deploy shouldn't choose
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -114,6 +117,7 @@ type Command struct {
 	//	*Command_RevokeToken
 	//	*Command_Note
 	//	*Command_LongestWaits
+	//	*Command_AwaitTable
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -175,6 +179,20 @@ func (x *Command) GetToChange() bool {
 		return x.ToChange
 	}
 	return false
+}
+
+func (x *Command) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Command) GetDown() []uint32 {
+	if x != nil {
+		return x.Down
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -337,6 +355,15 @@ func (x *Command) GetLongestWaits() *LongestWaits {
 	return nil
 }
 
+func (x *Command) GetAwaitTable() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AwaitTable); ok {
+			return x.AwaitTable
+		}
+	}
+	return false
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -394,7 +421,7 @@ type Command_SetReplica struct {
 }
 
 type Command_IssueToken struct {
-	IssueToken *v1.Token `protobuf:"bytes,16,opt,name=issue_token,json=issueToken,proto3,oneof"` // none
+	IssueToken *v1.Token `protobuf:"bytes,16,opt,name=issue_token,json=issueToken,proto3,oneof"` // v1.Token: for a repeat, the first one
 }
 
 type Command_RevokeToken struct {
@@ -407,6 +434,10 @@ type Command_Note struct {
 
 type Command_LongestWaits struct {
 	LongestWaits *LongestWaits `protobuf:"bytes,19,opt,name=longest_waits,json=longestWaits,proto3,oneof"` // none
+}
+
+type Command_AwaitTable struct {
+	AwaitTable bool `protobuf:"varint,22,opt,name=await_table,json=awaitTable,proto3,oneof"` // none, once every group has the table as it is now
 }
 
 func (*Command_Where) isCommand_Kind() {}
@@ -442,6 +473,8 @@ func (*Command_RevokeToken) isCommand_Kind() {}
 func (*Command_Note) isCommand_Kind() {}
 
 func (*Command_LongestWaits) isCommand_Kind() {}
+
+func (*Command_AwaitTable) isCommand_Kind() {}
 
 type Order struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +756,7 @@ func (x *Note) GetDetail() string {
 	return ""
 }
 
-// A Query is answered by one replica, outside the log, so the answer may be stale.
+// A Query is answered by one replica, outside the log, so the answer may be stale unless its Question is confirmed.
 type Query struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"` // a replica that has applied less refuses
@@ -1373,12 +1406,14 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xcd\b\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x96\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
 	"\boperator\x18\x1e \x01(\bR\boperator\x12\x1b\n" +
-	"\tto_change\x18\x1f \x01(\bR\btoChange\x121\n" +
+	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
+	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
+	"\x04down\x18\x15 \x03(\rR\x04down\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1398,7 +1433,9 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"issueToken\x12D\n" +
 	"\frevoke_token\x18\x11 \x01(\v2\x1f.meridian.v1.RevokeTokenRequestH\x00R\vrevokeToken\x12,\n" +
 	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04note\x12E\n" +
-	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaitsB\x06\n" +
+	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12!\n" +
+	"\vawait_table\x18\x16 \x01(\bH\x00R\n" +
+	"awaitTableB\x06\n" +
 	"\x04kind\"\xc5\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
@@ -1595,6 +1632,7 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_RevokeToken)(nil),
 		(*Command_Note)(nil),
 		(*Command_LongestWaits)(nil),
+		(*Command_AwaitTable)(nil),
 	}
 	file_internal_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_registry_request_request_proto_msgTypes[6].OneofWrappers = []any{
