@@ -38,6 +38,8 @@ type flow struct {
 	number     uint64 // the last one given out
 	expired    uint64 // the highest whose call has expired
 	closed     bool
+	acked      uint64 // the highest that has had an ack of its own
+	owed       int    // about the bytes of outcomes that the service keeps for want of one
 
 	first, last *call
 	held        *call // the first with no number
@@ -73,6 +75,7 @@ type call struct {
 	tag       uint64        // of the attempt that is in flight; 0 if none is
 	doubted   bool          // some earlier attempt may have run, or may yet
 	orphaned  bool          // the call before it had expired when the latest attempt was sent
+	acksAll   bool          // it was alone at its latest attempt, which so acknowledged all other outcomes
 	overdue   bool          // counted in its flow's
 	refusal   outcome.Code  // of the latest attempt; 0 if there was none
 }
@@ -101,6 +104,7 @@ func newFlow(key flowKey) *flow {
 
 func (f *flow) begin(generation uint64) {
 	f.generation, f.number, f.expired, f.closed = generation, 0, 0, false
+	f.acked, f.owed = 0, 0
 	f.name = strconv.AppendUint(append(append(f.name[:0], f.session.name...), '.'), generation, 10)
 }
 
@@ -166,6 +170,7 @@ func (l *link) advance(f *flow) {
 		if f.first != f.held {
 			return
 		}
+		l.acknowledge(f, ackIdleBytes)
 		f.begin(f.generation + 1)
 	}
 	stamp := time.Now().UnixMilli()
@@ -221,10 +226,15 @@ func (l *link) resendRefused(f *flow) {
 	l.advance(f)
 }
 
+func (l *link) nextTag() uint64 {
+	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
+	return l.tag
+}
+
 func (l *link) send(c *call) {
 	f := c.flow
-	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
-	c.tag, c.sentAt, l.attempts[l.tag] = l.tag, l.now, c
+	c.tag, c.sentAt = l.nextTag(), l.now
+	l.attempts[c.tag], c.acksAll = c, c == f.first && c == f.last
 	c.orphaned = c == f.first && f.expired != 0 && f.expired == c.number-1
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
 	patience := attemptTimeout
@@ -255,6 +265,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		if f.pause, f.closed = 0, f.closed || !code.Ran(); code == outcome.Expired {
 			f.expired = max(f.expired, c.number)
 		}
+		f.owe(c, o)
 		l.report(c, o)
 		l.remove(c)
 	case code == outcome.Overloaded && !c.doubted:
@@ -377,6 +388,11 @@ func (l *link) sweep(f *flow) {
 			c.overdue, f.timely = true, c.next
 			f.overdue++
 		}
+	}
+	if l.now-f.idleSince >= ackEvery {
+		l.acknowledge(f, ackIdleBytes)
+	} else {
+		l.acknowledge(f, ackSoonBytes)
 	}
 	l.advance(f)
 }

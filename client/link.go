@@ -47,6 +47,7 @@ type link struct {
 	flows     map[flowKey]*flow
 	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
 	attempts  map[uint64]*call // by tag
+	acks      map[uint64]*ack  // likewise
 	tag       uint64
 	batch     pipeline.Batch
 	retrying  []*flow
@@ -60,7 +61,7 @@ type ending struct {
 }
 
 func newLink(c *Client, index int) *link {
-	return &link{client: c, gateway: index, wake: make(chan struct{}, 1), flows: map[flowKey]*flow{}, attempts: map[uint64]*call{}}
+	return &link{client: c, gateway: index, wake: make(chan struct{}, 1), flows: map[flowKey]*flow{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{}}
 }
 
 var spareEndings = sync.Pool{New: func() any { return new([]ending) }}
@@ -183,6 +184,7 @@ func (l *link) close() {
 	l.closed = true
 	l.failAll(&Error{Kind: ErrRefused, Code: outcome.Unavailable.String(), Detail: errClosed.Error()})
 	if l.conn != nil {
+		l.farewell()
 		l.conn.Close()
 	}
 }
@@ -219,9 +221,10 @@ func (l *link) tend() {
 func (l *link) sweepAll() {
 	l.busy = slices.DeleteFunc(l.busy, func(f *flow) bool {
 		l.sweep(f)
-		f.listed = f.first != nil
+		f.listed = f.first != nil || f.owed >= ackIdleBytes && l.now-f.idleSince < ackEvery
 		return !f.listed
 	})
+	l.resendAcks()
 }
 
 func (l *link) retry() {
@@ -325,6 +328,10 @@ func (l *link) takeFrame(frame []byte) error {
 	for r := wire.Read(frame); r.More(); {
 		if o.Read(&r); r.Err() != nil {
 			return r.Err()
+		}
+		if a := l.acks[o.Tag]; a != nil {
+			l.settleAck(a, o.Code)
+			continue
 		}
 		if o.Code.Ran() {
 			l.fruitful = l.now

@@ -70,7 +70,8 @@ func (s *Server) awaitFounding(ctx context.Context) {
 
 // Upgrade gives a service new code.
 func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
-	if err := s.mayChange(ctx, r.Msg.Address); err != nil { // before its module is stored
+	// This comes before the module is stored. A service that is gone may be that of a resend, which its key answers.
+	if err := s.mayChange(ctx, r.Msg.Address); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return nil, err
 	}
 	hash, err := s.storeModule(ctx, r.Msg.Module)

@@ -70,6 +70,11 @@ const (
 	bodyTimeout     = 30 * time.Second // to read a call, or write its reply
 	idleTimeout     = 2 * time.Minute
 	maxHeaderBytes  = 16 << 10
+
+	// A gateway is taken to be behind a load balancer if it has been found ready a few times, and lately.
+	watchedChecks, watchedWithin = 3, time.Minute
+	// noticeTime is how long such a one goes on serving after it has said that it is stopping.
+	noticeTime = 8 * time.Second
 )
 
 // A Gateway serves until Shutdown.
@@ -84,10 +89,12 @@ type Gateway struct {
 	unsent    atomic.Int64 // bytes that wait for all clients to read them
 	strangers strangers
 
-	stopping atomic.Bool
-	ctx      context.Context // ends at Shutdown
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
+	readyChecks atomic.Int64
+	lastReady   atomic.Pointer[time.Time]
+	stopping    atomic.Bool
+	ctx         context.Context // ends at Shutdown
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
 }
 
 // New starts a gateway's work in the background. End it with Shutdown, even if it has never served.
@@ -153,6 +160,15 @@ func (g *Gateway) Serve(listener net.Listener) error {
 	return err
 }
 
+// GiveNotice comes before Shutdown. From then on /readyz says that the gateway is stopping. If a load balancer is
+// watching that, it returns only when the balancer has had time to send its requests elsewhere.
+func (g *Gateway) GiveNotice() {
+	g.stopping.Store(true)
+	if g.readyChecks.Load() >= watchedChecks && time.Since(*g.lastReady.Load()) < watchedWithin {
+		time.Sleep(noticeTime)
+	}
+}
+
 // Shutdown lets HTTP requests finish until ctx ends, and then closes everything. Pipelines are closed at once,
 // since their clients resend through another gateway.
 func (g *Gateway) Shutdown(ctx context.Context) error {
@@ -208,6 +224,8 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 	case g.cfg.Router.Stats().Leaders == 0:
 		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
 	default:
+		g.lastReady.Store(new(time.Now()))
+		g.readyChecks.Add(1)
 		fmt.Fprintln(w, "ready")
 	}
 }

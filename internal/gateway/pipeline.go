@@ -22,8 +22,10 @@ const (
 	// Further ones wait in their connections.
 	maxFramesBytes = 64 << 20
 	// maxKeptBytes is the largest buffer that a pipe keeps between writes.
-	maxKeptBytes      = 128 << 10
-	maxKeptCalls      = 1024
+	maxKeptBytes = 128 << 10
+	maxKeptCalls = 1024
+	// ackMark is set in the router's tag of an acknowledgement, which is not counted as a call.
+	ackMark           = 1 << 63
 	maxCachedSessions = 4096
 	// maxCopiedBytes is the largest body that the router's lane copies. It serves all clients, and one answer from a
 	// group may be for thousands of resends.
@@ -161,16 +163,21 @@ func (p *pipe) dispatch(scratch *[]router.Call, done func(router.Outcome)) {
 
 func (p *pipe) admit(calls []router.Call, c *pipeline.Call) []router.Call {
 	room := roomFor(len(c.Body))
-	d := check(p.bearer, c, true)
+	checked, mark := *c, uint64(0)
+	if c.IsAck() { // its address, session and number are checked as a call's are
+		checked.Method, checked.Received, mark = []byte("ack"), 0, ackMark
+	}
+	d := check(p.bearer, &checked, true)
 	if d == nil {
 		d = p.gateway.reserve(p.bearer, room)
 	}
 	if d != nil {
+		p.gateway.metrics.count(d.code)
 		p.answer(&pipeline.Outcome{Tag: c.Tag, Code: d.code, RetryAfter: d.retryAfter(), Body: []byte(d.detail)})
 		return calls
 	}
 	call := routed(c, p.session(c.Session))
-	call.Tag = c.Tag | uint64(room)<<pipeline.TagBits // so the pipe needs no record of its own for each call
+	call.Tag = c.Tag | uint64(room)<<pipeline.TagBits | mark // so the pipe needs no record of its own for each call
 	return append(calls, call)
 }
 
@@ -187,12 +194,13 @@ func (p *pipe) session(name []byte) grid.SessionID {
 }
 
 func (p *pipe) takeOutcome(o router.Outcome) {
-	p.gateway.release(p.bearer, int64(o.Tag>>pipeline.TagBits))
+	if p.gateway.release(p.bearer, int64(o.Tag&^ackMark>>pipeline.TagBits)); o.Tag&ackMark == 0 {
+		p.gateway.metrics.count(o.Code)
+	}
 	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, RetryAfter: o.RetryAfter, Body: o.Body})
 }
 
 func (p *pipe) answer(o *pipeline.Outcome) {
-	p.gateway.metrics.count(o.Code)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {

@@ -78,6 +78,10 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	if lifetimes.OutcomeLife.Exceeded(w.env.SettledWall().Sub(c.FirstSent)) {
 		s.forgotten = max(s.forgotten, c.FirstSent) // so that Expired stays true if the wall time goes back
 	}
+	if exists && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no stamp, it is answered below and never runs
+		w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
+		s.sessions.put(s, id.session, known)
+	}
 	switch wall := w.env.Wall(); {
 	case c.Number <= known.dropped:
 		w.refuse(message, grid.Expired)

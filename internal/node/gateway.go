@@ -59,6 +59,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	n.addFirstGroups(ctx, config.Router, config.Groups)
 	<-ctx.Done()
 
+	g.GiveNotice()
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)
 	defer cancelGrace()
 	return errors.Join(g.Shutdown(grace), <-served)

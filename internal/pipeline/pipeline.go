@@ -63,6 +63,12 @@ type Call struct {
 	Body      []byte
 }
 
+// IsAck reports whether c is no call, but only acknowledges the outcomes up to its own number. It has no method and no
+// stamp, so it can never run. Its outcome is Expired once the service has dropped them all.
+func (c *Call) IsAck() bool {
+	return c.Received == c.Number && len(c.Method)+len(c.Body) == 0 && c.FirstSent == 0
+}
+
 // Append encodes c.
 func (c *Call) Append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Uint(b, c.Tag), c.Address), c.Method), c.Session)

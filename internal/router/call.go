@@ -18,7 +18,7 @@ type Call struct {
 	Body      []byte
 	Session   grid.SessionID
 	Number    uint64 // from 1, for each session and service
-	Received  uint64 // the client has the outcomes up to this number
+	Received  uint64 // the client has the outcomes up to this number; if that is Number, this is no call but only an acknowledgement
 	FirstSent grid.Time
 	Deadline  grid.Time // the wall time after which it is rejected instead of begun, or 0
 	Timeout   time.Duration
@@ -88,6 +88,7 @@ type call struct {
 	doubted  bool         // an attempt that is not among the open ones may run
 	sent     bool
 	wasTaken bool
+	ack      bool             // it only acknowledges
 	late     bool             // it came after its deadline, so it may be a resend that only wants its outcome
 	open     []grid.AttemptID // those that have not been turned away, oldest first
 	opened   time.Duration    // none of them was sent before this
@@ -137,6 +138,9 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 	c.waiters = append(c.waiters, w)
 	r.reviewBy(c, w.until)
+	if c.ack && c.state == held && s.reachable() {
+		r.send(c) // it passes the queue, which may stand for want of it
+	}
 	r.release(s)
 }
 
@@ -150,6 +154,7 @@ func (r *Router) newCall(f *flow, in *Call) *call {
 	c.flow, c.number, c.firstSent, c.deadline = f, in.Number, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
+	c.ack = in.Received == in.Number
 	c.arrived, c.sentAt, c.late = r.now, r.now, r.pastDeadline(c)
 	return c
 }
@@ -182,6 +187,9 @@ func (r *Router) send(c *call) {
 		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c),
 		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
 		Deadline: c.deadline, Method: method,
+	}
+	if c.ack {
+		attempt.Received = c.number
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
 	var buffer [112 + grid.MaxMethodBytes]byte

@@ -140,7 +140,7 @@ func (r *Router) standing(s *service) time.Duration {
 // turnAway decides whether a new call is refused, and if so says how.
 func (r *Router) turnAway(id flowID, f *flow, in *Call) (o Outcome, refused bool) {
 	s := id.service
-	if !s.window.Limited() && r.holes.none() {
+	if !s.window.Limited() && r.holes.none() || in.Received == in.Number {
 		return o, false
 	}
 	hole := r.holes.find(id)

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"bytes"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+)
+
+// A service keeps each outcome until it is acknowledged, and takes no calls while it keeps too many. A flow's next call
+// acknowledges those before it. But there may be no next call, or it may be refused for that very reason. So a flow that
+// has had many bytes sends an acknowledgement of its own.
+const (
+	ackSoonBytes = 1 << 20 // are acknowledged at the next sweep
+	ackIdleBytes = 4 << 10 // are acknowledged once the flow has been idle for ackEvery
+	ackEvery     = time.Second
+	// outcomeBytes is about what a service keeps beside an outcome's body.
+	outcomeBytes = 40
+	// farewellTimeout is how long Close may take to write the last acknowledgements.
+	farewellTimeout = 100 * time.Millisecond
+)
+
+// An ack is sent again and again until the service confirms it, or would have dropped the outcomes anyway.
+type ack struct {
+	record        pipeline.Call
+	began, sentAt time.Duration
+}
+
+// owe counts an outcome that a flow has had.
+func (f *flow) owe(c *call, o *pipeline.Outcome) {
+	if c.acksAll && o.Code.Ran() {
+		f.owed = 0
+	}
+	f.owed += len(o.Body) + outcomeBytes
+}
+
+// acknowledge begins an ack, if the flow owes enough. What has ended behind a call that has not stays owed.
+func (l *link) acknowledge(f *flow, least int) {
+	upTo := f.number
+	if f.first != f.held {
+		upTo = f.first.number - 1
+	}
+	if f.owed < least || upTo <= f.acked {
+		return
+	}
+	l.sendAck(&ack{began: l.now, record: pipeline.Call{
+		Address: f.address, Session: bytes.Clone(f.name), Number: upTo, Received: upTo, Timeout: uint64(ackEvery.Milliseconds()),
+	}})
+	if f.acked = upTo; upTo == f.number {
+		f.owed = 0
+	} else {
+		f.owed = ackIdleBytes
+	}
+}
+
+// sendAck makes a new attempt at an ack.
+func (l *link) sendAck(a *ack) {
+	a.record.Tag, a.sentAt = l.nextTag(), l.now
+	if l.acks[a.record.Tag] = a; l.conn != nil {
+		l.write(&a.record)
+	}
+}
+
+// settleAck takes the gateway's answer. A service that has dropped only some of the outcomes answers with the last.
+func (l *link) settleAck(a *ack, code outcome.Code) {
+	if code.Retryable() || code == outcome.Timeout {
+		return
+	}
+	if delete(l.acks, a.record.Tag); code.Ran() {
+		l.sendAck(a)
+	}
+}
+
+func (l *link) resendAcks() {
+	for tag, a := range l.acks {
+		if l.now-a.sentAt < 2*ackEvery {
+			continue
+		}
+		if delete(l.acks, tag); l.now-a.began < grid.OutcomeLife {
+			l.sendAck(a)
+		}
+	}
+}
+
+// farewell acknowledges what it can on a connection that is about to be closed.
+func (l *link) farewell() {
+	for _, f := range l.busy {
+		l.acknowledge(f, ackIdleBytes)
+	}
+	var batch pipeline.Batch
+	for _, a := range l.acks {
+		batch.AddCall(&a.record)
+	}
+	if batch.Len() > 0 {
+		l.conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
+		batch.Flush(l.conn)
+	}
+}

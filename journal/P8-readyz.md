@@ -1,0 +1,11 @@
+# P8: `/readyz` never said that a gateway was stopping
+
+**How it showed.** Polled every 5 ms, it went from 200 straight to a refused connection, and a request had a broken pipe. So no load balancer could keep deploy.md's "No call fails".
+
+**The cause.** The gateway closed its listener at the moment at which it began to answer 503.
+
+**The fix.** On SIGTERM it answers 503 there, and serves all else for 8 s more. It does so only if it has been found ready three times, and within the last minute: otherwise nobody would hear it.
+
+**The test.** `TestAGatewaySaysThatItIsStoppingWhileItStillServes`.
+
+**What it costs.** Such a gateway takes 8 s longer to stop. A load balancer that needs longer than that to act still loses requests.

@@ -1,0 +1,13 @@
+# S12: one batch of large reads closed a service for 5 minutes
+
+**How it showed.** One session pipelined 160 reads of 1 MiB and took every reply. After 128 the service served nobody, for 5 minutes.
+
+**The cause.** A service that keeps 128 MiB of outcomes takes no call, and an acknowledgement travelled only on a call that was taken.
+
+**The fix.** An acknowledgement has a record of its own: a call whose number is the one that it acknowledges, with no method and no stamp, so that it can never run. The router neither
+refuses nor holds it. The service drops the outcomes, and so answers `expired`. The Go client sends one when a flow has had 1 MiB of replies, or 4 KiB and is idle, begins again or is closed, and repeats it until it is confirmed.
+
+**The tests.** `TestOneBatchOfLargeReadsDoesNotCloseAServiceForMinutes`, on real processes; `TestALargeReplyIsAcknowledgedUntilTheServiceHasDroppedIt`, `TestAClientAcknowledgesAsItIsClosed`.
+
+**What it costs.** Up to four small records a second for a flow of large replies. The service may still be closed for the quarter of a second until the client's next sweep. The host's `entryFormat` changes. The
+pipeline's version doesn't: an older gateway calls the record malformed, and the client then drops it. Plain HTTP has no such record, and a client that dies acknowledges nothing.
