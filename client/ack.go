@@ -16,6 +16,8 @@ const (
 	ackSoonBytes = 1 << 20 // are acknowledged at the next sweep
 	ackIdleBytes = 4 << 10 // are acknowledged once the flow has been idle for ackEvery
 	ackEvery     = time.Second
+	// maxHurriedAcks is how often one is sent again at once, for as long as the service has more to drop.
+	maxHurriedAcks = 128
 	// outcomeBytes is about what a service keeps beside an outcome's body.
 	outcomeBytes = 40
 	// farewellTimeout is how long Close may take to write the last acknowledgements.
@@ -26,6 +28,7 @@ const (
 type ack struct {
 	record        pipeline.Call
 	began, sentAt time.Duration
+	answers       int
 }
 
 // owe counts an outcome that a flow has had.
@@ -46,7 +49,8 @@ func (l *link) acknowledge(f *flow, least int) {
 		return
 	}
 	l.sendAck(&ack{began: l.now, record: pipeline.Call{
-		Address: f.address, Session: bytes.Clone(f.name), Number: upTo, Received: upTo, Timeout: uint64(ackEvery.Milliseconds()),
+		Address: f.address, Session: bytes.Clone(f.name), Number: upTo, Received: upTo,
+		Timeout: uint64(ackEvery.Milliseconds()), Patience: uint64(attemptTimeout.Milliseconds()),
 	}})
 	if f.acked = upTo; upTo == f.number {
 		f.owed = 0
@@ -65,7 +69,7 @@ func (l *link) sendAck(a *ack) {
 
 // settleAck takes the gateway's answer. A service that has dropped only some of the outcomes answers with the last.
 func (l *link) settleAck(a *ack, code outcome.Code) {
-	if code.Retryable() || code == outcome.Timeout {
+	if a.answers++; code.Retryable() || code == outcome.Timeout || code.Ran() && a.answers > maxHurriedAcks {
 		return
 	}
 	if delete(l.acks, a.record.Tag); code.Ran() {

@@ -7,11 +7,11 @@ A request whose body never came kept its connection for ever, also on a replica'
 
 **The fix.** The server gives every request 10 s to be read and 15 s to be answered, and only one that is let in gets longer. Requests that are
 not let in share 2,048 places (`gateway/strangers.go`). The HTTP/2 server answers malformed requests without calling us, so busy connections that
-have never shown a token share 128 places as well. When either is full the *oldest* loses its connection: refusing the newest would let a stranger
+have never shown a token share 128 places as well, and idle ones 16,384. When any of these is full the *oldest* loses its connection: refusing the newest would let a stranger
 fail the load balancer's checks. The admin port, which speaks only HTTP/1, has the timeouts.
 
 **The tests.** `TestAStrangerCannotTakeAGatewaysMemory` and `TestAStrangersBodyThatNeverComesIsTimedOut`, on real processes;
 `TestStrangersShareASmallBoundAndCannotKeepOthersOut`.
 
-**What it costs.** A connection of HTTP/2 carries 100 requests at once, not 250. Each of the console's files must load in 15 s. Silent connections are
-still timed out and not counted. No format changes.
+**What it costs.** A connection of HTTP/2 carries 100 requests at once, not 250. Each of the console's files must load in 15 s. Connections that
+have shown a token are timed out and not counted. No format changes.

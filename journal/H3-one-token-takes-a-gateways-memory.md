@@ -7,7 +7,7 @@ of a pipeline that waited for the router.
 
 **The fix.** Whatever a request makes the gateway hold is charged to its token until it is let go.
 
-- Every response, to a call or of the API, counts as unsent while it is written, and has 30 s for each MiB (`gateway/response.go`). Tokens share
+- Every response, to a call or of the API, counts as unsent while it is written, at its size before compression, and has 30 s for each MiB (`gateway/response.go`). Tokens share
   a pool of that. Calls are refused once half of the token's part is taken, so a slow reader seldom loses a reply.
 - An API request is charged as it is read, for the most that it could unpack to, and then for what it is (`gateway/request.go`). The charge, and
   its place among the token's open requests, last until the router has called back for all that it was given.

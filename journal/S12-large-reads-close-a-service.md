@@ -4,8 +4,8 @@
 
 **The cause.** A service that keeps 128 MiB of outcomes takes no call, and an acknowledgement travelled only on a call that was taken.
 
-**The fix.** An acknowledgement has a record of its own: a call whose number is the one that it acknowledges, with no method and no stamp, so that it can never run. The router neither
-refuses nor holds it. The service drops the outcomes, and so answers `expired`. The Go client sends one when a flow has had 1 MiB of replies, or 4 KiB and is idle, begins again or is closed, and repeats it until it is confirmed.
+**The fix.** An acknowledgement has a record of its own: a call whose number is the one that it acknowledges, with no method and no stamp, so that it can never run. The router never
+refuses it, and lets it pass a queue that stands. The service drops the outcomes, and so answers `expired`. The Go client sends one when a flow has had 1 MiB of replies, or 4 KiB and is idle, begins again or is closed, and repeats it until it is confirmed.
 
 **The tests.** `TestOneBatchOfLargeReadsDoesNotCloseAServiceForMinutes`, on real processes; `TestALargeReplyIsAcknowledgedUntilTheServiceHasDroppedIt`, `TestAClientAcknowledgesAsItIsClosed`.
 

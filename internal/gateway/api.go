@@ -24,8 +24,6 @@ const (
 	smallRequestBytes = 2 * grid.MaxBodyBytes
 	// uploadTimeout is the time to send a request, which may hold a module.
 	uploadTimeout = 2 * time.Minute
-	// responseCopies is about how often a response's bytes are there while it is written: encoded, and as a message.
-	responseCopies = 3
 )
 
 // api is the public API: package admin's procedures, and Call.
@@ -37,7 +35,7 @@ type api struct {
 // api guards the procedures as plain HTTP, where an interceptor would see a request only once it has been read.
 func (g *Gateway) api() (string, http.Handler) {
 	service := api{g.admin, g}
-	options := connect.WithHandlerOptions(codecs(), compressLarge, connect.WithInterceptors(connect.UnaryInterceptorFunc(vet)))
+	options := connect.WithHandlerOptions(codecs(), compressLarge, connect.WithInterceptors(accounting{}))
 	path, small := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(smallRequestBytes), options)
 	_, large := apiv1connect.NewGridHandler(service, connect.WithReadMaxBytes(admin.MaxRequestBytes), options)
 	errorWriter := connect.NewErrorWriter()
@@ -56,8 +54,10 @@ func (g *Gateway) api() (string, http.Handler) {
 		if b.Role.Allows(token.Deploy) {
 			handler, limit = large, admin.MaxRequestBytes
 		}
-		in, out := g.newAPIRequest(r, b, limit), g.respond(w, b, responseCopies)
+		out := g.respond(w, b)
+		in := g.newAPIRequest(r, out, limit)
 		defer in.letGo()
+		defer out.keep(0)
 		http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
 		ctx, stop := b.bind(r.Context())

@@ -193,7 +193,7 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 			return
 		}
 		defer b.leave(held)
-		out := g.respond(w, b, 1)
+		out := g.respond(w, b)
 		serve(out, r, b)
 		out.end(r)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -111,18 +112,42 @@ func TestAnUnreadReplyIsChargedAndThenRefusesCalls(t *testing.T) {
 	}
 }
 
-func TestAReplyWithNoRoomIsBrokenOffAndNeverPassesForAnEmptyOne(t *testing.T) {
+func TestACompressedReplyIsChargedForWhatItWas(t *testing.T) {
 	g := newTestGrid(t)
 	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
-	post, b, resume := gateway.deafPost(), gateway.bearer(secret), gateway.stopRouter()
-	request, status := encoded(&apiv1.CallRequest{Address: "s", Method: "echo", Body: make([]byte, 32<<10)}), make(chan int)
-	go func() { status <- post(t.Context(), apiv1connect.GridCallProcedure, secret, request) }()
-	eventually(t, "the call is in", func() bool { return b.calls.Load() == 1 })
-	gateway.addUnsent(b, maxUnsentBytes)
-	resume()
-	want(t, fmt.Sprint(<-status), "0")
-	gateway.addUnsent(b, -maxUnsentBytes)
-	gateway.awaitFree(b)
+	body := make([]byte, grid.MaxBodyBytes)
+	rand.Read(body[:16<<10])
+	request := encoded(&apiv1.CallRequest{Address: "s", Method: "echo", Body: body})
+	gateway.deafPost()(t.Context(), apiv1connect.GridCallProcedure, secret, request, "Accept-Encoding", "gzip")
+	if charged := gateway.unsent.Load(); charged < grid.MaxBodyBytes {
+		t.Errorf("%d bytes are charged", charged)
+	}
+}
+
+func TestAReplyWithNoRoomNeverPassesForAnEmptyOneOrARefusal(t *testing.T) {
+	body := make([]byte, 32<<10)
+	for _, c := range []struct {
+		path    string
+		request []byte
+		status  string
+	}{
+		{callPath + "s/echo", body, "0"},
+		{apiv1connect.GridCallProcedure, encoded(&apiv1.CallRequest{Address: "s", Method: "echo", Body: body}), "503"},
+	} {
+		g := newTestGrid(t)
+		gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+		post, b, resume := gateway.deafPost(), gateway.bearer(secret), gateway.stopRouter()
+		ctx, hangUp := context.WithCancel(t.Context())
+		status := make(chan int)
+		go func() { status <- post(ctx, c.path, secret, c.request) }()
+		eventually(t, "the call is in", func() bool { return b.calls.Load() == 1 })
+		gateway.addUnsent(b, maxUnsentBytes)
+		resume()
+		want(t, fmt.Sprint(<-status), c.status)
+		gateway.addUnsent(b, -maxUnsentBytes)
+		hangUp()
+		gateway.awaitFree(b)
+	}
 }
 
 func TestAnAbandonedRequestIsChargedUntilTheRouterLetsGo(t *testing.T) {
@@ -254,4 +279,24 @@ func TestStrangersShareASmallBoundAndCannotKeepOthersOut(t *testing.T) {
 			want(t, health+gateway.post("s/add", g.token(token.Claims{Role: token.Call}), ""), "ok\n1")
 		})
 	}
+}
+
+type countedConn struct {
+	net.Conn
+	closed *int
+}
+
+func (c *countedConn) Close() error {
+	*c.closed++
+	return nil
+}
+
+func TestOnlyConnectionsThatHaveShownNoTokenArePushedOut(t *testing.T) {
+	var s strangers
+	var known, others int
+	s.recognise(new(http.Request).WithContext(s.connect(t.Context(), &countedConn{closed: &known})))
+	for range maxNewcomers + 3 {
+		s.connect(t.Context(), &countedConn{closed: &others})
+	}
+	want(t, fmt.Sprint(known, others), "0 3")
 }

@@ -119,7 +119,7 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 	var scratch []router.Call
 	for done, frames := p.takeOutcome, p.bearer.frames; ; {
 		size, err := pipeline.NextSize(in)
-		if err == nil {
+		if size += roomUnit; err == nil { // even an empty one waits on the router's lane
 			err = frames.Acquire(p.ctx, size)
 		}
 		if err != nil {

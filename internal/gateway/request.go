@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"meridian/api/v1/apiv1connect"
+	apiv1 "meridian/api/v1"
 	"meridian/internal/admin"
 )
 
@@ -36,8 +36,9 @@ const (
 // the router has let go of all that it was given, whether or not the client still waits.
 type apiRequest struct {
 	io.ReadCloser
-	gateway *Gateway
-	bearer  *bearer
+	gateway  *Gateway
+	bearer   *bearer
+	response *response
 
 	limit   int64 // of the message, unpacked
 	ratio   int64 // of that to the bytes that are read
@@ -51,8 +52,8 @@ type apiRequestKey struct{}
 func apiRequestOf(ctx context.Context) *apiRequest { return ctx.Value(apiRequestKey{}).(*apiRequest) }
 
 // newAPIRequest takes over the request's weight. The caller must let go.
-func (g *Gateway) newAPIRequest(r *http.Request, b *bearer, limit int64) *apiRequest {
-	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: b, limit: limit, ratio: 1}
+func (g *Gateway) newAPIRequest(r *http.Request, out *response, limit int64) *apiRequest {
+	a := &apiRequest{ReadCloser: r.Body, gateway: g, bearer: out.bearer, response: out, limit: limit, ratio: 1}
 	for _, header := range []string{"Content-Encoding", "Connect-Content-Encoding", "Grpc-Encoding"} {
 		if encoding := r.Header.Get(header); encoding != "" && encoding != "identity" {
 			a.ratio = gzipRatio
@@ -94,23 +95,74 @@ func (a *apiRequest) letGo() {
 	}
 }
 
-// vet checks each message that has been decoded, and sets its charge to what it has turned out to be.
-func vet(next connect.UnaryFunc) connect.UnaryFunc {
+// received checks a message that has been decoded, and sets its charge to what it has turned out to be.
+func (a *apiRequest) received(message any) error {
+	if _, ok := message.(*apiv1.CallRequest); ok { // it has the checks and the room of any call
+		a.charge(0, 0)
+		return nil
+	}
+	values, err := admin.Vet(message.(proto.Message))
+	if err == nil && !a.charge(int64(proto.Size(message.(proto.Message))), int64(values)) {
+		err = apiError(a.bearer.tooManyBytes.ending())
+	}
+	return err
+}
+
+// sending charges a message, and its encoding, before that is made. Its error leaves open what the request has done.
+func (a *apiRequest) sending(message any) error {
+	if !a.response.keep(2 * int64(proto.Size(message.(proto.Message)))) {
+		return connect.NewError(connect.CodeUnavailable, errNoRoom)
+	}
+	return nil
+}
+
+// accounting passes every message of the API by its apiRequest.
+type accounting struct{}
+
+func (accounting) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, r connect.AnyRequest) (connect.AnyResponse, error) {
-		if r.Spec().Procedure == apiv1connect.GridCallProcedure { // it has the checks and the room of any call
-			apiRequestOf(ctx).charge(0, 0)
-			return next(ctx, r)
+		a := apiRequestOf(ctx)
+		if err := a.received(r.Any()); err != nil {
+			return nil, err
 		}
-		message := r.Any().(proto.Message)
-		values, err := admin.Vet(message)
+		response, err := next(ctx, r)
+		if err == nil {
+			err = a.sending(response.Any())
+		}
 		if err != nil {
 			return nil, err
 		}
-		if a := apiRequestOf(ctx); !a.charge(int64(proto.Size(message)), int64(values)) {
-			return nil, apiError(a.bearer.tooManyBytes.ending())
-		}
-		return next(ctx, r)
+		return response, nil
 	}
+}
+
+func (accounting) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return next(ctx, accountedStream{conn, apiRequestOf(ctx)})
+	}
+}
+
+func (accounting) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+type accountedStream struct {
+	connect.StreamingHandlerConn
+	request *apiRequest
+}
+
+func (s accountedStream) Receive(message any) error {
+	if err := s.StreamingHandlerConn.Receive(message); err != nil {
+		return err
+	}
+	return s.request.received(message)
+}
+
+func (s accountedStream) Send(message any) error {
+	if err := s.request.sending(message); err != nil {
+		return err
+	}
+	return s.StreamingHandlerConn.Send(message)
 }
 
 // A codec is one of Connect's own, but counts a message's values before it decodes them, and drops unknown fields.

@@ -38,14 +38,14 @@ type response struct {
 	http.ResponseWriter
 	gateway *Gateway
 	bearer  *bearer
-	copies  int64 // in how many forms the handler holds what it writes
+	kept    int64 // charged for what the handler holds beside what it writes
 	written bool
 	broken  bool // a write had no room
 }
 
 // respond lifts the short deadline that a request came with. The caller must end the response.
-func (g *Gateway) respond(w http.ResponseWriter, b *bearer, copies int64) *response {
-	r := &response{ResponseWriter: w, gateway: g, bearer: b, copies: copies}
+func (g *Gateway) respond(w http.ResponseWriter, b *bearer) *response {
+	r := &response{ResponseWriter: w, gateway: g, bearer: b}
 	r.writeBy(time.Time{})
 	return r
 }
@@ -56,8 +56,16 @@ func (r *response) writeBy(t time.Time) { http.NewResponseController(r).SetWrite
 
 var errNoRoom = errors.New("the token's clients have too much to read")
 
+// keep sets the charge for what the handler holds, which compression can make far more than it writes. It reports whether
+// the token has room for that.
+func (r *response) keep(bytes int64) bool {
+	more := bytes - r.kept
+	r.kept = bytes
+	return r.gateway.addUnsent(r.bearer, more) || bytes <= 2*maxCopiedBytes
+}
+
 func (r *response) Write(p []byte) (written int, err error) {
-	if charge := r.copies * int64(len(p)); len(p) > maxCopiedBytes { // the request's weight pays for a small one
+	if charge := int64(len(p)); len(p) > maxCopiedBytes { // the request's weight pays for a small one
 		defer r.gateway.addUnsent(r.bearer, -charge)
 		r.broken = !r.gateway.addUnsent(r.bearer, charge) || r.broken
 	}

@@ -18,6 +18,8 @@ const (
 	// maxStrangeConnections bounds the busy connections of HTTP/2 that have never shown a token. The server answers
 	// malformed requests by itself, so those can only be counted by their connections.
 	maxStrangeConnections = 128
+	// maxNewcomers bounds all connections that have never shown a token, and leaves most descriptors to the others.
+	maxNewcomers = maxOpen
 )
 
 // A lobby bounds what is held for those who have not been let in. When it is full, whoever has been there longest loses
@@ -61,9 +63,10 @@ func hangUp(conn net.Conn) {
 // A visitor is a connection.
 type visitor struct {
 	conn  net.Conn
-	idled atomic.Bool // one of HTTP/2 is idle before its first request
-	known atomic.Bool // it has shown a valid token
-	place atomic.Pointer[list.Element]
+	idled atomic.Bool                  // one of HTTP/2 is idle before its first request
+	known atomic.Bool                  // it has shown a valid token
+	place atomic.Pointer[list.Element] // among the busy ones
+	since *list.Element                // its place among the newcomers
 }
 
 type visitorKey struct{}
@@ -72,12 +75,13 @@ func visitorOf(r *http.Request) *visitor { return r.Context().Value(visitorKey{}
 
 // strangers keeps the bounds on what has no valid token, or was not let in with it. The server's timeouts do the rest.
 type strangers struct {
-	visitors              sync.Map // by net.Conn
-	connections, requests lobby
+	visitors                         sync.Map // by net.Conn
+	newcomers, connections, requests lobby
 }
 
 func (s *strangers) connect(ctx context.Context, conn net.Conn) context.Context {
 	v := &visitor{conn: conn}
+	v.since = s.newcomers.enter(v, maxNewcomers)
 	s.visitors.Store(conn, v)
 	return context.WithValue(ctx, visitorKey{}, v)
 }
@@ -98,12 +102,14 @@ func (s *strangers) follow(conn net.Conn, state http.ConnState) {
 		}
 	case http.StateClosed, http.StateHijacked:
 		s.visitors.Delete(conn)
+		s.newcomers.leave(v.since)
 	}
 }
 
 // recognise notes that a request has shown a valid token.
 func (s *strangers) recognise(r *http.Request) {
 	if v := visitorOf(r); !v.known.Swap(true) {
+		s.newcomers.leave(v.since)
 		s.connections.leave(v.place.Swap(nil))
 	}
 }

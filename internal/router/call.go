@@ -138,8 +138,8 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 	c.waiters = append(c.waiters, w)
 	r.reviewBy(c, w.until)
-	if c.ack && c.state == held && s.reachable() {
-		r.send(c) // it passes the queue, which may stand for want of it
+	if c.ack && c.state == held && s.pause > 0 && s.reachable() {
+		r.send(c) // it passes a queue that stands, perhaps for want of it
 	}
 	r.release(s)
 }

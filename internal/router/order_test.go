@@ -65,3 +65,18 @@ func TestAGapIsNotReportedToOneWhoCameAfterTheAttempt(t *testing.T) {
 	s.answer(0, grid.Gap, grid.Route{Owner: 0, Epoch: 1}, 3)
 	s.wantOutcomes("3:gap 3:unavailable")
 }
+
+func TestAnAcknowledgementPassesAQueueThatStands(t *testing.T) {
+	s, route := newScript(t), grid.Route{Owner: 0, Epoch: 1}
+	s.call("a", 3)
+	for range 2 {
+		s.pass(defaults.Router.TickEvery.Get())
+		s.answer(0, grid.Busy, route, 3)
+	}
+	s.attempts()
+	s.Call([]Call{{Address: []byte("a"), Number: 2, Received: 2, Timeout: time.Second}}, func(Outcome) {})
+	s.pass(0)
+	if sent := s.take(grid.FrameCalls); len(sent) != 1 || s.decode(sent[0].frame)[0].Received != 2 {
+		t.Errorf("sent %v", sent)
+	}
+}
