@@ -26,7 +26,7 @@ const pageTimeout = 30 * time.Second
 // Export reads one image of a service from the leader of its group, and vouches for it only at the end.
 func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequest], out *connect.ServerStream[apiv1.ExportResponse]) error {
 	address := r.Msg.Address
-	if _, err := Vet(r.Msg); err != nil { // the gateway does this only for procedures that don't stream
+	if err := s.mayChange(ctx, address); err != nil {
 		return err
 	}
 	source, page, err := s.beginExport(ctx, address)
@@ -164,7 +164,11 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		return nil, invalid("an address has from 1 to %d bytes", grid.MaxAddressBytes)
 	case len(in.Page) > maxImportPageBytes:
 		return nil, invalid("a page has at most %d bytes", maxImportPageBytes)
-	case len(in.Page) > 0:
+	}
+	if err := s.mayChange(ctx, in.Address); err != nil {
+		return nil, err
+	}
+	if len(in.Page) > 0 {
 		if err := s.call(ctx, in.Address, grid.MethodImport, in.Page); err != nil {
 			return nil, err
 		}
