@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -70,6 +71,10 @@ func (s *Server) awaitFounding(ctx context.Context) {
 
 // Upgrade gives a service new code.
 func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
+	// This comes before the module is stored. A service that is gone may be that of a resend, which its key answers.
+	if err := s.mayChange(ctx, r.Msg.Address); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return nil, err
+	}
 	hash, err := s.storeModule(ctx, r.Msg.Module)
 	if err != nil {
 		return nil, err
@@ -106,8 +111,10 @@ func (s *Server) check(ctx context.Context, code []byte) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := s.cfg.Check(code); err != nil {
+	if err := s.cfg.Check(code); errors.Is(err, sandbox.ErrInvalidModule) {
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	} else if err != nil {
+		return connect.NewError(connect.CodeInternal, err) // this machine's trouble
 	}
 	return nil
 }

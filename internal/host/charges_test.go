@@ -11,6 +11,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/knownbug"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -129,9 +130,11 @@ func TestDeferredRepliesStopAtTheLimitOfSavedOutcomes(t *testing.T) {
 		return h.ReplyTo(1, []byte("small"))
 	}
 	g.expect(g.client(1, g.now, "defer"), "")
-	// A call is let in only if there is room for a small reply to each that has been put off.
-	s.savedBytes = defaults.Host.MaxSavedBytes.Get() - int64(defaults.Host.SmallReplyBytes.Get())
-	g.expect(g.client(2, g.now, "defer"), "2 busy")
+	// A reply is put off only if there is room for a small one to each, within as much again as may be saved.
+	s.clientTickets = int(defaults.Host.MaxSavedBytes.Get()) / defaults.Host.SmallReplyBytes.Get()
+	g.expect(g.client(2, g.now, "defer"), "2 rejected "+errTickets.Error())
+	s.clientTickets, s.savedBytes = 1, defaults.Host.MaxSavedBytes.Get()
+	g.expect(g.client(3, g.now, "defer"), "3 busy")
 	s.savedBytes = 2 * defaults.Host.MaxSavedBytes.Get()
 	g.stream(1, call(a, 1, 0, "reply"))
 	g.expect(fmt.Sprint(refusals, " ", g.told()), "1 1 replied small")
@@ -149,11 +152,14 @@ func TestManyRecordsAreSavedAndExpiredInSteps(t *testing.T) {
 	g.drain(func() { g.atMost("unsaved records", s.unsavedRecords, defaults.Host.MaxUnsavedRecords.Get()) })
 	left := s.tickets.len()
 	g.expect(left, fmt.Sprint(calls))
-	g.now = g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute)
-	g.drain(func() {
+	inSteps := func() {
 		g.atMost("replies expired in one entry", left-s.tickets.len(), defaults.Host.SweepItems.Get())
 		left = s.tickets.len()
-	})
+	}
+	for end := g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute); g.now < end; {
+		g.now = g.now.Add(time.Second)
+		g.drain(inSteps)
+	}
 	g.expect(left, "0")
 }
 
@@ -266,6 +272,7 @@ func TestAServiceThatHeldUpItsGroupRests(t *testing.T) {
 	g.expect(g.ran, "[a:1 b:7]")
 	g.wait(2 * time.Second)
 	g.expect(g.told(), "2 replied 1")
+	g.expect(g.host.rows[a].service.slow(), "true") // so it shares no entry with another that has rested
 }
 
 // The leader that ran the step has lost its office before it could log that.
@@ -385,4 +392,26 @@ func TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored(t *testing.T)
 		g.restart()
 	}
 	g.expect(told, "[0 500 500 500]")
+}
+
+// A service counts as slow only once it has had a long step, so each of a crowd that begins at once gets one.
+func TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd(t *testing.T) {
+	if knownbug.Open(t, "S2", `the neighbour waited for \S+ of others' handlers`) {
+		return
+	}
+	const offenders, first = 280, 10
+	g := newBench(t)
+	hash := sha256.Sum256([]byte("code"))
+	var calls [][]byte
+	for id := range grid.ServiceID(offenders) {
+		g.rows(&control.Row{Service: uint32(first + id), Address: fmt.Sprint("s", id), Epoch: 1, Module: hash[:]})
+		calls = append(calls, call(first+id, 1, 0, "endless"))
+	}
+	g.stream(1, calls...)
+	for g.stream(1, call(b, 1, 0, "set")); len(g.ran) == 0; {
+		g.wait(time.Millisecond)
+	}
+	if g.host.Work() > 2*time.Second {
+		t.Errorf("the neighbour waited for %v of others' handlers", g.host.Work())
+	}
 }

@@ -181,9 +181,10 @@ func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int
 	used, err := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: k.note[:k.handler], Context: k.note[k.handler:],
 		Status: sandbox.Status(k.status), Body: body, Caller: w.host.rows[k.callee].address,
-	}, nil, 0)
+	}, nil, legacy{serves: k.serves})
 	switch w.handler.verdict {
 	case decided:
+		s.giveBack(k.serves, s.replyClock().Sub(k.sentAt))
 		return used, true
 	case diskFull:
 		w.env.Note("outcome put off by a full disk")
@@ -196,12 +197,15 @@ func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int
 	return used, false
 }
 
-// keepBody can't be refused: the outcome has come, and can't be had again.
-func (w *crew) keepBody(s *service, id keptID, body []byte) {
-	s.insert(id.bodyKey(), body)
-	w.written += int64(len(body))
-	s.chargeWrite(len(body))
-	w.charge(0, len(body)*writeByteWork)
+// keepBody can't be refused: the outcome has come, and can't be had again. But its callee can be told to send no more.
+func (w *crew) keepBody(s *service, m *grid.Message) {
+	s.insert(keptID(m.Number).bodyKey(), m.Body)
+	w.written += int64(len(m.Body))
+	s.chargeWrite(len(m.Body))
+	w.charge(0, len(m.Body)*writeByteWork)
+	if !w.diskAllows(diskspace.Write) || w.limits.StoredBytes.Exceeded(s.data.Bytes+s.keptBytes) {
+		w.refuseLargeReplies(m)
+	}
 }
 
 // hearAgain tries the kept outcome that is due first.

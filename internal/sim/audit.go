@@ -46,6 +46,8 @@ type outcome struct {
 	route  grid.Route // only clients are told
 	// mayExpire says that a client's call was truly older than its outcome is kept.
 	mayExpire bool
+	// longTimer says that a client had asked for the reply to be put off for about as long as it may be, or longer.
+	longTimer bool
 	waited    time.Duration
 }
 
@@ -59,8 +61,6 @@ type audit struct {
 	services map[string]*service
 	// excusable reports whether a reject has a cause that the run has brought about.
 	excusable func(reason string) bool
-	// repliesDropped says that a mailbox has been too full for large replies.
-	repliesDropped bool
 	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
 	deadGroupRetired bool
 
@@ -191,8 +191,8 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
 		}
 	case grid.NoReply:
-		dropped := a.repliesDropped && o.ending == witness.LargeReply
-		if o.ending < witness.AfterCalls && !dropped || known && (!ran || a.answered[o.callee][o.callID]) {
+		excused := o.ending == witness.Never || o.ending == witness.AfterTimer && o.longTimer || o.ending >= witness.AfterCalls && o.callee.doomed
+		if !excused || known && (!ran || a.answered[o.callee][o.callID]) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:

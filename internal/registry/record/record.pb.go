@@ -496,6 +496,7 @@ type Service struct {
 	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`   // see v1.NewService
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"` // a stamp
+	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                // the subject that deployed it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +599,13 @@ func (x *Service) GetMovedAt() int64 {
 		return x.MovedAt
 	}
 	return 0
+}
+
+func (x *Service) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
 }
 
 type Move struct {
@@ -1326,7 +1334,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06Module\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xf6\x01\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x90\x02\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1337,7 +1345,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x16\n" +
 	"\x06export\x18\x1e \x01(\tR\x06export\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
-	"\bmoved_at\x18\t \x01(\x03R\amovedAt\"\xf5\x02\n" +
+	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12\x18\n" +
+	"\acreator\x18\x14 \x01(\tR\acreator\"\xf5\x02\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
