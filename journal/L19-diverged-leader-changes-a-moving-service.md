@@ -25,6 +25,7 @@ a second order. Copies of held calls still leave at the freeze, so the destinati
 
 ## What it costs
 
-A freeze is one commit of the source longer, plus the time that a majority takes to apply the entry that froze it. Meanwhile even a busy leader tells its followers
+A freeze is one commit of the source longer, plus the time that a majority takes to apply the entry that froze it. In 25 s of `restless`, old and new alternately and twice each, the median freeze went from
+2.2 and 2.5 ms to 3.7 and 3.8 ms; the new build had other fixes too. Meanwhile even a busy leader tells its followers
 of each commit at once. A source whose majority is more than 3 s behind in applying has its moves aborted. The log's entries and the protocol change: a new fact,
 and a new field in a standing.

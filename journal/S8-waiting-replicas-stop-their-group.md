@@ -18,7 +18,7 @@ In two stories the destination's own services stopped, with a majority up and in
 1. A witness that waits for a copy no longer counts against a state, unless its trace is known to differ.
 2. A waiting replica may also give up its state if some peer is past the takeover, and a majority of the *others*, in touch just now, rank above it: by how far they could
    get from their own disks, and then by their numbers. The majority that ranks highest never gives up, so after the loss of any minority a state at least as new is left, with
-   its log and the source's copy. Each replica that catches up brings the takeover nearer to stable. The model of holders has the new step.
+   its log and the source's copy. Each replica that catches up brings the takeover nearer to stable. The model of holders has the new step, and finds nothing in 62 million states of five replicas.
 
 ## Open
 

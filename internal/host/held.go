@@ -55,8 +55,9 @@ func (d *departure) restoreOriginals() {
 	}
 }
 
-// heldCopies are what a destination has of one move's copies. It has this record from the first copy or the seal until the abort, or until it has
-// both the commit and the last copy. So the move has been committed if the record has outlasted the arrival.
+// heldCopies are what a destination has of one move's copies. It has this record from the first copy or the seal until the
+// abort, or until it has both the commit and the last copy. So the move has been committed
+// if the record has outlasted the arrival.
 type heldCopies struct {
 	source  grid.GroupID
 	waiting parked // for the decision; they are counted in Host.parkedBytes
