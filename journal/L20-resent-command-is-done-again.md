@@ -17,3 +17,7 @@ vouches for instead (L7).
 
 **What it costs.** A second memo for each command, so the last 50,000 are remembered. A copy that is later than that is still done again. What the
 registry does with an entry, and its state, have changed (`entryFormat`, the registry's `stateFormat`).
+
+**Attacked.** It broke where a gateway refuses by itself. `retire` and `SetReplica` are checked against the groups before they reach the registry, and such a refusal
+was not kept. So after "group 1 is not down", another copy with the same key retired that group. These refusals now pass through the registry, and are their key's answer
+unless it has one (`TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy`; a new field of the registry's commands). Keys that were used again for other requests, and after the grid had changed, held.

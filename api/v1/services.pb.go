@@ -1366,10 +1366,11 @@ func (x *ExportEnd) GetLeftOut() *Unfinished {
 
 // An ImportRequest may be repeated. Send each page of an export, and then its digest.
 type ImportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Page          []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	Digest        *uint64                `protobuf:"fixed64,3,opt,name=digest,proto3,oneof" json:"digest,omitempty"` // opens the service to calls, if all its pairs add up to this
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Page    []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	// Opens the service to calls, if all its pairs add up to this. ALREADY_EXISTS says that it was open, and has changed since.
+	Digest        *uint64 `protobuf:"fixed64,3,opt,name=digest,proto3,oneof" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -287,6 +287,20 @@ func command[T any, M interface {
 	return respond[T](body, s.submit(ctx, c, body, commandTimeout))
 }
 
+// checked is a command that this gateway has checked against the groups. A refusal goes through the registry too, if the
+// request has a key: another gateway may have a copy that passed its check earlier, or will later.
+func checked[T any, M interface {
+	*T
+	proto.Message
+}](ctx context.Context, s *Server, c *request.Command, verdict error) (*connect.Response[T], error) {
+	if key, _ := ctx.Value(requestKey{}).(string); key != "" && connect.CodeOf(verdict) == connect.CodeFailedPrecondition {
+		c.Refusal = errors.Unwrap(verdict).Error()
+	} else if verdict != nil {
+		return nil, verdict
+	}
+	return command[T, M](ctx, s, c)
+}
+
 // query is a procedure that is one query.
 func query[T any, M interface {
 	*T

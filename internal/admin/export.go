@@ -174,14 +174,17 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		}
 	}
 	if in.Digest != nil {
-		if err := s.call(ctx, in.Address, grid.MethodOpen, binary.LittleEndian.AppendUint64(nil, in.GetDigest())); err != nil {
-			return nil, err
+		opening := s.call(ctx, in.Address, grid.MethodOpen, binary.LittleEndian.AppendUint64(nil, in.GetDigest()))
+		if opening == nil {
+			s.note(ctx, "import", in.Address)
+		} else if connect.CodeOf(opening) != connect.CodeAlreadyExists { // which a resend may hear, and that waits like the first
+			return nil, opening
 		}
-		s.note(ctx, "import", in.Address)
 		everywhere := &request.Command{Kind: &request.Command_AwaitTable{AwaitTable: true}}
 		if err := s.submit(WithKey(ctx, ""), everywhere, nil, deployTimeout); err != nil {
 			return nil, unavailable("%q is open: %v", in.Address, errors.Unwrap(err))
 		}
+		return respond(new(apiv1.ImportResponse), opening)
 	}
 	return connect.NewResponse(new(apiv1.ImportResponse)), nil
 }
@@ -200,6 +203,8 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 	switch {
 	case err != nil || o.Code == outcome.Replied:
 		return err
+	case o.Code == outcome.Rejected && string(o.Body) == grid.OpenAlready:
+		return errorf(connect.CodeAlreadyExists, "%s", o.Body)
 	case o.Code == outcome.Rejected:
 		return errorf(connect.CodeFailedPrecondition, "%s", o.Body)
 	case o.Code == outcome.UnknownAddress:

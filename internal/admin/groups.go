@@ -43,15 +43,13 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool { return proto.Equal(known, r.Msg.Replica) }) {
 		return connect.NewResponse(new(apiv1.SetReplicaResponse)), nil
 	}
-	if err := s.checkSpared(ctx, r.Msg.Replica, listed); err != nil {
-		return nil, err
-	}
 	// Two replacements must not each count on the replica that the other ends.
 	r.Msg.DirectoryVersion = cmp.Or(r.Msg.DirectoryVersion, listed.Version)
 	if r.Msg.DirectoryVersion > listed.Version {
 		return nil, unavailable("the registry has answered with an older directory than that")
 	}
-	return command[apiv1.SetReplicaResponse](ctx, s, &request.Command{Kind: &request.Command_SetReplica{SetReplica: r.Msg}})
+	c := &request.Command{Kind: &request.Command_SetReplica{SetReplica: r.Msg}}
+	return checked[apiv1.SetReplicaResponse](ctx, s, c, s.checkSpared(ctx, r.Msg.Replica, listed))
 }
 
 // checkSpared refuses unless the other replicas of a group are a majority of it, and ready.
@@ -148,10 +146,8 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 	if r.Msg.Dead {
 		check = s.checkDead
 	}
-	if err := check(ctx, r.Msg.Group); err != nil {
-		return nil, err
-	}
-	return command[apiv1.RetireGroupResponse](ctx, s, &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}})
+	c := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
+	return checked[apiv1.RetireGroupResponse](ctx, s, c, check(ctx, r.Msg.Group))
 }
 
 func (s *Server) checkDrained(ctx context.Context, id uint32) error {

@@ -175,7 +175,7 @@ func (r *remote) load(ctx context.Context, path string, summary archive.Summary,
 	})
 	// Pages are refused if an earlier try has finished. The digest then says whether the service is as it left it.
 	if err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition {
-		_, opening := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Digest: &summary.End.Digest})
+		opening := r.open(ctx, service.Address, summary.End.Digest, err == nil)
 		if err == nil || connect.CodeOf(opening) != connect.CodeFailedPrecondition {
 			err = opening
 		}
@@ -184,6 +184,21 @@ func (r *remote) load(ctx context.Context, path string, summary archive.Summary,
 		return nil, err
 	}
 	return deployed.Services[0], nil
+}
+
+// open ends an import. The service takes calls from the first copy of the request on, so a resend may find that it has
+// changed. That is a success, if it is this command that has filled it.
+func (r *remote) open(ctx context.Context, address string, digest uint64, filled bool) error {
+	copies := 0
+	attempt := func(ctx context.Context, request *connect.Request[apiv1.ImportRequest]) (*connect.Response[apiv1.ImportResponse], error) {
+		copies++
+		return r.api.Import(ctx, request)
+	}
+	_, err := ask(ctx, r, attempt, &apiv1.ImportRequest{Address: address, Digest: &digest})
+	if filled && copies > 1 && connect.CodeOf(err) == connect.CodeAlreadyExists {
+		return nil
+	}
+	return err
 }
 
 // A gauge shows how many bytes have been sent or received.

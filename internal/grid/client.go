@@ -37,6 +37,9 @@ const (
 	MethodOpen = "$open"
 )
 
+// OpenAlready is why MethodOpen is rejected by a service that is open, and no longer has that digest.
+const OpenAlready = "the service is not being imported: it is open already, and has changed since"
+
 // Append encodes c as a message of KindClientCall.
 func (c *ClientCall) Append(b []byte) []byte {
 	b = appendHeader(b, KindClientCall, c.To, c.Epoch)

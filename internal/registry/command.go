@@ -54,6 +54,10 @@ func (r *Registry) Request(in machine.Request) {
 	if r.repeatsKey(p) {
 		return
 	}
+	if c.Refusal != "" {
+		r.answer(p, request.NewResponse(nil, conflict("%s", c.Refusal)))
+		return
+	}
 	switch c.Kind.(type) {
 	case *request.Command_Deploy, *request.Command_Upgrade, *request.Command_Delete, *request.Command_AwaitTable:
 		r.beginPending(p)

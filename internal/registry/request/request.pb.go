@@ -96,8 +96,9 @@ type Command struct {
 	Operator bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                 // that token has the role operate, so it may change any subject's service
 	ToChange bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"` // with where: refuse it unless the subject may change the service
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
-	Key  string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
-	Down []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"` // groups that the gateway can't reach, and that a Deploy shouldn't choose
+	Key     string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	Down    []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"` // groups that the gateway can't reach, and that a Deploy shouldn't choose
+	Refusal string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`   // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -193,6 +194,13 @@ func (x *Command) GetDown() []uint32 {
 		return x.Down
 	}
 	return nil
+}
+
+func (x *Command) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1406,14 +1414,15 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x96\t\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xb0\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
 	"\boperator\x18\x1e \x01(\bR\boperator\x12\x1b\n" +
 	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
-	"\x04down\x18\x15 \x03(\rR\x04down\x121\n" +
+	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
+	"\arefusal\x18\x17 \x01(\tR\arefusal\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
