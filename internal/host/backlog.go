@@ -40,6 +40,7 @@ type mailbox struct {
 	queue[[]byte]
 	estimate admission.Queue
 	movedAt  grid.Time // when a message last left it, or joined it while it was empty
+	posted   int       // messages, in this entry
 }
 
 func (m *mailbox) add(message []byte, now grid.Time) {

@@ -29,7 +29,7 @@ func (w *crew) hasRoom(s *service, p pendingCall, deadline grid.Time, sent tally
 	c, _ := s.callees.get(calleeID(p.callee))
 	r := &w.host.rows[p.callee]
 	return s.mayRecord(s.unanswered.charge()+sent.charge(), c.charge()+2*sent.charge(), callBytes+int(p.bytes)) && !w.tooBusy(r, deadline) &&
-		!w.streamFull(r.Owner, s.unanswered.bytes+sent.bytes+int(p.bytes)) && w.streamFits(r.Owner, sent.bytes, int(p.bytes))
+		!w.streamFull(r.Owner, sent.bytes, s.unanswered.bytes+sent.bytes+int(p.bytes)) && w.streamFits(r.Owner, sent.bytes, int(p.bytes))
 }
 
 // streamFits reports whether the disks have room for more on the stream to a group, after what this handler has sent.
@@ -39,8 +39,25 @@ func (w *crew) streamFits(to grid.GroupID, sent, more int) bool {
 
 // streamFull reports whether the stream to a group is too long for a caller with so many bytes of unanswered calls.
 // While the group answers, a caller that has little is not refused for what others have sent.
-func (w *crew) streamFull(to grid.GroupID, unanswered int) bool {
-	return w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(to)) && (w.stalled(to) || w.limits.StreamShareBytes.Exceeded(unanswered))
+func (w *crew) streamFull(to grid.GroupID, sent, unanswered int) bool {
+	full := w.limits.BacklogBytes.Reached(w.env.Streams.Backlog(to)) || w.hasItsPart(to, sent)
+	return full && (w.stalled(to) || w.limits.StreamShareBytes.Exceeded(unanswered))
+}
+
+// hasItsPart reports whether this group holds as much for another, with what the running handler has sent, as all may.
+// If that one is down, it gets what they all hold at once when it is back, and must not have to shed any. So they divide
+// a little less than its pool lends.
+func (w *crew) hasItsPart(to grid.GroupID, sent int) bool {
+	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
+	if to == w.env.Group || held+sent <= part {
+		return false
+	}
+	for i := range w.handler.calls {
+		if c := &w.handler.calls[i]; w.host.rows[c.callee].Owner == to {
+			held += int(c.bytes)
+		}
+	}
+	return held > part
 }
 
 // stalled reports whether a group has long acknowledged nothing.

@@ -58,10 +58,12 @@ type Host struct {
 	version uint64
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
+	owned   map[grid.GroupID]int      // how many of the rows each group has, if any
 	living  int                       // services that run here and have not been deleted
 	parked  map[grid.ServiceID]parked // by the row that they wait for; or outcomes that wait for disk space
 
 	crews        [store.Parts]*crew
+	posted       []*mailbox // those that have had a message in this entry
 	steadyAlarms alarmQueue
 	wallAlarms   alarmQueue
 	parkedBytes  int
@@ -161,6 +163,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	h.recheckHeld()
 	wake := h.takeTurns(max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond))
 	h.merge(h.desk())
+	h.copyWaiting()
 	h.reloadModule()
 	return min(wake, h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }

@@ -38,7 +38,11 @@ const (
 )
 
 func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
-	return admission.Pool{Size: size.Get(), Reserve: h.limits.ReserveBytes.Get(), Holders: h.living, Used: used}
+	reserve := h.limits.ReserveBytes.Get()
+	if most := &h.limits.ReservedServices; most.Exceeded(h.living) {
+		reserve = max(sessionBytes, reserve*most.Get()/h.living)
+	}
+	return admission.Pool{Size: size.Get(), Reserve: reserve, Holders: h.living, Used: used}
 }
 
 // waitingPool is waitingMemory, or less on full disks: every checkpoint holds all that waits.

@@ -177,7 +177,10 @@ func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, delet
 	if r.Epoch == 0 {
 		r.address = address
 		h.ids[address] = id
+	} else if h.owned[r.Owner]--; h.owned[r.Owner] == 0 {
+		delete(h.owned, r.Owner)
 	}
+	h.owned[route.Owner]++
 	if r.notice != nil && route != r.Route {
 		*r.notice = notice{} // it was of the old owner
 	}

@@ -112,7 +112,7 @@ func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
 		env: env, limits: &env.Limits.Host, moves: &env.Limits.Move, disk: unlimitedCredit, recheckAt: grid.Never, choresChanged: true,
-		ids: map[string]grid.ServiceID{}, parked: map[grid.ServiceID]parked{},
+		ids: map[string]grid.ServiceID{}, owned: map[grid.GroupID]int{}, parked: map[grid.ServiceID]parked{},
 		steadyAlarms: newAlarmQueue(), wallAlarms: newAlarmQueue(),
 		departures: map[grid.MoveID]*departure{}, oldCopies: map[grid.MoveID]*oldCopy{},
 		arrivals: map[grid.MoveID]*arrival{}, heldCopies: map[grid.MoveID]*heldCopies{}, settling: map[grid.MoveID]uint64{},

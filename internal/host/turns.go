@@ -3,7 +3,6 @@ package host
 import (
 	"math"
 	"slices"
-	"time"
 
 	"meridian/internal/admission"
 	"meridian/internal/grid"
@@ -17,13 +16,24 @@ func (h *Host) post(s *service, message []byte) {
 	if s.frozen() {
 		h.env.Note("held")
 	}
-	standing := box.len() > 0 && time.Duration(h.env.Now)-box.estimate.Since > h.limits.LongWait.Get()
-	if s.frozen() || standing || box == &s.clients && len(h.noticed) > 0 {
-		message = slices.Clone(message) // it may wait long, and would keep its whole entry in memory
+	if box.posted++; box.posted == 1 {
+		h.posted = append(h.posted, box)
 	}
 	box.add(message, h.env.Now)
 	s.countMail(message, +1)
 	s.enlist()
+}
+
+// copyWaiting copies the messages that have not run in their own entry. Each would keep all of that in memory.
+func (h *Host) copyWaiting() {
+	for _, box := range h.posted {
+		for i := max(0, box.len()-box.posted); i < box.len(); i++ {
+			*box.slot(i) = slices.Clone(*box.slot(i))
+		}
+		box.posted = 0
+	}
+	clear(h.posted)
+	h.posted = h.posted[:0]
 }
 
 func (s *service) mailboxFor(message []byte) *mailbox {

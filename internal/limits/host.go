@@ -45,6 +45,8 @@ type Host struct {
 	RecordBytes Bytes `default:"128MiB" draw:"1B.."`
 	// ReserveBytes is what each service may always have of its waiting messages, and of each kind of record. It must hold a session.
 	ReserveBytes Bytes `default:"16KiB" draw:"128B.."`
+	// ReservedServices is how many services have all of that. More divide as much between them.
+	ReservedServices Count `default:"2048" draw:"64.."`
 
 	// Backlogs.
 
@@ -71,7 +73,8 @@ type Host struct {
 	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering.
 	Stalled Duration `default:"1s" draw:"1ms.."`
 	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Toward one that answers, only
-	// those of callers with over StreamShareBytes unanswered are. Large replies are refused at twice that backlog.
+	// those of callers with over StreamShareBytes unanswered are. Large replies are refused at twice that backlog. In a large grid
+	// calls are refused sooner, so that what all groups hold for one fits in its WaitingBytes.
 	BacklogBytes Bytes `default:"32MiB" draw:"1B.."`
 	// SmallReplyBytes is the size of a reply that is not refused for that, or for a full disk.
 	SmallReplyBytes Bytes `default:"4KiB" draw:"64B.."`

@@ -31,6 +31,8 @@ type Registry struct {
 	MaxBatch Count `default:"50000" draw:"1.."`
 	// MaxServices is how many addresses a grid has room for.
 	MaxServices Count `default:"1048576" draw:"1.."`
+	// MaxGroupServices is how many living services one group may be given. Each takes memory in all its replicas.
+	MaxGroupServices Count `default:"131072" draw:"64.."`
 	// MaxActiveMoves is how many moves may be under way or queued.
 	MaxActiveMoves Count `default:"50000" draw:"1.."`
 	// MaxEndedMoves is how many ended moves are remembered.

@@ -50,6 +50,25 @@ func (r *Registry) takesServices(id uint32) error {
 	return nil
 }
 
+// roomInGroup says why a group can't have so many more services, if it can't.
+func (r *Registry) roomInGroup(id uint32, more int) error {
+	if most := &r.limits.MaxGroupServices; most.Exceeded(int(r.group(id).Services) + more) {
+		return request.Refuse(request.Response_FULL, "group %d has room for %d services: choose another", id, most.Get())
+	}
+	return nil
+}
+
+// arriving counts, by group, the services that moves may yet bring.
+func (r *Registry) arriving() map[uint32]int {
+	counts := map[uint32]int{}
+	for _, m := range r.moves.Values() {
+		if undecided(m) {
+			counts[m.View.Destination]++
+		}
+	}
+	return counts
+}
+
 // openGroups returns the groups that take services, and of those the ones that answer, if any do.
 func (r *Registry) openGroups() []*record.Group {
 	var open, answering []*record.Group

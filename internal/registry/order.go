@@ -16,6 +16,7 @@ type draft struct {
 	rate     int64
 	sizes    map[uint32]*request.Size
 	named    map[uint32]bool
+	arriving map[uint32]int // by group, with this order's
 	moves    []*record.Move
 	refusals []*apiv1.Refusal
 }
@@ -104,7 +105,7 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
 		return nil, err
 	}
-	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool)}
+	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool), arriving: r.arriving()}
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = size
 	}
@@ -138,13 +139,17 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	case d.r.backedUp(s.Owner):
 		return nil, errBackedUp(s.Owner)
 	}
+	if err := d.r.takesServices(to); err != nil {
+		return nil, err
+	}
 	size := d.sizes[s.Id]
 	view := &apiv1.Move{Address: address, Source: s.Owner, Destination: to, Bytes: max(0, size.GetBytes()), RateLimit: d.rate}
-	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, d.r.takesServices(to)
+	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, d.r.roomInGroup(to, d.arriving[to]+1)
 }
 
 func (d *draft) accept(m *record.Move) {
 	d.named[m.Service] = true
+	d.arriving[m.View.Destination]++
 	d.moves = append(d.moves, m)
 }
 
