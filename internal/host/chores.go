@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/store"
 )
 
@@ -17,6 +18,8 @@ type Chores struct {
 	Offers  map[grid.MoveID]Offer
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
+	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
+	Frozen []*control.Frozen
 	// Reach lists the groups of which the leader is to say whether they answer.
 	Reach []grid.GroupID
 	// Reached lists, in order, indices of which the leader is to say when they are stable, and the replicas have applied them.
@@ -41,9 +44,10 @@ type Copy struct {
 type Offer struct {
 	Space    store.SpaceID
 	Since    uint64
-	Bytes    int64  // about
-	InRounds bool   // its changes are kept too
-	Mirrored uint64 // the index at which its mirror started; 0 before that, and if the whole service goes as Changes
+	Bytes    int64        // about
+	InRounds bool         // its changes are kept too
+	Mirrored uint64       // the index at which its mirror started; 0 before that, and if the whole service goes as Changes
+	Reader   grid.GroupID // the destination, and no other group may read it
 }
 
 // A Check says what this replica has of a move's copy.
@@ -94,8 +98,11 @@ func (h *Host) Chores() *Chores {
 	}
 	h.choresChanged = false
 	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
-	for _, d := range h.departures {
-		c.Reach = append(c.Reach, grid.Registry, d.destination)
+	for _, move := range inOrder(h.departures) {
+		d := h.departures[move]
+		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
+			c.Frozen = append(c.Frozen, &control.Frozen{Move: uint64(move), Digest: d.service.sum.Digest})
+		}
 	}
 	for _, move := range inOrder(h.arrivals) {
 		a := h.arrivals[move]

@@ -82,12 +82,14 @@ func (t *handler) runProgram() (used int64, err error) {
 	if err == nil {
 		t.recording = mode == recording
 		used, err = program.Run(t, &t.message, sandbox.MaxFuel)
-		used, t.recording = used+int64(t.replaced)*undoByteWork, false
+		if t.recording = false; err != sandbox.ErrTooDeep { // which takes all the fuel, however far the handler got here
+			used += int64(t.replaced) * undoByteWork
+		}
 	}
-	switch {
+	switch t.verdict = t.judge(err); {
 	case mode != recording:
 	case err != nil:
-		w.transcript = wire.Bytes(wire.Uint(append(w.transcript[:start], opFailed), used), err.Error())
+		w.transcript = wire.Bytes(wire.Uint(wire.Uint(append(w.transcript[:start], opFailed), t.verdict), used), err.Error())
 	default:
 		w.transcript = t.appendEffects(w.transcript, used)
 	}
@@ -145,10 +147,11 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 			t.replies = append(t.replies, stagedReply{ticketID(r.Uint()), r.Bytes()})
 		case opSetTimer:
 			name := timerName(r.Bytes())
-			t.timers = append(t.timers, stagedTimer{name: name, timer: timer{grid.Time(r.Uint()), slices.Clone(r.Bytes()), slices.Clone(r.Bytes())}})
+			t.timers = append(t.timers, stagedTimer{name: name, timer: timer{at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Bytes())}})
 		case opCancelTimer:
 			t.timers = append(t.timers, stagedTimer{name: timerName(r.Bytes()), cancel: true})
 		case opFailed:
+			t.verdict = min(verdict(r.Uint()), diskFull)
 			return max(0, int64(r.Uint())), sandbox.Reject(r.Bytes())
 		case opDone:
 			used, t.ticket, t.reply = max(0, int64(r.Uint())), ticketID(r.Uint()), r.Bytes()
@@ -180,7 +183,7 @@ func (t *handler) readWrite(r *wire.Reader, op uint64) {
 	} else {
 		write.value = r.Bytes()
 	}
-	t.stored += len(key) + len(write.value)
+	t.stored, t.largest = t.stored+len(key)+len(write.value), max(t.largest, len(write.value))
 	if m := s.mirrored(); m != nil {
 		m.record(key, write.value, op != opUnset)
 	}

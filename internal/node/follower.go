@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +11,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/process"
+	"meridian/internal/provision"
 	"meridian/internal/registry/request"
 	"meridian/internal/topology"
 )
@@ -34,7 +33,7 @@ type follower struct {
 	replicas  int
 	id        uint64 // of all its questions; an answer that comes late is as good as any
 	answers   chan []byte
-	retired   func() // called if this node's group turns out to be retired
+	retired   func([]grid.GroupID) // told of the groups that are retired
 }
 
 func newFollower(d *directory, network process.Network, replicas int) *follower {
@@ -89,9 +88,7 @@ func (f *follower) ask(ctx context.Context, replica uint16) bool {
 	select {
 	case answer := <-f.answers:
 		members, retired, ok := decodeDirectory(answer)
-		if slices.Contains(retired, f.directory.self.ID().Group) {
-			f.retired()
-		}
+		f.retired(retired)
 		if err := f.directory.Learn(members...); err != nil {
 			f.directory.log.Error("can't save the registry's directory", "error", err)
 		}
@@ -111,16 +108,10 @@ func decodeDirectory(answer []byte) (members []topology.Member, retired []grid.G
 	if _, err := request.Decode(report.Registry, listed); err != nil {
 		return nil, nil, false
 	}
-	for _, r := range listed.Replicas {
-		if group, err := grid.ParseGroup(r.Group); err == nil && r.Index <= math.MaxUint16 && r.Address != "" {
-			name := topology.Name{Group: group, Index: uint16(r.Index)}
-			members = append(members, topology.Member{Node: name, Address: r.Address, Generation: max(r.Generation, 1)})
-		}
-	}
 	for _, g := range listed.Groups {
 		if g.Retired && g.Group < grid.MaxGroups {
 			retired = append(retired, grid.GroupID(g.Group))
 		}
 	}
-	return members, retired, true
+	return provision.Listed(listed), retired, true
 }

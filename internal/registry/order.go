@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/diskspace"
@@ -24,7 +25,7 @@ type draft struct {
 // order queues the moves that are possible, and refuses each of the others with its reason.
 func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResponse, error) {
 	wanted := o.GetRequest()
-	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(&request.Order{Request: wanted, BackOf: o.BackOf})}
+	order := &record.Order{Key: wanted.GetKey(), Fingerprint: fingerprint(askedOf(o))}
 	if earlier := new(record.Order); order.Key != "" && r.shelf.get(named(orderKeyKeys, order.Key), earlier) {
 		if earlier.Fingerprint != order.Fingerprint {
 			return nil, keyTaken(order.Key)
@@ -93,7 +94,7 @@ func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
 func (r *Registry) draft(o *request.Order) (*draft, error) {
 	wanted := o.GetRequest()
 	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
-	case n == 0 && o.BackOf == 0:
+	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "":
 		return nil, invalid("the order has no moves")
 	case r.limits.MaxBatch.Exceeded(n):
 		return nil, invalid("an order has at most %d moves", r.limits.MaxBatch.Get())
@@ -231,7 +232,7 @@ func (r *Registry) choose(ids []uint64, order uint64) (moves []*record.Move, ref
 	case order != 0:
 		_, moves, err = r.movesOf(order)
 	}
-	for _, id := range ids {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		if m := r.move(id); m != nil {
 			moves = append(moves, m)
 		} else {

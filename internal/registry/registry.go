@@ -10,7 +10,7 @@
 //   - A move is committed or aborted, never both, and each end that has heard of it hears which.
 //   - A group has compiled a service's module before it owns the service or is sent its state, and keeps it for as long as
 //     it does. A deleted service needs none.
-//   - A command takes effect once, however often it is in the log.
+//   - A command takes effect once, however often it is in the log, and through however many gateways (keys.go).
 //
 // Timeouts only ever abort a move or give up on an answer, so none of these depends on a clock.
 //
@@ -36,7 +36,7 @@ import (
 	"meridian/internal/store"
 )
 
-const stateFormat = 2
+const stateFormat = 3
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}
@@ -113,6 +113,8 @@ func (r *Registry) Control(from grid.GroupID, m *control.Message) {
 		r.settled(group, kind.Settled)
 	case *control.Message_Failed:
 		r.failed(group, kind.Failed)
+	case *control.Message_Flush:
+		r.flush(group)
 	}
 }
 

@@ -5,9 +5,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
+	"meridian/internal/registry/request"
 	"meridian/internal/store"
 )
 
@@ -19,7 +21,7 @@ func (r *Replica) publishHealth() {
 	h := &control.Health{
 		Role: "follower", WaitingFor: r.node.WaitingFor(), Term: r.node.Term(), Commit: r.node.Commit(),
 		Applied: r.state.applied, Checkpoint: r.state.checkpoint, LogBytes: r.log.Bytes(base),
-		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()),
+		FreeBytes: r.space.FreeBytes(), LastRepair: r.lastRepair, StalledNanos: int64(r.stalledFor()), Life: r.node.Life(),
 	}
 	h.CatchUpBytes, h.CatchUpSender = r.puller.CatchUpProgress()
 	switch {
@@ -50,16 +52,19 @@ func (r *Replica) publishHealth() {
 	r.health.Store(h)
 }
 
-// stalledFor returns for how long the replica has had something to apply, and has applied nothing. It is called
-// at every tick, and goes on counting through changes of leader.
+// stalledFor returns for how long the replica has been at the work that it had when it last got through all of that.
+// So it goes on counting while entries are applied only now and then, and through changes of leader.
+// It is called at every tick.
 func (r *Replica) stalledFor() time.Duration {
 	now, applied := r.world.Elapsed(), r.state.applied
 	idle := r.log.Last() <= applied && (r.leader == nil || r.leader.queuedBytes == 0)
-	if idle || applied != r.advanced.index {
-		r.advanced.index, r.advanced.at = applied, now
+	if idle || applied >= r.advanced.index {
+		r.advanced.index, r.advanced.at = max(r.log.Last(), applied+1), now
 	}
 	return now - r.advanced.at
 }
+
+var lookUp = (&request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}).Question()
 
 func (r *Replica) onAsk(from sender, content []byte) {
 	id, body, err := grid.DecodeExchange(content)
@@ -67,9 +72,12 @@ func (r *Replica) onAsk(from sender, content []byte) {
 	if err != nil || proto.Unmarshal(body, q) != nil {
 		return
 	}
-	// Replicas look each other up, but only a gateway speaks for an operator.
-	if from.Group != grid.Gateways && (q.GetExport() != nil || q.GetTrustDisks()) {
+	// Replicas look each other up, and ask nothing else: only a gateway speaks for someone with a token.
+	if from.Group != grid.Gateways && !proto.Equal(q, lookUp) {
 		return
+	}
+	if needsConfirming(q) && r.leader == nil {
+		r.tellLeadership(from)
 	}
 	r.ask(q, func(report *control.Report) {
 		r.reply(from, control.Append(grid.AppendExchange(nil, grid.FrameResponse, id, nil), report))
@@ -82,11 +90,22 @@ func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 }
 
 func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
+	if needsConfirming(q) {
+		r.confirm(q, done)
+	} else {
+		r.answer(q, done)
+	}
+}
+
+func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 	a := r.applier
 	switch {
-	case q.GetTrustDisks():
-		r.cfg.Log.Warn("an operator has vouched for the group's disks")
-		r.node.Vouch()
+	case q.GetTrustDisks() != nil:
+		if !r.node.Vouch(q.GetTrustDisks().Lives) {
+			done(&control.Report{Error: "this replica has started since the word was given"})
+			return
+		}
+		r.cfg.Log.Warn("an operator has vouched for this replica's disk")
 		done(&control.Report{Health: r.Health()})
 	case q.GetHealth():
 		h := proto.CloneOf(r.Health())
@@ -144,6 +163,11 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 
 // export reads a page of a service from a pinned checkpoint that is no older than the first question.
 func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) {
+	if q.GiveUp {
+		a.r.server.Lane.Do(func() { a.r.server.Release(q.Reader, q.Image) })
+		done(new(control.Report))
+		return
+	}
 	var space store.SpaceID
 	ok := a.host != nil
 	if ok {
@@ -159,7 +183,7 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 	read = func() {
 		id, pinned := q.Image, q.Image != 0
 		if !pinned {
-			if id, pinned = server.Pin(index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
+			if id, pinned = server.Pin(q.Reader, index); !pinned && !a.r.limits.ExportWait.Reached(a.r.world.Elapsed()-began) {
 				server.Lane.After(a.r.limits.ExportPoll.Use(), read)
 				return
 			}
@@ -170,6 +194,9 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 			return
 		}
 		page, err := host.Export(image, space, q.From, a.r.limits.ExportPageBytes.Use())
+		if len(page.GetNext()) == 0 {
+			server.Release(q.Reader, id)
+		}
 		if err != nil {
 			done(&control.Report{Error: err.Error()})
 			return

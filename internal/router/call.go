@@ -51,6 +51,9 @@ func (r *Router) Call(calls []Call, done func(Outcome)) {
 	})
 }
 
+// Then calls f once the router has taken, and so copied, the calls that it was given before.
+func (r *Router) Then(f func()) { r.lane.Do(f) }
+
 type waiter struct {
 	done     func(Outcome)
 	tag      uint64
@@ -93,10 +96,11 @@ type call struct {
 
 	countedIn *largeBytes // see largeCalls
 
-	place uint64 // in its service's queue
-	due   time.Duration
-	timer *list
-	links [listKinds]link
+	place  uint64 // in its service's queue
+	heldAt int    // in service.held
+	due    time.Duration
+	timer  *list
+	links  [listKinds]link
 }
 
 // inWindow reports whether a call counts in its service's window. One that was taken before costs the service little.
@@ -124,6 +128,11 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	}
 	f.received = max(f.received, in.Received)
 	w := waiter{done, in.Tag, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
+	if len(in.Method)+len(in.Body) < len(c.payload) {
+		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
+		last := c.waiters[len(c.waiters)-1]
+		w.until, w.patience = min(w.until, last.until), min(w.patience, last.patience)
+	}
 	c.waiters = append(c.waiters, w)
 	r.reviewBy(c, w.until)
 	r.release(s)
@@ -401,7 +410,5 @@ func (r *Router) finish(c *call, o Outcome) {
 		clear(c.waiters)
 		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0]}
 		r.spare = append(r.spare, c)
-	} else {
-		c.payload = nil // its flow's array may point to the call for long yet
 	}
 }

@@ -105,7 +105,7 @@ type GridClient interface {
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: call.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
-	// Deploy creates services, all or none, and returns when they can be called. Role: deploy.
+	// Deploy creates services, all or none, and returns when they can be called, from every group. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
 	// Upgrade gives a service new code, and keeps its state. Role: deploy.
 	Upgrade(context.Context, *connect.Request[v1.UpgradeRequest]) (*connect.Response[v1.UpgradeResponse], error)
@@ -153,10 +153,12 @@ type GridClient interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
 	RetireGroup(context.Context, *connect.Request[v1.RetireGroupRequest]) (*connect.Response[v1.RetireGroupResponse], error)
-	// SetReplica records that a replica has a new machine. Role: operate.
+	// SetReplica records that a replica has a new machine, if its other replicas are a majority, and ready. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
 	// TrustDisks vouches that the disks of a group's running replicas are current, so that a plain majority
-	// of them may go on after a restart. If that is wrong, saved data can be lost. Role: operate.
+	// of them may go on after a restart. If that is wrong, saved data can be lost. It takes two requests: one to
+	// learn the replicas' lives, and one that names them. So a late copy can't vouch for a disk that has started since.
+	// Role: operate.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// IssueToken makes a token. Role: operate.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
@@ -576,7 +578,7 @@ type GridHandler interface {
 	Call(context.Context, *connect.Request[v1.CallRequest]) (*connect.Response[v1.CallResponse], error)
 	// Where says which group owns a service. The answer is never stale. Role: call.
 	Where(context.Context, *connect.Request[v1.WhereRequest]) (*connect.Response[v1.WhereResponse], error)
-	// Deploy creates services, all or none, and returns when they can be called. Role: deploy.
+	// Deploy creates services, all or none, and returns when they can be called, from every group. Role: deploy.
 	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
 	// Upgrade gives a service new code, and keeps its state. Role: deploy.
 	Upgrade(context.Context, *connect.Request[v1.UpgradeRequest]) (*connect.Response[v1.UpgradeResponse], error)
@@ -624,10 +626,12 @@ type GridHandler interface {
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// RetireGroup takes a drained group, or a dead one with no services, out of the grid for good. Role: operate.
 	RetireGroup(context.Context, *connect.Request[v1.RetireGroupRequest]) (*connect.Response[v1.RetireGroupResponse], error)
-	// SetReplica records that a replica has a new machine. Role: operate.
+	// SetReplica records that a replica has a new machine, if its other replicas are a majority, and ready. Role: operate.
 	SetReplica(context.Context, *connect.Request[v1.SetReplicaRequest]) (*connect.Response[v1.SetReplicaResponse], error)
 	// TrustDisks vouches that the disks of a group's running replicas are current, so that a plain majority
-	// of them may go on after a restart. If that is wrong, saved data can be lost. Role: operate.
+	// of them may go on after a restart. If that is wrong, saved data can be lost. It takes two requests: one to
+	// learn the replicas' lives, and one that names them. So a late copy can't vouch for a disk that has started since.
+	// Role: operate.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
 	// IssueToken makes a token. Role: operate.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)

@@ -27,6 +27,11 @@ var mutants = []mutant{
 		" && q.restarted+q.blank >= majority",
 		"",
 	}}},
+	{"vouch-for-any-life", []edit{{
+		"internal/consensus/trust.go",
+		"	if !slices.Contains(lives, n.trust.life) {",
+		"	if slices.Contains(lives, 0) {",
+	}}},
 	{"take-opening-again-for-a-restart", []edit{{
 		"internal/consensus/trust.go",
 		"	if !n.trust.counts() {\n		return Memory{}",
@@ -197,6 +202,11 @@ var mutants = []mutant{
 		"min(r.state.checkpoint, r.node.Stable())",
 		"r.state.checkpoint",
 	}}},
+	{"erase-on-the-stable-index-alone", []edit{{
+		"internal/replica/erase.go",
+		" && f.heldSince(stable, f.requestedAt[i])",
+		"",
+	}}},
 	{"rebase-at-the-commit", []edit{{
 		"internal/consensus/storage.go",
 		"min(s.Stable(), s.commit)",
@@ -205,6 +215,10 @@ var mutants = []mutant{
 	{"give-up-a-state-at-the-takeover", []edit{{
 		"internal/replica/copies.go",
 		" && r.node.Stable() > s.applied",
+		"",
+	}, {
+		"internal/replica/copies.go",
+		" && r.outdated()",
 		"",
 	}}},
 	{"release-before-the-takeover-is-stable", []edit{{
