@@ -160,7 +160,7 @@ func (h *harness) do(c *request.Command, body proto.Message) error {
 	return err
 }
 
-// compile answers the modules that groups which are up have been sent, from a message on.
+// compile answers the modules that groups which are up have been sent, from a message on, and those that are taken back.
 func (h *harness) compile(from int) {
 	var in machine.Inputs
 	for _, m := range slices.Clone(h.told[from:]) {
@@ -170,8 +170,9 @@ func (h *harness) compile(from int) {
 			in = h.slice(in, m.to, moduleGone(drop.Hash, false))
 		}
 	}
-	if in != nil {
+	if from = len(h.told); in != nil {
 		h.apply(in)
+		h.compile(from)
 	}
 }
 

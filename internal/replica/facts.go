@@ -110,11 +110,11 @@ type facts struct {
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
-	news          *control.Facts // for the next entry
-	agreed        map[chore]agreement
-	reported      map[grid.MoveID]int64
-	reportedAt    time.Duration
-	verifiedBytes int64 // by all replicas, at the last report
+	news             *control.Facts // for the next entry
+	agreed           map[chore]agreement
+	reported         map[grid.MoveID]int64
+	reportedAt       time.Duration
+	fetched, checked bool // some replica has got on with a copy, or with its verification, since the last report
 	credits
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
@@ -152,6 +152,7 @@ func (f *facts) take(from int, s *control.Standing) {
 	if s.EraseRequest != f.standings[from].GetEraseRequest() {
 		f.requestedAt[from] = f.heardAt[from]
 	}
+	f.noteWork(f.standings[from], s)
 	f.standings[from] = s
 	f.takeClocks(from, s)
 	f.review()
@@ -343,12 +344,29 @@ func (f *facts) reportCopies() {
 			}
 			return copyingBytes(s, c.Move)
 		})
-		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
+		movingFrom[c.Source] = movingFrom[c.Source] || f.fetched && f.reported[c.Move] != before[c.Move]
 	}
+	f.fetched, f.checked = false, false
 	for _, c := range copies {
 		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		}
+	}
+}
+
+// noteWork compares two standings of one replica. Its first says nothing: to a new leader, all that was done before would
+// look like progress, and a stuck move would last for as long as leaders change. A late copy may never catch up with
+// the writes, so only its first rounds count.
+func (f *facts) noteWork(old, s *control.Standing) {
+	if old == nil {
+		return
+	}
+	f.checked = f.checked || s.VerifiedBytes > old.VerifiedBytes
+	for _, c := range f.r.state.chores.Checks {
+		f.checked = f.checked || min(copyingBytes(s, c.Move), 2*c.Bytes) > copyingBytes(old, c.Move)
+	}
+	for _, c := range f.r.state.chores.Copies {
+		f.fetched = f.fetched || copyingBytes(s, c.Move) != copyingBytes(old, c.Move)
 	}
 }
 
@@ -363,18 +381,10 @@ func copyingBytes(s *control.Standing, move grid.MoveID) int64 {
 }
 
 // reportChecks tells the registry that the moves which are being verified aren't stuck, if any replica is reading
-// its copy back or fetching it late. A late copy may never catch up with the writes, so only its first rounds count.
+// its copy back or fetching it late.
 func (f *facts) reportChecks() {
-	before := f.verifiedBytes
-	f.verifiedBytes = 0
-	for _, s := range f.standings {
-		f.verifiedBytes += s.GetVerifiedBytes()
-		for _, c := range f.r.state.chores.Checks {
-			f.verifiedBytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
-		}
-	}
 	for _, c := range f.r.state.chores.Checks {
-		if f.verifiedBytes != before {
+		if f.checked {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Stage: control.Progress_VERIFYING})
 		}
 	}
