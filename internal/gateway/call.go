@@ -69,7 +69,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	began, address, lent := time.Now(), string(c.Address), len(c.Session) == 0
 	var session pooledSession
 	if lent {
-		session = g.sessions.take(address, began)
+		session = g.sessions.take(borrower{b.Subject, address}, &b.Claims, began)
 		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
@@ -77,9 +77,9 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	ended := make(chan router.Outcome, 1)
 	g.cfg.Router.Call([]router.Call{routed(c, session.id)}, func(o router.Outcome) {
 		if lent && o.Code.Ran() {
-			g.sessions.put(address, pooledSession{session.id, session.number + 1, began})
+			g.sessions.put(borrower{b.Subject, address}, pooledSession{session.id, session.number + 1, began})
 		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
-			g.sessions.put(address, session)
+			g.sessions.put(borrower{b.Subject, address}, session)
 		}
 		g.release(b, room)
 		ended <- o

@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"crypto/rand"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/token"
 )
 
 const (
@@ -22,10 +22,13 @@ const (
 // service for SessionLife; here each call's acknowledgement frees the outcome of the one before.
 type sessionPool struct {
 	mu    sync.Mutex
-	idle  map[string][]pooledSession // by address, oldest first
+	idle  map[borrower][]pooledSession // oldest first
 	count int
 	swept time.Time
 }
+
+// A borrower is one subject that calls one service. A session counts against its subject there, so it is lent to no other.
+type borrower struct{ subject, address string }
 
 type pooledSession struct {
 	id     grid.SessionID
@@ -34,29 +37,27 @@ type pooledSession struct {
 }
 
 // take returns an idle session, or a new one.
-func (p *sessionPool) take(address string, now time.Time) pooledSession {
+func (p *sessionPool) take(to borrower, claims *token.Claims, now time.Time) pooledSession {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if idle := p.idle[address]; len(idle) > 0 {
+	if idle := p.idle[to]; len(idle) > 0 {
 		if s := idle[len(idle)-1]; now.Sub(s.used) < pooledLife {
-			p.idle[address] = idle[:len(idle)-1]
+			p.idle[to] = idle[:len(idle)-1]
 			p.count--
 			return s
 		}
 	}
-	var id [16]byte
-	rand.Read(id[:])
-	return pooledSession{grid.SessionID{binary.LittleEndian.Uint64(id[:]), binary.LittleEndian.Uint64(id[8:])}, 0, now}
+	return pooledSession{claims.Session([]byte(rand.Text())), 0, now}
 }
 
-func (p *sessionPool) put(address string, s pooledSession) {
+func (p *sessionPool) put(to borrower, s pooledSession) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.idle == nil {
-		p.idle = map[string][]pooledSession{}
+		p.idle = map[borrower][]pooledSession{}
 	}
 	if p.count < maxPooled {
-		p.idle[address] = append(p.idle[address], s)
+		p.idle[to] = append(p.idle[to], s)
 		p.count++
 	}
 }
@@ -68,10 +69,10 @@ func (p *sessionPool) sweep(now time.Time) {
 		return
 	}
 	p.swept, p.count = now, 0
-	for address, idle := range p.idle {
+	for to, idle := range p.idle {
 		idle = slices.DeleteFunc(idle, func(s pooledSession) bool { return now.Sub(s.used) >= pooledLife })
-		if p.idle[address] = idle; len(idle) == 0 {
-			delete(p.idle, address)
+		if p.idle[to] = idle; len(idle) == 0 {
+			delete(p.idle, to)
 		}
 		p.count += len(idle)
 	}

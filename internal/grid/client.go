@@ -10,6 +10,9 @@ import (
 // of the token, so one client can't reach another's.
 type SessionID [2]uint64
 
+// Subject returns the part of the id that all sessions of one subject share. A service divides its room by it.
+func (id SessionID) Subject() uint32 { return uint32(id[0] >> 32) }
+
 // An AttemptID tells a gateway's attempts at one call apart, across its lives too.
 type AttemptID uint32
 

@@ -98,3 +98,34 @@ func TestTheReservesOfManyServicesAreBounded(t *testing.T) {
 		t.Errorf("%d services hold %d KiB of a pool of %d", len(g.answers), pool.Used>>10, pool.Size>>10)
 	}
 }
+
+// One subject takes all that it can, with a session for each call. A restart must not change what it is taken to hold.
+func TestOneSubjectLeavesRoomInAServiceForAnother(t *testing.T) {
+	lower(t, &defaults.Host.RecordBytes, 1<<20)
+	lower(t, &defaults.Host.MaxSavedBytes, 4<<20)
+	for _, method := range []string{"set", "large"} {
+		g := newBench(t)
+		runs := func(subject, session uint64) bool {
+			c := grid.ClientCall{To: a, Epoch: 1, Session: grid.SessionID{subject << 32, session}, Number: 1, FirstSent: g.now, Method: []byte(method)}
+			g.answers = nil
+			g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+			return g.answers[0].Status == grid.Replied
+		}
+		session := uint64(0)
+		for runs(1, session) {
+			session++
+		}
+		if !runs(2, 0) || runs(1, session) {
+			t.Errorf("%s: after %d calls of one subject, the wrong one is refused", method, session)
+		}
+		for _, wait := range []time.Duration{0, 6 * time.Minute, time.Hour} {
+			g.wait(wait)
+			g.settle()
+			kept := fmt.Sprint(*g.host.rows[a].service.subjects)
+			g.restart()
+			g.host.rows[a].service.holdingOf(sessionID{})
+			g.expect(*g.host.rows[a].service.subjects, kept)
+		}
+		g.expect(g.host.rows[a].service.subjects.total, "{0 0}")
+	}
+}

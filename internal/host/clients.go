@@ -103,13 +103,11 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	default:
 		if exists {
 			w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
+			s.sessions.put(s, id.session, known)
 		}
-		if !w.limits.MaxSavedBytes.Reached(s.promisedBytes()) && (exists || s.mayAddSession()) &&
+		if (!w.limits.MaxSavedBytes.Reached(s.promisedBytes()) || s.savesLittle(id.session)) && (exists || s.mayAddSession(id.session)) &&
 			w.diskAllows(diskspace.ClientCall) {
 			return w.runClientCall(s, &c, known)
-		}
-		if exists {
-			s.sessions.put(s, id.session, known)
 		}
 		w.refuse(message, grid.Busy)
 	}
@@ -124,6 +122,7 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 		s.sweepBy(known.checkAt)
 	}
 	if known.ran++; known.ran == 1 {
+		s.subjects.add(id, +1, 0)
 		w.charge(recordWork, 0)
 	}
 	s.sessions.put(s, id, known)
@@ -232,6 +231,8 @@ func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []
 	if known, ok := s.sessions.get(id.session); ok && id.number > known.dropped {
 		o.expires = s.clock.Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.saveOutcome(id, o)
+		s.countSaved(id.session, &known, o, +1)
+		s.sessions.put(s, id.session, known)
 	}
 	if status != deferred {
 		w.answer(s, to.gateway, id, o)
@@ -250,7 +251,7 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 				return
 			}
 		}
-		s.dropOutcome(next)
+		s.dropOutcome(next, known)
 		if known.dropped++; w.choresDone() {
 			return
 		}
@@ -313,19 +314,20 @@ func (s *service) saveOutcome(id clientCallID, o outcome) {
 	s.outcomes[id] = value
 }
 
-func (s *service) dropOutcome(id clientCallID) {
-	value, held := s.outcomes[id]
-	if held {
+// dropOutcome changes the session's record, which the caller has to put back.
+func (s *service) dropOutcome(id clientCallID, known *session) {
+	value := s.savedOutcome(id) // which can't be read once it is erased
+	if value != nil {
+		s.countSaved(id.session, known, readOutcome(value), -1)
+	}
+	if _, held := s.outcomes[id]; held {
 		delete(s.outcomes, id)
 		s.crew.heldBytes -= heldSize(value)
 		if s.tracked() {
 			s.erase(id.appendKey(s.crew.key[:0]), store.Sum{})
 		}
-	} else {
-		value = s.savedOutcome(id) // which leaves the key in s.crew.key
-		if value != nil {
-			s.erase(s.crew.key, store.SumOf(s.crew.key, value))
-		}
+	} else if value != nil {
+		s.erase(s.crew.key, store.SumOf(s.crew.key, value)) // savedOutcome has left the key there
 	}
 	if value != nil {
 		s.savedBytes -= int64(outcomeKeyBytes + len(value))

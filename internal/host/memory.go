@@ -208,11 +208,6 @@ func (h *Host) mayAdopt(recordBytes int) bool {
 	return false
 }
 
-func (s *service) mayAddSession() bool {
-	held := s.sessions.len() * sessionBytes
-	return s.mayRecord(held, held, sessionBytes)
-}
-
 // remembersCallers returns how long a caller's record lies idle before it may go. A call that has been accepted can't be
 // refused for want of one, so a service that is over its share keeps them for a shorter time instead.
 func (s *service) remembersCallers() time.Duration {

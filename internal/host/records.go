@@ -218,6 +218,7 @@ type (
 		checkAt      grid.Time // its oldest outcome doesn't expire before this
 		latest       grid.Time // when its last call ran
 		newestStamp  grid.Time // of the calls that have run
+		saved        int64     // by its outcomes: see countSaved
 	}
 )
 
@@ -227,11 +228,12 @@ func (id sessionID) compare(o sessionID) int   { return slices.Compare(id[:], o[
 func readSessionID(r *wire.Reader) sessionID   { return sessionID{r.Fixed(), r.Fixed()} }
 
 func (s session) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.ran), s.dropped), s.checkAt), s.latest), s.newestStamp)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, s.ran), s.dropped), s.checkAt), s.latest), s.newestStamp)
+	return wire.Int(b, s.saved)
 }
 
 func readSession(r *wire.Reader) session {
-	return session{r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())}
+	return session{r.Uint(), r.Uint(), grid.Time(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), r.Int()}
 }
 
 // A clientCallID names a client's call within its service.

@@ -54,6 +54,7 @@ type service struct {
 	keptBytes      int64                   // of their bodies, in the store
 	keptOrder      *btree.BTreeG[keptSlot] // or nil
 	chargedBytes   int                     // of records, as its crew has counted them
+	subjects       *holdings               // or nil
 	timerOrder     timerOrder
 	alarm          alarm // as it is in the host's queues
 	storedHead     store.Sum

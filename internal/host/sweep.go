@@ -78,8 +78,9 @@ func (w *crew) expireTickets(s *service) grid.Time {
 func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) {
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
-	if t.service == 0 {
-		s.dropOutcome(clientCallID{t.session, t.number})
+	if known, ok := s.sessions.get(t.session); ok && t.service == 0 {
+		s.dropOutcome(clientCallID{t.session, t.number}, &known)
+		s.sessions.put(s, t.session, known)
 	}
 	w.conclude(s, &t.asker, status, body)
 }
@@ -156,6 +157,7 @@ func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 	}
 	w.env.Note("session expired")
 	s.forgotten = max(s.forgotten, known.newestStamp)
+	s.subjects.add(id, -1, -known.saved)
 	s.sessions.remove(s, id)
 	return true
 }

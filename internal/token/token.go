@@ -86,6 +86,8 @@ func NewID() string { return strings.ToLower(rand.Text()[:16]) }
 func (c *Claims) Session(name []byte) grid.SessionID {
 	var buffer [256]byte
 	sum := sha256.Sum256(append(wire.Bytes(buffer[:0], c.Subject), name...))
+	subject := sha256.Sum256(wire.Bytes(buffer[:0], c.Subject))
+	copy(sum[4:8], subject[:]) // see grid.SessionID.Subject
 	return grid.SessionID{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
 }
 
