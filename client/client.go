@@ -30,6 +30,7 @@ import (
 	"connectrpc.com/connect"
 
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/outcome"
 )
 
 // Config says how to reach a grid. Only Gateways and Token are needed.
@@ -124,6 +125,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		if err == nil {
 			conn.Close()
 			return c, nil
+		}
+		if e, ok := errors.AsType[*Error](err); ok && e.Code == outcome.Forbidden.String() {
+			return c, nil // a token that may only view is valid all the same
 		}
 		if failures = append(failures, err); isFinal(err) {
 			break

@@ -193,7 +193,7 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 			return
 		}
 		defer b.leave(held)
-		out := g.respond(w, b, 1)
+		out := g.respond(w, b)
 		serve(out, r, b)
 		out.end(r)
 	})
@@ -217,10 +217,11 @@ func (b *bearer) bind(parent context.Context) (context.Context, func()) {
 	}
 }
 
-// mayCall keeps the platform's own methods, which write a service's state directly, for those who deploy.
+// mayCall keeps the platform's own methods, which write a service's state directly, for operators. A service's
+// creator reaches them through Import, which asks the registry whose it is.
 func (b *bearer) mayCall(method []byte) *denial {
-	if method[0] == '$' && !b.Role.Allows(token.Deploy) {
-		return forbidden(b, token.Deploy)
+	if method[0] == '$' && !b.Role.Allows(token.Operate) {
+		return forbidden(b, token.Operate)
 	}
 	return nil
 }
