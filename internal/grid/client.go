@@ -90,6 +90,8 @@ const (
 	UnknownSession
 	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time.
 	BadStamp
+	// OverShare: as Busy, but what has no room is this session's subject. Others' calls should not wait behind it.
+	OverShare
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put

@@ -206,7 +206,7 @@ func (g *bench) client(number uint64, firstSent grid.Time, method string) string
 func (g *bench) told() string {
 	names := map[grid.Status]string{
 		grid.Replied: "replied", grid.Rejected: "rejected", grid.NoReply: "no reply", grid.Expired: "expired",
-		grid.Gap: "gap", grid.Busy: "busy", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
+		grid.Gap: "gap", grid.Busy: "busy", grid.OverShare: "busy", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
 	}
 	var told []string
 	for _, a := range g.answers {
@@ -313,7 +313,9 @@ func TestACallWithoutItsBodyNeverRuns(t *testing.T) {
 func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
 	g := newBench(t)
 	g.expect(g.client(1, g.now, "defer"), "")
-	g.wait(grid.MaxReplyWait + time.Second)
+	g.passSeconds(grid.MaxReplyWait - time.Second)
+	g.expect(g.told(), "")
+	g.passSeconds(grid.MaxReplyWait / 12)
 	g.expect(g.told(), "1 no reply")
 }
 
