@@ -141,7 +141,9 @@ func (h *harness) slice(in machine.Inputs, from uint32, messages ...*control.Mes
 // request returns a command as it is in the log.
 func (h *harness) request(c *request.Command) machine.Request {
 	h.lastID++
-	c.Subject = "ann"
+	if c.Subject == "" {
+		c.Subject, c.Operator = "ann", true
+	}
 	return machine.Request{ID: h.lastID, Body: c.Encode()}
 }
 

@@ -53,7 +53,9 @@ func (r *Registry) storeModule(c *request.Command) error {
 	}
 	r.state.ModuleBytes += size
 	r.state.LastModule++
-	r.shelf.put(key(moduleQueueKeys, r.state.LastModule), &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size})
+	stored := &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size}
+	r.shelf.put(key(moduleQueueKeys, stored.Number), stored)
+	r.shelf.put(named(moduleKeys, m.Hash), stored)
 	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
 	r.shelf.putLong(named(moduleKeys, m.Hash), code)
 	return nil
@@ -89,6 +91,7 @@ func (r *Registry) freeModules(bytes int64) bool {
 		}
 		r.env.Note("module forgotten")
 		r.shelf.deleteLong(named(moduleKeys, m.Hash), m.Bytes)
+		r.shelf.delete(named(moduleKeys, m.Hash))
 		r.shelf.delete(key(moduleQueueKeys, m.Number))
 		r.state.ModuleBytes -= m.Bytes
 		freed[string(m.Hash)] = true

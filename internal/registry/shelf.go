@@ -19,7 +19,7 @@ import (
 const (
 	serviceKeys     = iota + 1 // id: record.Service
 	historyKeys                // id, ^version: record.Service
-	moduleKeys                 // hash, part: code
+	moduleKeys                 // hash: record.Module; hash, part: code
 	activeMoveKeys             // id: record.Move
 	endedMoveKeys              // id: record.Move
 	sequenceKeys               // sequence, id: the id of an ended move

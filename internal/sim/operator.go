@@ -42,6 +42,7 @@ func (s *simulation) command(c *request.Command, response proto.Message, done fu
 	const timeout = 10 * time.Second
 	s.operator.open++
 	s.operator.last = fmt.Sprintf("%T", c.Kind)
+	c.Operator = true
 	answered, body := false, c.Encode()
 	var submit func()
 	submit = func() {

@@ -1,0 +1,69 @@
+package registry
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"meridian/internal/registry/record"
+	"meridian/internal/registry/request"
+)
+
+// Addresses never come back, and modules don't while they are in use. So a subject that is no operator may have only a
+// part of what the others have left of each, and no number of such subjects can take it all.
+
+// subjectShare is that part: one in this many.
+const subjectShare = 4
+
+// vetAddressShare counts deleted services too.
+func (r *Registry) vetAddressShare(c *request.Command, more int) error {
+	if c.Operator {
+		return nil
+	}
+	held := 0
+	for _, s := range r.services {
+		if s.Creator == c.Subject {
+			held++
+		}
+	}
+	if share := (r.limits.MaxServices.Get() - len(r.services) + held) / subjectShare; held+more > share {
+		return request.Refuse(request.Response_FULL, "%q has used %d addresses, and may use %d: ask an operator", c.Subject, held, share)
+	}
+	return nil
+}
+
+// vetModuleShare says why a subject may not use a module, if it may not. The service, if any, is to give up its own for it.
+func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *record.Service) error {
+	if c.Operator {
+		return nil
+	}
+	own := map[string]bool{} // by each module in use
+	for _, s := range r.services {
+		mine := s.Creator == c.Subject
+		if mine && !s.Deleted && bytes.Equal(s.Module, hash) {
+			return nil
+		}
+		if counted, known := own[string(s.Module)]; !s.Deleted && s != upgraded && (!known || mine && !counted) {
+			own[string(s.Module)] = mine
+		}
+	}
+	held, left := r.moduleBytes(hash), r.limits.MaxModuleBytes.Get()
+	for _, hash := range slices.Sorted(maps.Keys(own)) { // the order of reads decides what the cache evicts
+		if own[hash] {
+			held += r.moduleBytes([]byte(hash))
+		} else {
+			left -= r.moduleBytes([]byte(hash))
+		}
+	}
+	if held > left/subjectShare {
+		return request.Refuse(request.Response_FULL, "the services of %q would use %d MiB of modules, and may use %d: delete some, or have them share their code",
+			c.Subject, held>>20, left/subjectShare>>20)
+	}
+	return nil
+}
+
+func (r *Registry) moduleBytes(hash []byte) int64 {
+	m := new(record.Module)
+	r.shelf.get(named(moduleKeys, hash), m)
+	return m.Bytes
+}

@@ -1,0 +1,13 @@
+# H10: one deploy token used up the grid's addresses
+
+**How it showed.** With 46 requests a `deploy` token made 1,048,576 services. Nobody could ever deploy again, and their group's replicas took 2.5 GiB each.
+
+**The cause.** The limit was the grid's alone, and an address is never used twice.
+
+**The fix.** A subject that is no operator may have a quarter of the addresses that the others have left, deleted ones included (`registry/shares.go`). The same holds for the modules
+that its living services use, which S10's fix alone would have let it pin. A group also takes only so many services (S18).
+
+**The tests.** `TestOneSubjectGetsAQuarterOfTheAddressesAndModulesThatOthersLeave` (`registry`), and `TestOneTokenCannotUseUpTheGridsAddresses` (`e2e/misuse`).
+
+**What it costs.** Such a subject has at most 262,144 addresses, and 256 MiB of different modules in use, which is about 120 of Go. Each of its deploys and upgrades looks at every service. It changes
+what the registry's entries do (`entryFormat`).
