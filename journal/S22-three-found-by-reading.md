@@ -11,7 +11,7 @@ revocation. The test is `TestAsTheRegistrysDisksFillItRefusesAllButWhatEndsThing
 ## Each new leader took a stuck move for one that gets on: fixed
 
 A leader compared what its replicas had copied or read back with its last report, which for a new leader was nothing. So each one reported progress, and the
-move was not aborted for as long as leaders changed within 30 s. Now only a difference between two standings of one replica counts (`facts.noteWork`). The test is
+move was not aborted for as long as leaders changed within 30 s. Now what a leader hears first is no progress. The test is
 `TestAStuckMoveIsAbortedThoughItsDestinationKeepsChangingLeaders` (`sim`). It costs nothing.
 
 ## A catch-up on a nearly full disk fails again and again under a flood of large calls: open

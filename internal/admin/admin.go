@@ -87,7 +87,7 @@ const (
 type Config struct {
 	Router *router.Router
 	Key    token.Key
-	// Check reports whether the replicas would load a module: see sandbox.Engine.Check.
+	// Check reports whether the replicas would load a module: see sandbox.Engine.CheckApart.
 	Check func(code []byte) error
 	// Learn, if set, returns when the Router no longer reaches any machine that the directory shows to be replaced.
 	Learn func(*apiv1.DirectoryResponse) error

@@ -110,11 +110,12 @@ type facts struct {
 	heardAt, chasingSince [grid.MaxReplicas]time.Duration
 	requestedAt           [grid.MaxReplicas]time.Duration // when its present request to erase was first heard
 
-	news             *control.Facts // for the next entry
-	agreed           map[chore]agreement
-	reported         map[grid.MoveID]int64
-	reportedAt       time.Duration
-	fetched, checked bool // some replica has got on with a copy, or with its verification, since the last report
+	news        *control.Facts // for the next entry
+	agreed      map[chore]agreement
+	reported    map[grid.MoveID]int64
+	reportedAt  time.Duration
+	hasReported bool // on a majority's standings
+	checking    bool // some replica has got on with verifying since the last report
 	credits
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
@@ -152,7 +153,9 @@ func (f *facts) take(from int, s *control.Standing) {
 	if s.EraseRequest != f.standings[from].GetEraseRequest() {
 		f.requestedAt[from] = f.heardAt[from]
 	}
-	f.noteWork(f.standings[from], s)
+	if before := f.standings[from]; before != nil { // what a new leader hears first is no progress
+		f.checking = f.checking || f.checkedBytes(s) != f.checkedBytes(before)
+	}
 	f.standings[from] = s
 	f.takeClocks(from, s)
 	f.review()
@@ -344,29 +347,16 @@ func (f *facts) reportCopies() {
 			}
 			return copyingBytes(s, c.Move)
 		})
-		movingFrom[c.Source] = movingFrom[c.Source] || f.fetched && f.reported[c.Move] != before[c.Move]
+		movingFrom[c.Source] = movingFrom[c.Source] || f.reported[c.Move] != before[c.Move]
 	}
-	f.fetched, f.checked = false, false
+	if !f.hasReported { // what a new leader hears first is no progress
+		_, f.hasReported = ofMajority(f, func(int, *control.Standing) int { return 0 })
+		return
+	}
 	for _, c := range copies {
 		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		}
-	}
-}
-
-// noteWork compares two standings of one replica. Its first says nothing: to a new leader, all that was done before would
-// look like progress, and a stuck move would last for as long as leaders change. A late copy may never catch up with
-// the writes, so only its first rounds count.
-func (f *facts) noteWork(old, s *control.Standing) {
-	if old == nil {
-		return
-	}
-	f.checked = f.checked || s.VerifiedBytes > old.VerifiedBytes
-	for _, c := range f.r.state.chores.Checks {
-		f.checked = f.checked || min(copyingBytes(s, c.Move), 2*c.Bytes) > copyingBytes(old, c.Move)
-	}
-	for _, c := range f.r.state.chores.Copies {
-		f.fetched = f.fetched || copyingBytes(s, c.Move) != copyingBytes(old, c.Move)
 	}
 }
 
@@ -384,10 +374,21 @@ func copyingBytes(s *control.Standing, move grid.MoveID) int64 {
 // its copy back or fetching it late.
 func (f *facts) reportChecks() {
 	for _, c := range f.r.state.chores.Checks {
-		if f.checked {
+		if f.checking {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Stage: control.Progress_VERIFYING})
 		}
 	}
+	f.checking = false
+}
+
+// checkedBytes changes while a replica reads copies back or fetches them late. A late copy may never catch up with the
+// writes, so only its first rounds count.
+func (f *facts) checkedBytes(s *control.Standing) int64 {
+	bytes := s.VerifiedBytes
+	for _, c := range f.r.state.chores.Checks {
+		bytes += min(copyingBytes(s, c.Move), 2*c.Bytes)
+	}
+	return bytes
 }
 
 // audit compares the traces that replicas had at one index, and tells any that is outvoted.
