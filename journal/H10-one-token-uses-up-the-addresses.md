@@ -4,10 +4,10 @@
 
 **The cause.** The limit was the grid's alone, and an address is never used twice.
 
-**The fix.** A subject that is no operator may have a quarter of the addresses that the others have left, deleted ones included (`registry/shares.go`). The same holds for the modules
+**The fix.** A subject that is no operator may have a sixteenth of the addresses that the others have left, deleted ones included (`registry/shares.go`). It may have a quarter of their room for the modules
 that its living services use, which S10's fix alone would have let it pin. A group also takes only so many services (S18).
 
-**The tests.** `TestOneSubjectGetsAQuarterOfTheAddressesAndModulesThatOthersLeave` (`registry`), and `TestOneTokenCannotUseUpTheGridsAddresses` (`e2e/misuse`).
+**The tests.** `TestOneSubjectGetsAShareOfTheAddressesAndModulesThatOthersLeave` (`registry`), and `TestOneTokenCannotUseUpTheGridsAddresses` (`e2e/misuse`).
 
-**What it costs.** Such a subject has at most 262,144 addresses, and 256 MiB of different modules in use, which is about 120 of Go. Each of its deploys and upgrades looks at every service. It changes
+**What it costs.** Such a subject has at most 65,536 addresses, and 256 MiB of different modules in use, which is about 120 of Go. Each of its deploys and upgrades looks at every service. It changes
 what the registry's entries do (`entryFormat`).

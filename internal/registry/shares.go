@@ -12,8 +12,11 @@ import (
 // Addresses never come back, and modules don't while they are in use. So a subject that is no operator may have only a
 // part of what the others have left of each, and no number of such subjects can take it all.
 
-// subjectShare is that part: one in this many.
-const subjectShare = 4
+// These are those parts: one in so many. That of the addresses is also too little to fill a group.
+const (
+	addressShare = 16
+	moduleShare  = 4
+)
 
 // vetAddressShare counts deleted services too.
 func (r *Registry) vetAddressShare(c *request.Command, more int) error {
@@ -26,7 +29,7 @@ func (r *Registry) vetAddressShare(c *request.Command, more int) error {
 			held++
 		}
 	}
-	if share := (r.limits.MaxServices.Get() - len(r.services) + held) / subjectShare; held+more > share {
+	if share := (r.limits.MaxServices.Get() - len(r.services) + held) / addressShare; held+more > share {
 		return request.Refuse(request.Response_FULL, "%q has used %d addresses, and may use %d: ask an operator", c.Subject, held, share)
 	}
 	return nil
@@ -55,9 +58,9 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 			left -= r.moduleBytes([]byte(hash))
 		}
 	}
-	if held > left/subjectShare {
+	if held > left/moduleShare {
 		return request.Refuse(request.Response_FULL, "the services of %q would use %d MiB of modules, and may use %d: delete some, or have them share their code",
-			c.Subject, held>>20, left/subjectShare>>20)
+			c.Subject, held>>20, left/moduleShare>>20)
 	}
 	return nil
 }
