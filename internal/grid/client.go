@@ -10,6 +10,9 @@ import (
 // of the token, so one client can't reach another's.
 type SessionID [2]uint64
 
+// Subject returns the part of the id that all sessions of one subject share. A service divides its room by it.
+func (id SessionID) Subject() uint32 { return uint32(id[0] >> 32) }
+
 // An AttemptID tells a gateway's attempts at one call apart, across its lives too.
 type AttemptID uint32
 
@@ -90,6 +93,8 @@ const (
 	UnknownSession
 	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time.
 	BadStamp
+	// OverShare: as Busy, but what has no room is this session's subject. Others' calls should not wait behind it.
+	OverShare
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put

@@ -59,10 +59,12 @@ type Host struct {
 	version uint64
 	rows    []row // by ServiceID
 	ids     map[string]grid.ServiceID
+	owned   map[grid.GroupID]int      // how many of the rows each group has, if any
 	living  int                       // services that run here and have not been deleted
 	parked  map[grid.ServiceID]parked // by the row that they wait for
 
 	crews        [store.Parts]*crew
+	posted       []*mailbox // those that have had a message in this entry
 	steadyAlarms alarmQueue
 	wallAlarms   alarmQueue
 	parkedBytes  int
@@ -174,6 +176,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	}
 	wake := h.takeTurns(budget)
 	h.merge(h.desk())
+	h.copyWaiting()
 	h.reloadModule()
 	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
