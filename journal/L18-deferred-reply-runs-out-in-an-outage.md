@@ -16,3 +16,7 @@ was deleted, or was asked to wait about as long as it may.
 
 **What it costs.** An idle group with a deferred reply makes an entry every 5 s, and up to 6 s of an outage may still count. A service that keeps a chain of calls going keeps its ticket. A reply that is to come from
 *another* handler's call is spared an outage only while that call's group acknowledges nothing. Records have changed: `savedFormat` and `entryFormat`.
+
+**Attacked.** Broken once, and mended. A timer's lateness was measured by the calendar, which runs a sixteenth slower than the ticket's clock after the wall time has gone back. So a
+ticket ran out under a timer that had been overdue for 16 times `MaxReplyWait`, and seed 997 of the simulation failed. The lateness is now converted
+(`TestADeferredReplyWaitsForItsOverdueTimerWhileTheCalendarIsAhead`). The test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) found the same, and no other ticket that ended under its call or timer.

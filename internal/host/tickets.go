@@ -67,6 +67,12 @@ func (s *service) giveBack(id ticketID, waited time.Duration) {
 	}
 }
 
+// overdue returns for how long a timer may have been due, by the clock. A calendar that is ahead runs slower than that.
+func (s *service) overdue(t timer) time.Duration {
+	late := min(max(s.calendar.Sub(t.at), 0), grid.MaxSpan)
+	return late + late/(calendarSlack-1)
+}
+
 // waits returns for how long tickets have been waiting for something that serves them.
 func (w *crew) waits(s *service) map[ticketID]time.Duration {
 	w.charge((s.pending.len()+s.kept.len()+s.timers.len())*reviewWork, 0)
@@ -79,7 +85,7 @@ func (w *crew) waits(s *service) map[ticketID]time.Duration {
 		note(k.serves, grid.MaxSpan)
 	}
 	for _, t := range s.timers.rows.all {
-		note(t.serves, s.calendar.Sub(t.at))
+		note(t.serves, s.overdue(t))
 	}
 	return waits
 }

@@ -79,7 +79,7 @@ func (w *crew) fireTimer(s *service) int64 {
 	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, legacy{t.serves, t.charge(name)})
 	switch w.handler.verdict {
 	case decided:
-		s.giveBack(t.serves, s.calendar.Sub(t.at))
+		s.giveBack(t.serves, s.overdue(t))
 	case diskFull:
 		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)
