@@ -250,7 +250,8 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 		if expiredBy != grid.Never {
 			value := s.savedOutcome(next)
 			o := readOutcome(value)
-			if o.status == deferred && o.expires <= expiredBy { // it lasts as long as its ticket
+			// It lasts as long as its ticket, unless the service is full: the session's later outcomes can't go before it.
+			if o.status == deferred && o.expires <= expiredBy && !w.limits.MaxSavedBytes.Reached(s.savedBytes) {
 				o.expires = expiredBy.Add(w.env.Limits.Client.OutcomeLife.Get())
 			}
 			if known.checkAt = o.expires; known.checkAt > expiredBy {

@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/wire"
 )
 
 // MaxReplyWait bounds a service's own delay, so the time for a deferred reply runs only while the service could give it.
@@ -126,9 +127,20 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
 	s.countTicket(t.asker, -1)
-	if known, ok := s.sessions.get(t.session); ok && t.service == 0 {
-		s.dropOutcome(clientCallID{t.session, t.number}, &known)
+	if call := (clientCallID{t.session, t.number}); t.service == 0 {
+		// A ticket can outlast its session, once its call has been acknowledged. The name may then stand for another call.
+		known, ok := s.sessions.get(t.session)
+		if !ok || t.number > known.dropped && !readOutcome(s.savedOutcome(call)).awaits(id) {
+			return
+		}
+		s.dropOutcome(call, &known)
 		s.sessions.put(s, t.session, known)
 	}
 	w.conclude(s, &t.asker, status, body)
+}
+
+// awaits reports whether this is the record of the call that has that ticket.
+func (o outcome) awaits(id ticketID) bool {
+	r := wire.Read(o.body)
+	return o.status == deferred && ticketID(r.Uint()) == id
 }

@@ -1,0 +1,62 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/sandbox"
+)
+
+// The client gives up on its call 2, and acknowledges it. Its session is forgotten, and it begins again under the same name.
+func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
+	for _, newCalls := range []uint64{0, 1, 2} {
+		g := newBench(t)
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			if m.Kind == sandbox.KindOutcome {
+				return h.ReplyTo(1, []byte("old"))
+			} else if string(m.Method) != "relay" {
+				return h.Reply([]byte("new"))
+			}
+			_, _ = h.Defer()
+			return h.Call([]byte("far"), []byte("ask"), nil, []byte("heard"), nil, 0)
+		}
+		g.client(1, g.now, "get")
+		g.client(2, g.now, "relay")
+		g.host.Deliver((&grid.ClientCall{To: a, Epoch: 1, Number: 2, Received: 2}).Append(nil))
+		g.passSeconds(grid.SessionLife + time.Minute)
+		g.told()
+		for number := range newCalls {
+			g.client(number+1, g.now, "get")
+		}
+		g.stream(1, outcomeFromFar(1, grid.Replied, nil))
+		g.expect(g.told(), "")
+		g.restart()
+		g.expect(g.client(1, g.now, "get"), "1 replied new")
+		g.expect(g.client(2, g.now, "get"), "2 replied new")
+		g.passSeconds(grid.OutcomeLife + time.Minute)
+		g.expect(g.host.rows[a].service.savedBytes, "0")
+	}
+}
+
+// A session's outcomes expire in order, and this client acknowledges none. Group 1 stays down.
+func TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) != "relay" {
+			return h.Reply(make([]byte, grid.MaxBodyBytes))
+		}
+		_, _ = h.Defer()
+		return h.Call([]byte("far"), []byte("ask"), nil, []byte("heard"), nil, 0)
+	}
+	g.client(1, g.now, "relay")
+	next := uint64(2)
+	for len(g.client(next, g.now, "get")) > grid.MaxBodyBytes {
+		next++
+		g.passSeconds(10 * time.Second)
+	}
+	g.passSeconds(grid.OutcomeLife + time.Minute)
+	if told := g.client(next, g.now, "get"); len(told) < grid.MaxBodyBytes {
+		t.Fatalf("all saved outcomes are past their time, and a call was told %q", told)
+	}
+}

@@ -1,0 +1,13 @@
+# L37: a ticket that had outlasted its session answered another call
+
+**How it showed.** In a test of the host, a client gave up on a deferred call and acknowledged it. Ten minutes later its session was forgotten, and it began again under the same name. When the old reply
+was given at last, it went to the new call with that number, and was saved as its outcome.
+
+**The cause.** Since [L18](L18-deferred-reply-runs-out-in-an-outage.md) a ticket waits for as long as its call does, so it can outlast a session. Only the saved record of the deferred call kept the session, and an
+acknowledgement drops that.
+
+**The fix.** A ticket's reply goes to a client only if the call's record still names that ticket, or if that number has been dropped from a session that the service still has.
+
+**The test.** `TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext`.
+
+**What it costs.** Nothing that can be measured. What an entry does has changed: `entryFormat`.

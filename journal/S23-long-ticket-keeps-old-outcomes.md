@@ -1,0 +1,12 @@
+# S23: one deferred call kept its service `busy` for the rest of an outage
+
+**How it showed.** In a test of the host, a session had one call whose reply waited for a group that was down, and made more calls without acknowledging any. Once their outcomes came to 128 MiB
+the service refused clients, and went on doing so after all of those were past their time.
+
+**The cause.** A session's outcomes are dropped in order, and since [L18](L18-deferred-reply-runs-out-in-an-outage.md) the record of a deferred call lasts as long as its ticket.
+
+**The fix.** While the service is at its limit of saved outcomes, that record expires after 5 minutes like any other.
+
+**The test.** `TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes`.
+
+**What it costs.** A resend of that call, over 5 minutes after it ran, is then told `expired`. What an entry does has changed: `entryFormat`.
