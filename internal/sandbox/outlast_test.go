@@ -148,13 +148,13 @@ func TestSeeksBesideLargeValuesCostMoreThanSteps(t *testing.T) {
 	}
 }
 
-// In megabytes of code, each jump may wait 100 ns for the next instruction.
-func TestJumpsOverColdCodeCostFuel(t *testing.T) {
-	const hops, leastPerHop = 100, FuelPerMicrosecond / 250
-	hop := Code{}.Op(Block).Op(Block).Get(localScratch).Op(BrIf, 0).Op(Br, 1).Op(End).I32(0).I32(0).Access(I32Store, 0).Op(End)
-	none, many := runCall(load(t, guest(nil)), "m", ""), runCall(load(t, guest(slices.Repeat(hop, hops))), "m", "")
-	if many.used-none.used < hops*leastPerHop*9/10 {
-		t.Errorf("%d jumps cost %d", hops, many.used-none.used)
+func TestALoopOverTwoAlignedBuffersMissesOnlyOnceForEachLine(t *testing.T) {
+	const size = 1 << 20
+	body := Code{}.Op(Loop).Get(localScratch).Access(I32Load, 0).Get(localScratch).Access(I32Load, size).Op(I32Add).Op(Drop).
+		Get(localScratch).I32(1).Op(I32Add).Op(LocalTee, localScratch).I32(size-1).Op(I32LeU).Op(BrIf, 0).Op(End)
+	p := load(t, guest(body, func(m *Module) { m.Memory.Min = 2*size/PageSize + 1 }))
+	if got := runCall(p, "m", ""); got.err != "" || got.used > 40*size {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -6,9 +6,6 @@ import "meridian/internal/sandbox/wasm"
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
 
-// priceStretch is the fuel for entering a stretch, whose code the processor may have to fetch from memory.
-const priceStretch = 10
-
 // price is the fuel for one instruction, with the code that is added to it.
 func price(in wasm.Instruction) uint32 {
 	switch op := in.Op; {
@@ -19,9 +16,7 @@ func price(in wasm.Instruction) uint32 {
 	case op == wasm.CallIndirect:
 		return 40 + uint32(in.Width)
 	case op == wasm.BrTable:
-		return 16
-	case op == wasm.Br, op == wasm.BrIf, op == wasm.If:
-		return 3
+		return 8
 	case op.IsLoad():
 		return 3
 	case op.IsStore():
@@ -70,7 +65,7 @@ type scope struct {
 
 // beginStretch emits the payment for the current stretch.
 func (f *function) beginStretch() {
-	p := payment{price: priceStretch}
+	var p payment
 	f.out, p.blank = f.out.Op(wasm.GlobalGet, f.fuel).I64Blank()
 	f.out = f.out.Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
 	f.stretch.begun, f.payments = true, append(f.payments, p)
@@ -112,9 +107,9 @@ func (f *function) addEdge(depth uint32) {
 // joinPrice is the fuel for arriving where the paths through a scope join. The engine moves each variable that the scope
 // may have set. A few are in registers, and the others in memory.
 func (f *function) joinPrice(s scope) uint32 {
-	const inRegisters = 24
+	const inRegisters = 28
 	moves := min(f.assigned-s.assigned, f.size.locals+f.size.mutableGlobals) + s.width
-	return uint32(1 + moves/4 + 2*max(0, moves-inRegisters))
+	return uint32(max(1, moves/8) + 2*max(0, moves-inRegisters))
 }
 
 // followBranches ends the stretch if the instruction just emitted calls for it.
@@ -147,7 +142,7 @@ func (f *function) followBranches(in wasm.Instruction) {
 	switch {
 	case !closed.joins || len(f.scopes) == 0:
 	case closed.op == wasm.Loop:
-		f.payments[closed.payment].price += f.joinPrice(closed)
+		f.payments[closed.payment].price += f.joinPrice(closed) - 1
 	default:
 		f.pay(f.joinPrice(closed))
 	}

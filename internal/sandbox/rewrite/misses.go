@@ -10,9 +10,13 @@ import "meridian/internal/sandbox/wasm"
 const (
 	// The model's tags are in memory at Tags. The host clears them after each run.
 	Tags      = savedGlobals + 8*maxMutableGlobals
-	TagsBytes = 1024 << tagShift
+	TagsBytes = 1 << (slotBits + tagShift)
+	slotBits  = 10
 	tagShift  = 2 // a tag has 4 bytes
 	lineShift = 6 // and a line 64
+	// Each 64 KiB is shifted among the slots by one of so many amounts. Large buffers are aligned alike, and a loop over two
+	// would otherwise miss at each byte. With more, the model could hold lines that a real cache can't hold together.
+	skews = 32
 
 	priceLookUp = 4
 	priceMiss   = 200
@@ -37,8 +41,9 @@ func (f *function) load(in wasm.Instruction) {
 // lookUp takes an address from the stack, pays for it, and puts its line in the model.
 func (f *function) lookUp() {
 	tag, slot := f.scratch(wasm.I32), f.local(localAddress)
-	c := f.out.I32(lineShift-tagShift).Op(wasm.I32ShrU).I32(-1<<tagShift).Op(wasm.I32And).Op(wasm.LocalTee, tag)
-	c = c.I32(TagsBytes-1).Op(wasm.I32And).Op(wasm.LocalSet, slot)
+	c := f.out.I32(lineShift).Op(wasm.I32ShrU).Op(wasm.LocalTee, tag)
+	c = c.I32(slotBits).Op(wasm.I32ShrU).I32(skews - 1).Op(wasm.I32And).I32(skews + 1).Op(wasm.I32Mul).Get(tag).Op(wasm.I32Add)
+	c = c.I32(1<<tagShift).Op(wasm.I32Mul).I32(TagsBytes-1).Op(wasm.I32And).Op(wasm.LocalSet, slot)
 	c = c.Op(wasm.GlobalGet, f.fuel).I64(0).I64(priceMiss)
 	c = c.Get(slot).Access(wasm.I32Load, Tags).Get(tag).Op(wasm.I32Eq).Op(wasm.Select).Op(wasm.I64Sub).Op(wasm.GlobalSet, f.fuel)
 	f.out = c.Get(slot).Get(tag).Access(wasm.I32Store, Tags)
@@ -47,7 +52,7 @@ func (f *function) lookUp() {
 }
 
 // Code misses the cache too: megabytes of it run thirty times as slowly as a small loop. So the module also keeps a model of a
-// cache of whole functions, which leave it in the order that they came. A function's size is the price of all its stretches.
+// cache of whole functions, which leave it in the order that they came. A function's size is about the price of all its stretches.
 // A clock advances by the size of each that is fetched, and each has a stamp of when that was. Filling the cache once is free,
 // since every message must.
 const (
@@ -56,8 +61,10 @@ const (
 	codeStamps    = codeFreeUntil + 8
 	codeEnd       = codeStamps + 8*wasm.MaxFuncs
 
-	codeCache  = 512 << 10
-	priceFetch = 4 // times the size
+	codeCache     = 512 << 10
+	sizeOfStretch = 10 // beside its price: a jump may land there
+	sizeOfBranch  = 4
+	priceFetch    = 4 // times the size
 )
 
 // emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.
