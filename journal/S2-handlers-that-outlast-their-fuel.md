@@ -7,48 +7,49 @@
 **The fix** is a price for each. All are the same on every replica.
 
 - **Loads** are looked up in a model of a cache (`rewrite/misses.go`), and a miss costs 200. It is the cure of `c8eff43` with two changes. It counts from the first load, since
-  an entry may hold thousands of short runs, each of which had a free start. And it adds no branch, so the compiler's quadratic work doesn't grow.
+  an entry may hold thousands of short runs, each of which had a free start. And it adds no branch, so the compiler's quadratic work doesn't grow. A plain direct-mapped model
+  made comparing two aligned buffers miss at each byte, and a hashed one let an attack take 0.4 s, so its slots are only skewed.
 - **Joins** cost by the variables that their block may have set (`joinPrice`). Charging every local would have been ruinous for a C function with hundreds.
-- **Cold code** has a model of its own, of whole functions, in which a run pays only once it has fetched more than the cache holds. Besides, a stretch costs 10, a branch 3 and a table 16.
-  Those fixed prices alone left 0.6 s, and seven such services in one entry made a neighbour wait 3.9 s. Conversions of floats cost 10, like other work on floats.
+- **Cold code** has a model of its own, of whole functions, in which a run pays only once it has fetched more than the cache holds.
+  Dearer jumps were tried first. They left 0.6 s, so that seven such services in one entry made a neighbour wait 3.9 s, and they took honest loops out of fuel. Conversions of floats cost 10, like other work on floats.
 - **Seeks** cost by the largest value that the service has ever stored, which is now in its head and moves with it. A `next` that goes on from the last costs a quarter of that, as a key does.
 
 | all of a message's fuel, on one core of an EPYC | before | after |
 |---|---|---|
 | dependent loads in 64 MiB | 6 s | 0.09 s |
-| joins, with 8 to 4,000 locals | 48 s | 0.01 to 0.06 s |
-| 6 MB of short jumps | 1.9 s, with the first two prices in | 0.04 s |
-| 3 to 5 MB of loads, stores or tests, each run once | not measured | 0.14 s |
-| as many loads as just fit the model of code: the worst found | not measured | 0.18 s |
+| joins, with 8 to 4,000 locals | 48 s | 0.01 to 0.18 s |
+| 6 MB of short jumps | 1.9 s, with only the first two prices in | 0.04 s |
+| 3 to 5 MB of loads, stores or tests, each run once | not measured | 0.06 to 0.12 s |
+| as many loads or tests as just fit the model of code: the worst found | not measured | 0.2 s |
 | 3,400 seeks beside values of 1 MiB, on real processes | 2.6 s | out of fuel after 0.2 s |
 
 If a price is wrong again, no replica can cut the handler short, since they would then differ. The group waits for it once, keeps its leader, and makes the service
 rest: see [S1](S1-elections-feed-on-a-long-handler.md).
 
-**The tests.** `TestALoadThatMissesTheCacheCostsWhatItTakes`, `TestMovingLocalsWherePathsJoinCostsFuel`, `TestJumpsOverColdCodeCostFuel`,
+**The tests.** `TestALoadThatMissesTheCacheCostsWhatItTakes`, `TestMovingLocalsWherePathsJoinCostsFuel`, `TestALoopOverTwoAlignedBuffersMissesOnlyOnceForEachLine`,
 `TestCodeThatOverflowsTheCacheCostsMoreAndTheSameEachTime`, `TestSeeksBesideLargeValuesCostMoreThanSteps`,
 `TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored` and `TestALargeGoModuleLoadsAndFitsItsFuel`; on real processes
 `TestAHandlerThatMissesTheProcessorsCacheDoesNotHoldUpItsGroup` and `TestScansBesideLargeValuesDoNotHoldUpTheirGroup`.
 
-**What it costs.** Go code uses 1.3 to 2 times the fuel, so a handler that used over half of its fuel may no longer fit. One that goes round and round more code than JSON and
+**What it costs.** Go code uses 1.1 to 1.3 times the fuel, and a very short handler up to 1.8 times, so one that used over three quarters of its fuel may no longer fit. One that goes round and round more code than JSON and
 the templates together pays more still. Single runs on a shared machine:
 
 | | fuel before | after | time before | after |
 |---|---|---|---|---|
-| a typical Go handler | 14,700 | 19,400 | 1.0 µs | 1.2 µs |
-| the greeter in C | 5,000 | 5,300 | 0.23 µs | 0.36 µs |
-| sorting and hashing | 7.6 million | 13.9 million | 0.74 ms | 1.3 ms |
-| collecting garbage | 201 million | 311 million | 16 ms | 31 ms |
-| JSON, both ways | 1.7 million | 3.1 million | 0.26 ms | 0.62 ms |
-| an HTML template | 19 million | 33 million | 3.2 ms | 8.0 ms |
-| initialising a module of 9 MB | 34 million | 56 million | | |
+| a typical Go handler | 14,700 | 18,500 | 1.0 µs | 1.4 µs |
+| the greeter in C | 5,000 | 5,200 | 0.23 µs | 0.28 µs |
+| sorting and hashing | 7.6 million | 9.1 million | 0.74 ms | 1.5 ms |
+| collecting garbage | 201 million | 230 million | 16 ms | 29 ms |
+| JSON, both ways | 1.7 million | 2.1 million | 0.26 ms | 0.36 ms |
+| an HTML template | 19 million | 25 million | 3.2 ms | 4.4 ms |
+| initialising a module of 9 MB | 34 million | 42 million | | |
 
-That module compiles in 6.7 s (5.7 before) and takes 111 MiB (80), so a group now keeps about ten Go modules loaded, and not twelve. A service that has once stored 1 MiB
+That module compiles in 5.6 to 6.9 s (5.7 before) and takes 118 MiB (80), so a group now keeps about ten Go modules loaded, and not twelve. A service that has once stored 1 MiB
 can begin 180 scans in a handler, or use 700 keys, where it could 4,000. It changes what an entry does (`entryFormat`), and a service's head (`savedFormat`).
 
 **Open: a crowd.** Offenders that are not yet known each get one long step, up to seven in an entry. With the worst module, on 4 cores for the whole grid, a neighbour waited 1.2 s beside 7 services
 that began at once, and 13 s beside 70. The group goes on meanwhile, an entry at a time. `TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd` shows it, and is expected to fail.
-Dearer prices were tried, and only divide the wait by three. Suspecting a whole module would punish its honest services, and other modules would escape. What is left to try is to
+The model of code divided the wait by three, and no price can do much more. Suspecting a whole module would punish its honest services, and other modules would escape. What is left to try is to
 run an unknown service's handler with a tenth of its fuel first, and put its message back if that is not enough; today a message can't be put back once its handler has begun.
 
 Waiting for a slow disk also has only its fixed price.

@@ -158,7 +158,7 @@ func TestARunAllocatesNothing(t *testing.T) {
 // A cold allocator, a stack that has to move or a collection would each cost far more.
 func TestGoGuestsStartWarm(t *testing.T) {
 	p := probe(t)
-	if extra := runCall(p, "allocate", "").used - runCall(p, "empty", "").used; extra > 30_000 {
+	if extra := runCall(p, "allocate", "").used - runCall(p, "empty", "").used; extra > 25_000 {
 		t.Errorf("four allocations cost %d fuel", extra)
 	}
 }
