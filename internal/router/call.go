@@ -113,6 +113,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	s := r.service(in.Address)
 	id := flowID{s, in.Session}
 	f := r.flows[id]
+	s.noteSubject(in.Session.Subject())
 	c := f.call(in.Number)
 	if c == nil {
 		r.balance.come()
@@ -280,6 +281,12 @@ func (r *Router) turnedAway(c *call, a *grid.Answer) {
 		// Learning the route resends the whole queue once. Later bounces only close their attempts.
 	case grid.Busy:
 		r.retryLater(c, outcome.Busy)
+	case grid.OverShare:
+		if c.service.mixed {
+			r.refuse(c, outcome.Busy)
+		} else {
+			r.retryLater(c, outcome.Busy)
+		}
 	case grid.Gap:
 		r.gap(c, outcome.Gap)
 	case grid.UnknownSession:

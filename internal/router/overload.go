@@ -25,6 +25,13 @@ type load struct {
 	paused   bool // the service has had no room, so nothing is sent until resumeAt
 	resumeAt time.Duration
 	pause    time.Duration // the next one; 0 if the service has taken a call since the last
+
+	subject uint32 // of the latest call
+	mixed   bool   // calls of several subjects have come since it last had none under way
+}
+
+func (s *service) noteSubject(subject uint32) {
+	s.subject, s.mixed = subject, s.calls.first != nil && (s.mixed || subject != s.subject)
 }
 
 func (s *service) backlog() int { return len(s.held) + s.window.Out }
