@@ -67,11 +67,11 @@ func TestAStackThatIsMiscountedIsTooDeepWhateverRanBefore(t *testing.T) {
 
 // Mutable globals are passed from block to block as locals are.
 func TestRecursionWithManyGlobalsAndJoinsIsCountedInFull(t *testing.T) {
-	const globals, blocks = 63, 200
+	const globals, blocks = 63, 400
 	var change, use Code
 	for i := range uint32(globals) {
-		change = change.I32(0).Access(I32Load, 4*i).Op(GlobalSet, 1+i)
-		use = use.I32(0).Op(GlobalGet, 1+i).Access(I32Store, 4*i)
+		change = change.I32(0).Access(I64Load, 8*i).Op(GlobalSet, 1+i)
+		use = use.I32(0).Op(GlobalGet, 1+i).Access(I64Store, 8*i)
 	}
 	targets := []uint32{blocks - 1}
 	for i := range uint32(blocks) {
@@ -82,7 +82,7 @@ func TestRecursionWithManyGlobalsAndJoinsIsCountedInFull(t *testing.T) {
 		Code{}.Get(localSize).I32(1).Op(I32Sub).Op(LocalTee, localSize).Op(If).Get(localSize).Op(Call, funcHandle).Op(Drop).Op(End))
 	p := load(t, guest(body, func(m *Module) {
 		for range globals {
-			m.AddGlobal(Global{Type: I32, Mutable: true, Init: Code{}.I32(0)})
+			m.AddGlobal(Global{Type: I64, Mutable: true, Init: Code{}.I64(0)})
 		}
 	})).(*instance)
 	for depth := 1; ; depth *= 2 {
