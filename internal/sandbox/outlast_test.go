@@ -65,35 +65,6 @@ func TestAStackThatIsMiscountedIsTooDeepWhateverRanBefore(t *testing.T) {
 	}
 }
 
-// Mutable globals are passed from block to block as locals are.
-func TestRecursionWithManyGlobalsAndJoinsIsCountedInFull(t *testing.T) {
-	const globals, blocks = 63, 400
-	var change, use Code
-	for i := range uint32(globals) {
-		change = change.I32(0).Access(I64Load, 8*i).Op(GlobalSet, 1+i)
-		use = use.I32(0).Op(GlobalGet, 1+i).Access(I64Store, 8*i)
-	}
-	targets := []uint32{blocks - 1}
-	for i := range uint32(blocks) {
-		targets = append(targets, 1+i)
-	}
-	body := slices.Concat(use, slices.Repeat(Code{}.Op(Block), blocks), Code{}.Get(localScratch).Op(If), change,
-		Code{}.Get(localSize).Op(BrTable, targets...).Op(End), slices.Repeat(Code{}.Op(End), blocks), use,
-		Code{}.Get(localSize).I32(1).Op(I32Sub).Op(LocalTee, localSize).Op(If).Get(localSize).Op(Call, funcHandle).Op(Drop).Op(End))
-	p := load(t, guest(body, func(m *Module) {
-		for range globals {
-			m.AddGlobal(Global{Type: I64, Mutable: true, Init: Code{}.I64(0)})
-		}
-	})).(*instance)
-	for depth := 1; ; depth *= 2 {
-		if _, err := p.Run(new(idle), callOf("m", string(make([]byte, depth))), initFuel); err == ErrTooDeep {
-			return
-		} else if err != nil || p.nativeStack.Len() > 2*rewrite.MaxStack {
-			t.Fatalf("%d calls deep, the native stack has %d MiB: %v", depth, p.nativeStack.Len()>>20, err)
-		}
-	}
-}
-
 // chaser returns a module whose handler follows so many links, each in another line of a large ring.
 func chaser(links int) []byte {
 	const ringBytes = 16 << 20

@@ -24,8 +24,8 @@ type size struct {
 	branches, loops        int64
 }
 
-// variables counts what the engine may pass from one block to the next. Beside the function's locals and the module's
-// globals, that is Fuel, Stack, and the place and size of the memory.
+// variables counts what the engine may pass from one block to the next. Today that is only locals. The rest is slack for
+// what else it keeps in variables: the module's globals, Fuel, Stack, and the place and size of the memory.
 func (s *size) variables() int { return s.locals + s.mutableGlobals + 4 }
 
 // addEdge counts a branch, or one target of a table. The engine gives each its own moves, and on the way back to a loop's
