@@ -10,6 +10,9 @@ import (
 // of the token, so one client can't reach another's.
 type SessionID [2]uint64
 
+// Subject returns the part of the id that all sessions of one subject share. A service divides its room by it.
+func (id SessionID) Subject() uint32 { return uint32(id[0] >> 32) }
+
 // An AttemptID tells a gateway's attempts at one call apart, across its lives too.
 type AttemptID uint32
 
@@ -36,6 +39,9 @@ const (
 	// MethodOpen ends an import. Its body is the digest of all pairs, as eight bytes, little end first.
 	MethodOpen = "$open"
 )
+
+// OpenAlready is why MethodOpen is rejected by a service that is open, and no longer has that digest.
+const OpenAlready = "the service is not being imported: it is open already, and has changed since"
 
 // Append encodes c as a message of KindClientCall.
 func (c *ClientCall) Append(b []byte) []byte {
@@ -87,6 +93,8 @@ const (
 	UnknownSession
 	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time.
 	BadStamp
+	// OverShare: as Busy, but what has no room is this session's subject. Others' calls should not wait behind it.
+	OverShare
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put
