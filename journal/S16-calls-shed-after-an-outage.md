@@ -13,5 +13,6 @@ hide the bug. `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` (`e2e`)
 **What it costs.** In a grid of more than six groups, calls to one that is down are refused sooner: after 3.4 MiB with 48. So are those of a caller with over
 256 KiB unanswered to a group that is up, while its stream is that long. It changes what an entry does (`entryFormat`).
 
-**What is left.** In the first second of an outage a caller with under 256 KiB unanswered is not refused, as it never is for what others have sent. If many
-hundreds of callers all send that much just then, or the calls are so small that their 48 bytes of overhead matter, the sum can still pass what is lent.
+**What is left.** In the first second of an outage a caller with under 256 KiB unanswered is not refused, as it never is for what others have sent. If dozens
+of callers in every group send that much just then, or the calls are so small that their 48 bytes of overhead matter, the sum can still pass what is lent.
+Refusing them too would let a few services close a healthy stream to all their neighbours. `TestManyCallersInTheFirstSecondOfAnOutageKeepToTheirGroupsPart` is expected to fail.
