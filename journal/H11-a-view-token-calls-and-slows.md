@@ -8,5 +8,7 @@
 A chain of calls in `Explain`, whose work grows with its square, has at most 32.
 
 **The tests.** `TestTheTokenThatScrapesMetricsCannotCall`, `TestAViewTokenCannotKeepAGroupsLeaderBusy`, `TestEveryEndpointNeedsAValidTokenWithItsRole`.
+The second used to compare a group's CPU time in two spells of 10 s. On a busy machine that rose by 1.8 s though every request was refused at the gateway, so it now counts the
+names that reach the leaders.
 
 **What it costs.** A program that both watches and calls needs two tokens. A large `Explain` still takes seconds of the gateway's CPU, so give a token that you don't trust a rate.

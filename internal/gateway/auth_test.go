@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,9 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
 	"meridian/client"
+	"meridian/internal/admin"
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 	"meridian/internal/token"
@@ -192,5 +195,20 @@ func TestTokensThatFillTheGatewayLeaveRoomForAnother(t *testing.T) {
 		if d := gateway.reserve(modest, roomFor(1<<10)); d != nil {
 			t.Fatalf("refused with %+v", d)
 		}
+	}
+}
+
+// The leaders of the registry and of the service's group answer for each name, on the lanes that apply their logs.
+func TestAViewTokenCannotKeepAGroupsLeaderBusy(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.View})
+	for times, status := range map[int]int{340_000: http.StatusBadRequest, admin.MaxListed: http.StatusOK} {
+		body := zipped(encoded(&apiv1.TopRequest{Limit: 1, Addresses: slices.Repeat([]string{"s"}, times)}))
+		response, text := gateway.do(http.MethodPost, apiv1connect.GridTopProcedure, secret, string(body), "Content-Type", "application/proto", "Content-Encoding", "gzip")
+		g.change(func() {
+			if response.StatusCode != status || g.named > 100 { // a question may be sent again
+				t.Errorf("%d times: %s %.100q, and leaders were asked about %d", times, response.Status, text, g.named)
+			}
+		})
 	}
 }

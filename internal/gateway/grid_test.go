@@ -37,6 +37,7 @@ type testGrid struct {
 	services  []*testService
 	byAddress map[string]*testService
 	revoked   []string
+	named     int     // addresses and services, in all questions
 	noAnswers bool    // from the registry
 	loss      float64 // of frames of calls and answers
 }
@@ -115,6 +116,7 @@ func (g *testGrid) report(body []byte) *control.Report {
 	proto.Unmarshal(body, &q)
 	proto.Unmarshal(q.GetRegistry(), &query)
 	report := &control.Report{Rows: new(control.Rows), Load: new(control.Load)}
+	g.named += len(q.GetResolve().GetAddresses()) + len(q.GetLoad().GetServices())
 	if query.GetRevocations() {
 		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked}, nil))
 	}
