@@ -11,4 +11,5 @@ service's first held call could be made to walk a long queue again and again too
 **The tests.** `TestTheOrderOfOneTokensNumbersDoesNotStallTheGateway` and `TestASessionWhoseNumbersFallDoesNotStopTheGatewayForEveryone`, on real
 processes; `TestTheFirstHeldCallIsTheFirstInTheQueueInAnyOrderOfNumbers`.
 
-**What it costs.** A few allocations for each flow that begins, and a logarithm for each call. No format changes.
+**What it costs.** A few allocations for each flow that begins, and a logarithm for each call. `BenchmarkPipeline` with 30,000 services went from 5.7, 6.6 and 7.4 µs of CPU
+for a call to 6.8, 6.8 and 9.1, on a busy machine and with all of the gateway's fixes. With one service the change was within the noise. No format changes.

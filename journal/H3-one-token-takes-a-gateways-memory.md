@@ -22,5 +22,6 @@ idle pipeline kept 4 MiB of buffers.
 slow the machine is. Those in `gateway/memory_test.go` stop the router and count, so they depend on no speed at all. In the router,
 `TestAResendWithoutTheBodyDoesNotKeepTheBodyInTheRouter` and `TestAnAddressThatNobodyWaitsForIsNotLookedUp`.
 
-**What it costs.** A few deadlines and one more frame of HTTP/2 for each request, and a copy of some replies. A token with over 150 MiB of unread
+**What it costs.** A few deadlines and one more frame of HTTP/2 for each request, and a copy of some replies: a call over HTTP/2 went from 125 to 132 µs of CPU
+to 131 to 151 (`BenchmarkHTTP`, three runs each). A token with over 150 MiB of unread
 replies is refused calls over HTTP. One with 1,024 abandoned requests is refused until they time out. No format changes.
