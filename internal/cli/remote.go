@@ -147,7 +147,8 @@ func mayHaveHappened(err error) bool {
 
 // turnedAway reports whether a refusal may have come before the request's key was looked at, and so speaks for this copy only.
 func turnedAway(err error) bool {
-	return connect.CodeOf(err) == connect.CodeResourceExhausted || connect.CodeOf(err) == connect.CodeUnauthenticated
+	code := connect.CodeOf(err)
+	return code == connect.CodeResourceExhausted || code == connect.CodeUnauthenticated || code == connect.CodeInternal
 }
 
 // unreachable reports whether a request failed before it was sent.

@@ -15,8 +15,14 @@ import (
 )
 
 func TestARefusalAtTheDoorDoesNotSpeakForAnEarlierCopy(t *testing.T) {
+	for _, refusal := range []connect.Code{connect.CodeResourceExhausted, connect.CodeUnauthenticated, connect.CodeInternal} {
+		t.Run(refusal.String(), func(t *testing.T) { refuseTheResend(t, refusal) })
+	}
+}
+
+func refuseTheResend(t *testing.T, refusal connect.Code) {
 	var keys []string
-	codes := []connect.Code{connect.CodeUnavailable, connect.CodeResourceExhausted}
+	codes := []connect.Code{connect.CodeUnavailable, refusal}
 	pin := func(_ context.Context, r *connect.Request[apiv1.PinRequest]) (*connect.Response[apiv1.PinResponse], error) {
 		keys = append(keys, r.Header().Get(apiv1.KeyHeader))
 		return nil, connect.NewError(codes[len(keys)-1], errors.New("no"))
