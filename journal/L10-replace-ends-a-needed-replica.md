@@ -17,3 +17,7 @@ exited with 0, the machine ended for good, and no documented step brought the gr
 **What it costs.** On a provisioned grid `replace` needs a gateway and the registry. Without them it takes `--unchecked`, and the operator vouches
 for the group; the next checked `replace` in that group tells the registry of it first. `SetReplicaRequest` has a new field, and the registry's
 entry does something else (`entryFormat`).
+
+**Attacked.** It refused too much. The registry is told of an unchecked replacement at the next `replace` in that group, and the check then counted neither that machine nor the
+dead one. So with one replica of three dead, or three of seven, none could be replaced, not even unchecked. A new machine that the gateway already reaches now counts
+(`TestAnUncheckedReplacementDoesNotStandInTheWayOfTheNext`). A refusal is also kept under its key: see [L20](L20-resent-command-is-done-again.md).

@@ -1750,8 +1750,10 @@ type SetReplicaRequest struct {
 	Replica *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // its generation must rise, unless the request is a repeat
 	// The request is refused if the directory has changed since it had this version. The default is its present one.
 	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The machine has been given its credentials already. Otherwise ALREADY_EXISTS says that the gateway has met one of this generation.
+	Issued        bool `protobuf:"varint,3,opt,name=issued,proto3" json:"issued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetReplicaRequest) Reset() {
@@ -1796,6 +1798,13 @@ func (x *SetReplicaRequest) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
+}
+
+func (x *SetReplicaRequest) GetIssued() bool {
+	if x != nil {
+		return x.Issued
+	}
+	return false
 }
 
 type SetReplicaResponse struct {
@@ -2088,10 +2097,11 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18( \x01(\bR\x04dead\"\x15\n" +
-	"\x13RetireGroupResponse\"p\n" +
+	"\x13RetireGroupResponse\"\x88\x01\n" +
 	"\x11SetReplicaRequest\x12.\n" +
 	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +
-	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\"\x14\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x16\n" +
+	"\x06issued\x18\x03 \x01(\bR\x06issued\"\x14\n" +
 	"\x12SetReplicaResponse\"?\n" +
 	"\x11TrustDisksRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +

@@ -91,6 +91,8 @@ type Config struct {
 	Check func(code []byte) error
 	// Learn, if set, returns when the Router no longer reaches any machine that the directory shows to be replaced.
 	Learn func(*apiv1.DirectoryResponse) error
+	// Generation, if set, returns that of the machine which the Router takes for a node. The registry may not know of it.
+	Generation func(grid.NodeID) uint32
 	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID
 	Replicas int // in every group

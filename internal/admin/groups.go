@@ -43,6 +43,9 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool { return proto.Equal(known, r.Msg.Replica) }) {
 		return connect.NewResponse(new(apiv1.SetReplicaResponse)), nil
 	}
+	if met := s.generationMet(r.Msg.Replica); !r.Msg.Issued && met > 1 && met >= r.Msg.Replica.GetGeneration() {
+		return nil, errorf(connect.CodeAlreadyExists, "that node has had a machine of generation %d already", met)
+	}
 	// Two replacements must not each count on the replica that the other ends.
 	r.Msg.DirectoryVersion = cmp.Or(r.Msg.DirectoryVersion, listed.Version)
 	if r.Msg.DirectoryVersion > listed.Version {
@@ -50,6 +53,15 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 	}
 	c := &request.Command{Kind: &request.Command_SetReplica{SetReplica: r.Msg}}
 	return checked[apiv1.SetReplicaResponse](ctx, s, c, s.checkSpared(ctx, r.Msg.Replica, listed))
+}
+
+// generationMet returns the newest generation of a node that this gateway knows of, or 0.
+func (s *Server) generationMet(replica *apiv1.Replica) uint32 {
+	group, err := grid.ParseGroup(replica.GetGroup())
+	if err != nil || s.cfg.Generation == nil {
+		return 0
+	}
+	return s.cfg.Generation(grid.NodeID{Group: group, Index: uint16(replica.Index)})
 }
 
 // checkSpared refuses unless the other replicas of a group are a majority of it, and ready.
@@ -65,8 +77,11 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 			return unavailable("the gateway can't save the registry's directory: %v", err)
 		}
 	}
-	others := slices.DeleteFunc(s.replicasOf(group), func(node grid.NodeID) bool { return uint32(node.Index) == replica.Index })
 	for began := time.Now(); ; {
+		// A new machine that has taken its place already, without the registry, is not the one that ends.
+		others := slices.DeleteFunc(s.replicasOf(group), func(node grid.NodeID) bool {
+			return uint32(node.Index) == replica.Index && s.generationMet(replica) != replica.Generation
+		})
 		ready := len(slices.DeleteFunc(inParallel(others, func(node grid.NodeID) bool {
 			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
 			return report.GetHealth().GetReady()

@@ -342,20 +342,26 @@ func (c hold) replace(ctx context.Context, id grid.NodeID, host string) (topolog
 		if m.ID() == id {
 			continue
 		}
-		if err := provision.AnnounceReplacement(ctx, c.api, m, version); err != nil {
+		if err := provision.AnnounceReplacement(ctx, c.api, m, version, true); err != nil {
 			return m, fmt.Errorf("telling the registry of the earlier replacement of %v: %w", m.ID(), apiError{err})
 		}
 		version++
 	}
-	return c.plan.Replace(id, host, func(m topology.Member) error {
-		err := provision.AnnounceReplacement(ctx, c.api, m, version)
+	approve := func(m topology.Member) error {
+		err := provision.AnnounceReplacement(ctx, c.api, m, version, false)
 		if mayHaveHappened(err) {
 			return advise(fmt.Errorf("the old machine may or may not have been ended, and no folder was written: %w", apiError{err}), "Run the command again.")
 		} else if err != nil {
 			return fmt.Errorf("node %v was not replaced: %w", id, apiError{err})
 		}
 		return nil
-	})
+	}
+	// Another copy of the plan may have given out generations unchecked. Each try takes the next.
+	for {
+		if m, err := c.plan.Replace(id, host, approve); connect.CodeOf(err) != connect.CodeAlreadyExists {
+			return m, err
+		}
+	}
 }
 
 func replaceLocal(cmd *cobra.Command, id grid.NodeID) error {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"meridian/internal/localgrid/gridtest"
+	"meridian/internal/topology"
 )
 
 // A machine that has been replaced goes on saying that it is ready, until it hears of that.
@@ -142,4 +143,44 @@ func TestANewGridIsNotHealthyBeforeItsGroupsAre(t *testing.T) {
 	reach := " --endpoint http://" + host + ":7100 --token " + string(secret)
 	u.waitUntil("the registry answers", func() bool { _, _, err := u.try(nil, "audit"+reach); return err == nil })
 	u.fails("status --check"+reach, "0 is down")
+}
+
+// The registry is told of an unchecked replacement when the next machine is replaced, and so while that one is dead.
+func TestAnUncheckedReplacementDoesNotStandInTheWayOfTheNext(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, nodes := u.provisionOnLoopback(3)
+	healthy := func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil }
+	replace := func(name, flags string) {
+		u.must(nodes["0-"+name].Process.Kill())
+		u.run("replace 0/%s --dir grid %s", name, flags)
+		u.startNode("grid/nodes/0-" + name)
+		u.waitUntil("the replacement is ready", healthy)
+	}
+	u.run("deploy examples/counter --address visits%s", reach)
+	u.run("call visits add 5%s", reach)
+	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
+	replace("1", "--unchecked --endpoint http://127.0.0.1:1")
+	replace("2", "")
+	u.must(nodes["0-0"].Process.Kill())
+	u.fails("replace 0/1 --dir backup", "other replicas of group 0 are ready")
+	u.prints("call visits get"+reach, "5")
+}
+
+// Neither the backup nor the registry knows of the first replacement, and two machines of one generation would both be counted.
+func TestABackupOfThePlanDoesNotRepeatAnUncheckedReplacement(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, nodes := u.provisionOnLoopback(3)
+	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
+	u.must(nodes["0-1"].Process.Kill())
+	u.run("replace 0/1 --dir grid --unchecked --endpoint http://127.0.0.1:1")
+	u.startNode("grid/nodes/0-1")
+	u.waitUntil("the replacement is ready", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })
+	u.run("replace 0/1 --dir backup")
+	config, err := topology.Folder(filepath.Join(u.home, "backup", "nodes", "0-1")).Config()
+	u.must(err)
+	if m, _ := config.Grid.Find(config.ID()); m.Generation != 3 {
+		t.Errorf("the second replacement has generation %d", m.Generation)
+	}
 }

@@ -31,6 +31,10 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	}
 	config.Check = engine.CheckApart
 	config.Learn = func(listed *apiv1.DirectoryResponse) error { return n.directory.Learn(provision.Listed(listed)...) }
+	config.Generation = func(id grid.NodeID) uint32 {
+		known, _ := n.directory.Find(id)
+		return known.Generation
+	}
 	listener, err := listen("clients", n.config.Public)
 	if err != nil {
 		return err

@@ -43,9 +43,10 @@ func (p *Plan) AnnounceGroup(ctx context.Context, api apiv1connect.GridClient, g
 
 // AnnounceReplacement tells the registry of a node's new machine. It may be repeated. It is refused if the group
 // can't spare the old one, or if the directory is no longer of the given version, unless that is 0.
-func AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member, version uint64) error {
+// Unless its credentials have been issued, it is also refused if the gateway has met a machine of that generation.
+func AnnounceReplacement(ctx context.Context, api apiv1connect.GridClient, m topology.Member, version uint64, issued bool) error {
 	replica := &apiv1.Replica{Group: m.Node.Group.String(), Index: uint32(m.Node.Index), Address: m.Address, Generation: m.Generation}
-	_, err := api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version}))
+	_, err := api.SetReplica(ctx, connect.NewRequest(&apiv1.SetReplicaRequest{Replica: replica, DirectoryVersion: version, Issued: issued}))
 	return err
 }
 

@@ -311,7 +311,7 @@ func (p *Plan) CheckReplace(id grid.NodeID) error {
 
 // Replace provisions a node's next generation, on its old host unless another is given. The new folder
 // founds nothing: the replica fills its disk from its group. Nothing is written unless approve, if there is
-// one, accepts the new member; after any error the plan must be read again.
+// one, accepts the new member; after any error the plan must be read again, or the node be replaced once more.
 func (p *Plan) Replace(id grid.NodeID, host string, approve func(topology.Member) error) (topology.Member, error) {
 	if err := p.CheckReplace(id); err != nil {
 		return topology.Member{}, err
