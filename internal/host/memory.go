@@ -38,7 +38,11 @@ const (
 )
 
 func (h *Host) pool(size *limits.Bytes, used int) admission.Pool {
-	return admission.Pool{Size: size.Get(), Reserve: h.limits.ReserveBytes.Get(), Holders: h.living, Used: used}
+	reserve := h.limits.ReserveBytes.Get()
+	if most := &h.limits.ReservedServices; most.Exceeded(h.living) {
+		reserve = max(sessionBytes, reserve*most.Get()/h.living)
+	}
+	return admission.Pool{Size: size.Get(), Reserve: reserve, Holders: h.living, Used: used}
 }
 
 // waitingPool is waitingMemory, or less on full disks: every checkpoint holds all that waits.
@@ -237,11 +241,6 @@ func (h *Host) mayAdopt(recordBytes int) bool {
 	return false
 }
 
-func (s *service) mayAddSession() bool {
-	held := s.sessions.len() * sessionBytes
-	return s.mayRecord(held, held, sessionBytes)
-}
-
 // remembersCallers returns how long a caller's record lies idle before it may go. A call that has been accepted can't be
 // refused for want of one, so a service that is over its share keeps them for a shorter time instead.
 func (s *service) remembersCallers() time.Duration {
@@ -254,7 +253,7 @@ func (s *service) remembersCallers() time.Duration {
 
 // mayDefer refuses only the call that would wait, and never the one that would end the waiting.
 func (s *service) mayDefer(to *asker) bool {
-	if to.service == 0 && s.crew.limits.MaxSavedBytes.Reached(s.promisedBytes()) {
+	if to.service == 0 && s.crew.limits.MaxSavedBytes.Reached(s.promisedBytes()) && !s.savesLittle(to.session) {
 		return false
 	}
 	held := s.tickets.len() * ticketBytes

@@ -131,6 +131,7 @@ func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 	}
 	w.env.Note("session expired")
 	s.forgotten = max(s.forgotten, known.newestStamp)
+	s.subjects.add(id, -1, -known.saved)
 	s.sessions.remove(s, id)
 	return true
 }

@@ -120,8 +120,9 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
 	s.countTicket(t.asker, -1)
-	if t.service == 0 {
-		s.dropOutcome(clientCallID{t.session, t.number})
+	if known, ok := s.sessions.get(t.session); ok && t.service == 0 {
+		s.dropOutcome(clientCallID{t.session, t.number}, &known)
+		s.sessions.put(s, t.session, known)
 	}
 	w.conclude(s, &t.asker, status, body)
 }

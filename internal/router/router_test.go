@@ -138,7 +138,7 @@ func TestARefusalOfAnEarlierRequestClosesNothing(t *testing.T) {
 }
 
 func TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute(t *testing.T) {
-	for _, status := range []grid.Status{grid.Expired, grid.Moved, grid.Busy, grid.Gap, grid.UnknownSession, grid.BadStamp} {
+	for _, status := range []grid.Status{grid.Expired, grid.Moved, grid.Busy, grid.OverShare, grid.Gap, grid.UnknownSession, grid.BadStamp} {
 		s := newScript(t)
 		s.call("a", 5)
 		s.random = 1 << 20
@@ -179,6 +179,19 @@ func TestAGapOfTheRoutersOwnMakingIsFilled(t *testing.T) {
 	s.wantAttempts("0/0@1[2 3] 0/0@1[3]")
 	s.answer(0, grid.Replied, home, 2, 3)
 	s.wantOutcomes("2:replied 3:replied")
+}
+
+func TestASubjectThatIsOverItsShareHoldsUpNoOther(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.answer(0, grid.OverShare, home, 2)
+	s.wantOutcomes("") // it is alone, so it may wait for room
+	other := Call{Address: []byte("a"), Method: []byte("m"), Session: grid.SessionID{1 << 32}, Number: 7, Timeout: scriptTimeout}
+	s.Call([]Call{other}, func(Outcome) {})
+	s.pass(defaults.Router.TickEvery.Get())
+	s.wantAttempts("0/0@1[2] 0/0@1[2 7]")
+	s.answer(0, grid.OverShare, home, 2)
+	s.wantOutcomes("2:busy")
 }
 
 func TestBusyIsRetriedInOrderAndEverMoreSlowly(t *testing.T) {
