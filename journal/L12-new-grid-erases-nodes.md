@@ -17,3 +17,6 @@ same name was gone with its log, even a running one.
 `TestNoNewNodeIsPutWhereAnotherHasBeen` and `TestWhatIsInTheWayIsSetAside` in `internal/provision`.
 
 **What it costs.** A replaced disk takes up space until the operator removes it.
+
+**Attacked.** A running grid without its `authority/`, a folder with data alone, and a running replica's data folder were all refused. But a grid could be made *in* a node's folder, which
+set its `ca.pem` aside, so that it didn't start again. That is refused now (`TestNoGridIsMadeInTheFolderOfANode`).

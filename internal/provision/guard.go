@@ -39,8 +39,11 @@ func Lock(dir string) (unlock func(), err error) {
 	}, nil
 }
 
-// checkVacant refuses a folder that holds nodes, whatever their names: they are another grid's.
+// checkVacant refuses a folder that is a node's, or holds nodes, whatever their names: they are another grid's.
 func (p *Plan) checkVacant() error {
+	if _, err := os.Stat(filepath.Join(p.dir, topology.ConfigFile)); err == nil {
+		return fmt.Errorf("%s is the folder of a node", p.dir)
+	}
 	entries, err := os.ReadDir(filepath.Join(p.dir, nodesFolder))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err

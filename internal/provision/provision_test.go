@@ -175,3 +175,13 @@ func TestABackupOfThePlanGivesNothingOutAgain(t *testing.T) {
 		t.Error("a plan with a second group 2 was accepted")
 	}
 }
+
+// A grid's folder and a node's both have a ca.pem, and the node can't start with another.
+func TestNoGridIsMadeInTheFolderOfANode(t *testing.T) {
+	plan, err := Create(t.TempDir(), example())
+	check(t, err)
+	folder := plan.Folder(grid.NodeID{})
+	if _, err := Create(string(folder), example()); err == nil || has(folder, AsideFolder) {
+		t.Errorf("a grid was made in %s: %v", folder, err)
+	}
+}
