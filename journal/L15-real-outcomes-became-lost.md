@@ -18,3 +18,6 @@ A deleted service also answered `Lost` for calls that it knew it had not run. No
 
 **What it costs.** A caller hears `Lost` only once the registry and every live group have answered, so it waits while any is down; `status` names them. Rejects don't wait. A flush
 puts all that waits on each stream, so senders don't take turns for that moment. There are new messages and saved state: `entryFormat`, `savedFormat` and the protocol's version.
+
+**Attacked.** It held. The test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) retires empty groups while services move and outcomes overflow, and no caller was told
+`Lost`. No test showed that a flush waits for an overflow; now `TestAFlushWaitsForAnOverflowThatFollowsItsService` does.

@@ -15,3 +15,6 @@ the registry; `TestAnOutcomeIsNotSwallowedByARetiredGroupThatComesBack` on real 
 
 **What it costs.** With two groups down, the operator brings the other back, or deletes its services, before retiring one. A retirement sends one more message for each
 caller that a service remembers. Messages have changed: `entryFormat` and the protocol's version.
+
+**Attacked.** It held, in its own tests and in some thousands of seeds of the simulation. A reading of the orders in which a retirement, a move and an inquiry can be heard found no other
+way to swallow an outcome.

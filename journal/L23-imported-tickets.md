@@ -9,3 +9,5 @@
 **The test.** `TestATicketFromBeforeAnExportDoesNotAnswerAnotherCallAfterTheImport`.
 
 **What it costs.** Such tickets take 9 bytes in a record. `entryFormat` changes.
+
+**Attacked.** It held. An import of an import draws anew, and the count stays below 2⁶³. Its test fails without the fix.

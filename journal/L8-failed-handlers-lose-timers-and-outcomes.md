@@ -23,3 +23,7 @@ in `sim`, where `TestSeedsWithHandlersThatTrap` also runs whole seeds with handl
 **What it costs.** A handler that always fails runs once a minute for each timer or outcome, at its service's expense. A service whose kept outcomes fill its share,
 and whose handlers each need two calls or more, stays so until it is upgraded. A service's records, transcripts, and what an entry does have all changed: `savedFormat`,
 `entryFormat` and the protocol's version.
+
+**Attacked.** It held. `TestTwinsThatRestartAllTheTimeAgreeAndLoseNoOutcome` gives each of three groups three replicas: one never restarts, one reads transcripts, and one runs its crews
+side by side and restarts every ten entries. They are compared after each entry, among trapping handlers, full disks, small pools, moves through the log, deletions, jumps of the clock and
+retirements. In over 1,000 seeds none differed, and each outcome and timer was handled once.

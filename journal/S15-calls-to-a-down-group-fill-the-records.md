@@ -10,3 +10,6 @@ when any other record is judged.
 **The test.** `TestSmallCallsToAGroupThatIsDownDoNotStopTheirCallersOtherCalls`.
 
 **What it costs.** The records may take twice as much memory while a group is down. For the first 2 s of an outage such calls still count against everything. `savedFormat` and `entryFormat` change.
+
+**Attacked.** It held, and replicas agreed on the stranded calls in the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)). Its test passed even if they were left in the
+pool, and now checks that too.

@@ -60,3 +60,15 @@ func TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes(t *testing.T
 		t.Fatalf("all saved outcomes are past their time, and a call was told %q", told)
 	}
 }
+
+// The call that is to bring the news was made by another handler, so it doesn't serve the ticket.
+func TestADeferredReplyWaitsWhileACalleesGroupAcknowledgesNothing(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "ask")
+	g.client(2, g.now, "defer")
+	g.passSeconds(time.Hour)
+	g.expect(g.told(), "")
+	g.acknowledgeAll(1)
+	g.passSeconds(grid.MaxReplyWait * 13 / 12)
+	g.expect(g.told(), "2 no reply")
+}
