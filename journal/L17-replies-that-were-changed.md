@@ -18,8 +18,10 @@ A deleted service whose large outcomes don't fit keeps its old space until they 
 `TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes`, all in `host`. The simulation's audit has lost its excuse for dropped replies.
 
 **What it costs.** With under 256 MiB left, a delete may free its space up to 5 minutes later. An overflow has no fixed bound: it can grow by what is in flight each time that a notice
-lapses, until the disks are so full that the group leaves outcomes in their streams. Outcomes that wait for a row of the table stay in memory whatever their size. `savedFormat`, `entryFormat` and the protocol's version change.
+lapses, until the disks are so full that the group leaves outcomes in their streams. Outcomes for a service that the group has never heard of stay in memory whatever their size. `savedFormat`, `entryFormat` and the protocol's version change.
 
-**Attacked.** It held. In the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) every reply kept its status and size, the overflows matched the store after each restart,
+**Attacked.** No reply was changed. In the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) every reply kept its status and size, the overflows matched the store after each restart,
 and every burial that was put off ended. A test on full disks that counted kept outcomes failed one time in three, because the first may still be written: it now waits until no call is
 unanswered.
+But outcomes that had come ahead of their service's move had lost their bound in memory, in a group that doesn't hear the registry. They now overflow too
+(`TestOutcomesThatWaitForTheirCallersRouteOverflowToo`).

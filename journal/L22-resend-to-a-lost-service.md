@@ -10,4 +10,4 @@
 
 **What it costs.** For a minute after the retirement, new calls to those services are `expired` too, instead of rejected. `entryFormat` changes.
 
-**Attacked.** It held. The gateway never answers for a deleted service by itself, and the stand-in keeps what it has forgotten through a move. Its test fails without the fix.
+**Attacked.** It held against a reading: the gateway never answers for a deleted service by itself, and the stand-in keeps what it has forgotten through a move. Its test fails without the fix.

@@ -10,4 +10,4 @@
 
 **What it costs.** Such tickets take 9 bytes in a record. `entryFormat` changes.
 
-**Attacked.** It held. An import of an import draws anew, and the count stays below 2⁶³. Its test fails without the fix.
+**Attacked.** It held against a reading: an import of an import draws anew, and the count stays below 2⁶³. Its test fails without the fix.

@@ -120,7 +120,7 @@ func (h *Host) fit(message []byte, held int) []byte {
 	case m.Decode(message) != nil:
 		return message
 	case kind != grid.KindCall:
-		if kind == grid.KindOutcome && h.knows(m.From) { // it waits for a row, and no overflow can take it before
+		if kind == grid.KindOutcome && h.knows(m.From) { // it waits for a row, and no overflow has taken it
 			h.desk().refuseLargeReplies(&m)
 		}
 		return message

@@ -35,17 +35,34 @@ func (h *Host) roomForOutcome(s *service, charge int) bool {
 // postOutcome puts an outcome in its service's mailbox, or in its overflow.
 func (h *Host) postOutcome(s *service, message []byte) {
 	var m grid.Message
-	o, behind := h.overflows[s.id]
+	_, behind := h.overflows[s.id]
 	if !behind && h.roomForOutcome(s, chargeFor(message)) || m.Decode(message) != nil || !behind && len(m.Body) <= keptReplyBytes {
 		h.post(s, message)
 		return
 	}
+	h.spill(&m, message)
+}
+
+// spillsEarly puts a large outcome in the overflow of a service that is on its way here, if too much waits for its row already.
+// The overflow stands still while any of that does.
+func (h *Host) spillsEarly(to grid.ServiceID, message []byte) bool {
+	var m grid.Message
+	if grid.Kind(message[0]) != grid.KindOutcome || !h.knows(to) || h.rows[to].service != nil || h.parked[to].bytes == 0 || h.waitingMemory().Lends() ||
+		m.Decode(message) != nil || len(m.Body) <= keptReplyBytes || !h.knows(m.From) {
+		return false
+	}
+	h.spill(&m, message)
+	return true
+}
+
+func (h *Host) spill(m *grid.Message, message []byte) {
 	h.env.Note("outcome overflowed")
 	h.limits.WaitingBytes.Use()
-	h.env.Store.Insert(overflowSpace, overflowKey(s.id, o.next), message)
-	h.overflows[s.id] = overflow{o.first, o.next + 1}
+	o := h.overflows[m.To]
+	h.env.Store.Insert(overflowSpace, overflowKey(m.To, o.next), message)
+	h.overflows[m.To] = overflow{o.first, o.next + 1}
 	h.disk.written += int64(len(message))
-	h.desk().refuseLargeReplies(&m)
+	h.desk().refuseLargeReplies(m)
 }
 
 // refuseLargeReplies tells the sender of an outcome, if that is large, that there is no room for more.
@@ -73,6 +90,8 @@ func (h *Host) drainOverflows() grid.Time {
 			h.env.Store.Remove(overflowSpace, key, len(message))
 			if taken, wake = taken+len(message), h.env.Now; r.service != nil {
 				h.post(r.service, message)
+			} else if _, _, epoch, _ := grid.Header(message); epoch > r.Epoch {
+				h.keepParked(id, message)
 			} else {
 				h.forward(r, message)
 			}
@@ -89,7 +108,7 @@ func (h *Host) takesOverflow(id grid.ServiceID) bool {
 	if s := r.service; s != nil {
 		return !s.frozen() && (s.mail.len() == 0 || h.roomForOutcome(s, grid.MaxBodyBytes))
 	}
-	return h.env.Streams.Waiting(id, r.Owner) == 0
+	return h.parked[id].bytes == 0 && h.env.Streams.Waiting(id, r.Owner) == 0
 }
 
 // forwardsOverflow reports whether outcomes wait here for a service that has left.

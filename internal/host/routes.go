@@ -28,7 +28,9 @@ func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h
 func (h *Host) Deliver(message []byte) {
 	kind, to, epoch, rest := grid.Header(message)
 	if !h.knows(to) || epoch > h.rows[to].Epoch {
-		h.park(to, message)
+		if !h.spillsEarly(to, message) {
+			h.park(to, message)
+		}
 		return
 	}
 	r := &h.rows[to]
