@@ -16,3 +16,6 @@ A group can't tell that its table is old, and a handler can't wait for the regis
 
 **What it costs.** Availability: while any group is down, `deploy` and `import` wait until their timeout and exit with 1, though clients can call the
 new service. The formats are those of [L20](L20-resent-command-is-done-again.md).
+
+**Attacked.** The runbook was followed with two groups of four dead: import, `delete --dead`, `retire --dead`, and a deploy. That works, but the longer wait brought
+[P13](P13-an-import-that-denied-its-digest.md). The story `a-group-is-down` had lost its check that other changes wait a second for the other groups, and has it again.

@@ -13,3 +13,5 @@ others hold the old one.
 
 **What it costs.** A script that backs up a service with timers, or one that is calling others, needs `--data-only`. The API and the
 protocol have new fields. Older files are read as before.
+
+**Attacked.** It held for the outcomes and timers that [L8](L8-failed-handlers-lose-timers-and-outcomes.md) keeps, which had no test: `TestAnExportCountsTheOutcomesAndTimersThatAreKept`.

@@ -16,3 +16,6 @@ A peer's data is refused as well: it has that peer's votes.
 `node`: `TestDataOfAnotherReplicaOrBuildIsRefusedAndLeftUntouched`, `TestALostMarkOrAnEmptyDiskKeepsNoReplicaDown`.
 
 **What it costs.** A replica with foreign data stays down until it is given its own, or an empty folder. A replica can't be seeded with a copy of a peer's folder.
+
+**Attacked.** Another group's log alone and its state alone were refused, also from a replica that had filled an empty disk from its peers. The tests fail without the check.
+[L4](L4-builds-with-other-formats.md) has the one thing that passed the marks.

@@ -27,3 +27,6 @@ reading, and no test stages it. With one caller in a loop, 24 exports right afte
 
 **What it costs.** One entry for each export, list, or batch of lookups of unknown addresses; those that come together share it. A group
 that can't commit can't be exported, and a registry that can't commit lists nothing. The protocol has a new field, which an older replica would ignore.
+
+**Attacked.** It held. 294 exports were made under load, while the service kept moving and the leaders of both groups and of the registry were killed and paused. None failed, and the 147 that
+were imported again had every confirmed call. `drain` now has a test, which fails without the entry: `TestAGroupIsSafeToRetireOnlyIfItsLogConfirmsThat`.

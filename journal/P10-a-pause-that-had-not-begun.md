@@ -12,3 +12,5 @@ and meanwhile they served the whole call. Every fault test that pauses a node ha
 `TestAPausedLeaderIsNamed` failed in 4 runs of 39 before, and in none of 39 after.
 
 **What it costs.** Nothing in the product.
+
+**Attacked.** Its test fails without the wait.

@@ -10,3 +10,5 @@ group had never had a leader. It happened in a few of 90 starts on a busy machin
 **The test.** `TestANewGridIsNotHealthyBeforeItsGroupsAre`, in `internal/e2e`.
 
 **What it costs.** Nothing.
+
+**Attacked.** Its test fails without the fix. Groups of the topology that have been retired are not shown again, also after a restart of the grid.

@@ -10,3 +10,6 @@ supplies the files. So it can use its other packages and its dependencies, none 
 **The tests.** `TestAServiceInItsAuthorsOwnModuleIsBuilt` in `internal/e2e`, and `TestAModuleOfItsAuthorsGetsTheSDKAndIsLeftAsItWas` in `internal/guestbuild`.
 
 **What it costs.** One `go list` for each build in a module. Such a build uses neither a `vendor` folder nor a workspace.
+
+**Attacked.** It held for a module of Go 1.16, one with a relative `replace`, a `vendor` folder or a workspace, and one behind a link. A module that is itself called `meridian`, or that
+replaces `meridian` with a folder that doesn't exist, fails with the go command's error.

@@ -15,3 +15,5 @@ saved; `--dead` says that the group is gone.
 `TestADeleteIsNoSuccessWhileItsServiceConfirmsWrites` in `e2e`.
 
 **What they cost.** The runbook's deletion of a dead group's services needs `--dead`. The registry's rows have a new field.
+
+**Attacked.** A dangling link, a folder and `/dev/stdout` were refused, and a failed export left its file alone. An import that began with `--group` went on without, after its service had moved.

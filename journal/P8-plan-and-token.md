@@ -11,3 +11,5 @@ names `meridian console`. `up --json` still prints all of `grid.json`, for the p
 **The tests.** `TestABackupOfTheAuthorityIsEnoughToReplaceAMachine` and `TestACounterGoesOnCounting`, in `internal/e2e`.
 
 **What it costs.** Nothing.
+
+**Attacked.** `up` put no token into a pipe. A backup of `authority/` could repeat an unchecked replacement: see [L11](L11-plan-without-lock-or-check.md).
