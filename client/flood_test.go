@@ -40,7 +40,7 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 	}))
 	must(t, err)
 	work := func(steps int) (calls int) {
-		reply, err := patient.Call(t.Context(), "slow", "work", []byte(strconv.Itoa(steps)))
+		reply, err := patient.Call(t.Context(), "slow", "unrolled", []byte(strconv.Itoa(steps)))
 		if err != nil {
 			t.Error(err)
 		}
@@ -72,7 +72,7 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 	for i := range endings {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / rate)))
 		pending.Add(1)
-		session.Go("slow", "work", body, func(reply client.Reply, err error) {
+		session.Go("slow", "unrolled", body, func(reply client.Reply, err error) {
 			n, _ := strconv.Atoi(string(reply.Body))
 			endings[i] = ending{n, err}
 			pending.Done()

@@ -7,7 +7,7 @@ import (
 	"meridian/sdk"
 )
 
-func init() { sdk.Serve(sdk.Service{Calls: sdk.Calls{"work": work}}) }
+func init() { sdk.Serve(sdk.Service{Calls: sdk.Calls{"work": work, "unrolled": unrolled}}) }
 func main() {}
 
 var result uint64 // keeps the compiler from dropping the work
@@ -18,10 +18,26 @@ func work(c *sdk.Context, body []byte) ([]byte, error) {
 	for range steps {
 		x = x*6364136223846793005 + x>>32
 	}
+	return count(c, x), err
+}
+
+// unrolled is work for a third of the fuel. A test that asks a faster machine for more steps would not fit otherwise.
+func unrolled(c *sdk.Context, body []byte) ([]byte, error) {
+	steps, err := strconv.Atoi(string(body))
+	x := uint64(1)
+	for range steps / 8 {
+		x = step(step(step(step(step(step(step(step(x))))))))
+	}
+	return count(c, x), err
+}
+
+func step(x uint64) uint64 { return x*6364136223846793005 + x>>32 }
+
+func count(c *sdk.Context, x uint64) []byte {
 	result = x
 	stored, _ := c.Get("calls")
 	calls, _ := strconv.Atoi(string(stored))
 	reply := []byte(strconv.Itoa(calls + 1))
 	c.Put("calls", reply)
-	return reply, err
+	return reply
 }
