@@ -16,3 +16,6 @@ No replica is given a module that has not passed that. Replicas don't apply thos
 
 **What it costs.** A gateway starts a process for each module that it has not seen, and with two checks at once its machine may need 2 GiB more. A Go module of 9 MB has
 a tenth of the moves that one function may have, and 9 of the 24 million for all. Which modules are valid has changed (`entryFormat`).
+
+**Attacked.** Modules of up to 14 MB were built of loads, calls beside 64 globals, 4,000 locals, and returns. One with three million loads passed the count, and the child process refused it
+after 5 s for its memory. The others loaded in about 2 s or less. It held.

@@ -22,3 +22,6 @@ differ for a run near 40 MiB. They would then be found as diverged, and would no
 
 **What it costs.** Frames count as larger, so recursion ends sooner. A Go module of 9 MB has a largest frame of 400 KiB of the 2 MiB allowed, and 56 MiB in all;
 that limit was raised from 96 to 128 MiB. It changes what an entry does (`entryFormat`).
+
+**Attacked.** With the count made wrong again the tests still passed, since the second line hid it. `TestRecursionThroughManyBranchesToALoopIsOnlyTooDeep` now demands that the meter
+stops the run. Runs that were too deep, trapped or ran out of fuel left nothing for the next, with any budget. It held.

@@ -24,3 +24,6 @@ there were 1 and 0 elections, `status` called the group degraded and named the s
 
 **What it costs.** After an election, calls that wait in mailboxes run one entry later. A follower that runs handlers reads the clock at each step, as a leader does.
 It changes what an entry does (`entryFormat`).
+
+**Attacked.** The cases on real processes were run again on a busy machine, and the test of an election's entry fails without its line. What a resting service and its crew remember is restored
+with them. It held.

@@ -16,3 +16,5 @@ hide the bug. `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` (`e2e`)
 **What is left.** In the first second of an outage a caller with under 256 KiB unanswered is not refused, as it never is for what others have sent. If dozens
 of callers in every group send that much just then, or the calls are so small that their 48 bytes of overhead matter, the sum can still pass what is lent.
 Refusing them too would let a few services close a healthy stream to all their neighbours. `TestManyCallersInTheFirstSecondOfAnOutageKeepToTheirGroupsPart` is expected to fail.
+
+**Attacked.** The count of groups was read for a difference between a replica that runs and one that was restored, and has none. No new load was tried.

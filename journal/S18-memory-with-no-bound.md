@@ -14,3 +14,5 @@ refuses a deploy or a move that would give a group over 131,072 living services.
 
 **What it costs.** One more copy of a message that misses its own entry. In a group of 30,000 whose pool is used up, a service can count on 4 KiB of records, and
 no longer on 16 KiB of each kind. It changes what an entry does (`entryFormat`).
+
+**Attacked.** Every way into a mailbox was read: each copies its message, or is copied at the end of an entry. The cases on real processes were run again.

@@ -20,7 +20,7 @@
 | joins, with 8 to 4,000 locals | 48 s | 0.01 to 0.18 s |
 | 6 MB of short jumps | 1.9 s, with only the first two prices in | 0.04 s |
 | 3 to 5 MB of loads, stores or tests, each run once | not measured | 0.06 to 0.12 s |
-| as many loads or tests as just fit the model of code: the worst found | not measured | 0.2 s |
+| as many loads or tests as just fit the model of code | not measured | 0.2 s |
 | 3,400 seeks beside values of 1 MiB, on real processes | 2.6 s | out of fuel after 0.2 s |
 
 If a price is wrong again, no replica can cut the handler short, since they would then differ. The group waits for it once, keeps its leader, and makes the service
@@ -53,3 +53,18 @@ The model of code divided the wait by three, and no price can do much more. Susp
 run an unknown service's handler with a tenth of its fuel first, and put its message back if that is not enough; today a message can't be put back once its handler has begun.
 
 Waiting for a slow disk also has only its fixed price.
+
+**Attacked.** Fuel did not depend on an instance's past: 3,000 runs of two Go modules in random order, with five budgets, many ending in a trap or out of fuel, each
+gave what a fresh instance gave (`TestARunIsTheSameHoweverEarlierOnesEnded` keeps a part of that). No address reaches the models. No module was found that takes 2 s, but some take longer than the table says:
+
+| one message | |
+|---|---|
+| stores that straddle two pages, 1 MiB apart, which have no price for missing | 0.9 s |
+| dependent loads that hit the model, in pages that the processor can't translate together | 0.36 s |
+| links followed by `memory.copy` | 0.2 s |
+| the first scan after 3,000 values of 1 MiB were deleted, on real processes | 0.7 s |
+
+They were left: such a service then rests, and a test at each store would slow every honest one. A crowd of them would make a neighbour wait that much longer.
+
+The new prices could have failed `TestAFloodIsRefusedAndLeavesNothingRunning`. It asks for as many steps as take 5.4 ms, and all of a message's fuel lasted only 4.1 ms on a quiet
+core. Its handler now takes the same time for a third of the fuel. The other handlers of tests that use over nine tenths of their fuel vary by under 1%, and not with the machine.

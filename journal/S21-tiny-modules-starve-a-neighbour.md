@@ -12,3 +12,5 @@ loads as many modules as take an eighth of the memory, so those that came too la
 **What it costs.** A dozen of the latest small modules take turns, where one did. It changes what an entry does (`entryFormat`), and adds a field to each module's saved state (`savedFormat`).
 
 **What is left.** A module that really comes last, to a group with hundreds that don't fit, still waits for its turn: about 3 s among 400 small ones, and longer among large ones. Nothing refuses such a deploy.
+
+**Attacked.** The case on real processes was run again on a busy machine, and the unit test fails if modules are ordered as before. It held.
