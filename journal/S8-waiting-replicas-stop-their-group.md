@@ -15,7 +15,7 @@ In two stories the destination's own services stopped, with a majority up and in
 
 ## The fix
 
-1. A witness that waits for a copy no longer counts against a state, unless its trace is known to differ.
+1. A witness that waits for a copy no longer counts against a state, unless its trace is known to differ, or no other peer has agreed with that state ([L42](L42-lone-holder-copied-unchecked.md)).
 2. A waiting replica may also give up its state if some peer is past the takeover, and a majority of the *others*, in touch just now, rank above it: by how far they could
    get from their own disks, and then by their numbers. The majority that ranks highest never gives up, so after the loss of any minority a state at least as new is left, with
    its log and the source's copy. Each replica that catches up brings the takeover nearer to stable. The model of holders has the new step, and finds nothing in 62 million states of five replicas.
@@ -33,5 +33,5 @@ room for two states, or the holders to keep the service's final state after they
 
 ## What it costs
 
-A replica that can't reach the source for 5 s may now take a whole state where waiting would have been cheaper. A state may be copied that only replicas behind it have agreed with.
+A replica that can't reach the source for 5 s may now take a whole state where waiting would have been cheaper.
 The protocol changes: one more field in the answer to a question for traces.

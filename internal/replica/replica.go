@@ -346,9 +346,11 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
 	// that is half fetched is worth finishing.
 	fresh := max(atLeast, r.node.Commit())
+	base, _ := r.log.Base()
+	missed := transfer.Wait{Move: r.state.awaited, Index: max(r.state.applied, base)}
 	r.leaveState()
 	r.reopenState("catch-up done", func(done func()) {
-		r.puller.Restore(atLeast, fresh, func() {
+		r.puller.Restore(atLeast, fresh, missed, func() {
 			r.discardDamaged()
 			done()
 		})

@@ -20,6 +20,7 @@ type catchUp struct {
 	image    store.ImageID // zero until the first page
 	atLeast  uint64        // the lowest index of a half-read image that is worth finishing
 	fresh    uint64        // and that of a new one
+	missed   Wait          // at which the old state was given up, if any
 	restored func()
 
 	renewedAt time.Duration
@@ -56,11 +57,11 @@ func (p *Puller) CatchUpProgress() (bytes int64, sender uint32) {
 }
 
 // Restore replaces the whole store with a peer's, and then calls done. It finishes a half-read image if that is of
-// the index atLeast or later. A new image is of the index fresh or later. The state machine must have stopped,
-// and the puller been closed.
-func (p *Puller) Restore(atLeast, fresh uint64, done func()) {
+// the index atLeast or later. A new image is of the index fresh or later, or failing that of a peer which waits for
+// another copy than the one that was missed. The state machine must have stopped, and the puller been closed.
+func (p *Puller) Restore(atLeast, fresh uint64, missed Wait, done func()) {
 	l := p.newPull(host.Copy{Source: p.Self.Group, BytesPerSecond: catchUpSpeed * p.BytesPerSecond})
-	l.catchUp, p.pulls = catchUp{atLeast: atLeast, fresh: fresh, restored: done}, []*pull{l}
+	l.catchUp, p.pulls = catchUp{atLeast: atLeast, fresh: fresh, missed: missed, restored: done}, []*pull{l}
 	p.turn(l)
 	if image, ok := p.Store.Restoring(); ok && image.Index >= atLeast && ownerOf(image.Pin) < p.Replicas {
 		if !p.openImage(l, image) {

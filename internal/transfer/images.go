@@ -67,6 +67,11 @@ func (s *Server) offerEquivalent(f *fetch) page {
 // newImage chooses the image with which a catch-up begins: the newest shared one that is confirmed, if possible.
 func (s *Server) newImage(f *fetch, shelf Shelf) (*image, verdict) {
 	s.NeedWitnesses()
+	// A lone replica that is past two takeovers can't have its state confirmed. But one that waits for the other copy has
+	// a state with which the receiver may get past both.
+	if w := shelf.Waits; w.Move != 0 && f.missed.Move != 0 && w.Move != f.missed.Move && w.Index >= f.missed.Index {
+		return s.pinConfirmed(w.Index)
+	}
 	coming := shelf.Sharing
 	for _, m := range slices.Backward(s.images) {
 		if m.id.Trace != 0 && m.id.Index >= f.atLeast {
@@ -127,7 +132,7 @@ func (s *Server) Release(reader, pin uint64) {
 func (s *Server) pin(atLeast uint64) (*image, verdict) {
 	shelf := s.stocked()
 	if shelf.Checkpoint < atLeast {
-		if shelf.Lacking {
+		if shelf.Lacking && shelf.Waits.Index < atLeast {
 			return nil, busy
 		}
 		s.NeedCheckpoint(atLeast)

@@ -204,6 +204,9 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 		unshared: l.unshared, relief: l.contestedRelief(), maxBytes: size, from: from, end: w.end,
 	}
 	f.unconfirmed = l.needed || l.shunned // the source may have no majority to confirm a state, and the copy is verified anyway
+	if l.shunned {
+		f.missed = l.missed
+	}
 	if w.taken == 0 && p.mayStripe(l) {
 		f.stripeBytes = p.stripeBytes(l)
 	}

@@ -18,8 +18,15 @@ type Shelf struct {
 	Offers     map[grid.MoveID]host.Offer
 	Checkpoint uint64 // the index of the last one that is on disk
 	Lacking    bool   // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
+	Waits      Wait   // for that copy
 	Sharing    bool   // it is writing a checkpoint that the other followers are writing too
 	Leading    bool
+}
+
+// A Wait is that of a replica which has applied up to an index, and needs a move's copy to go on. Move is 0 for none.
+type Wait struct {
+	Move  grid.MoveID
+	Index uint64
 }
 
 // A Server answers fetches. It reads from checkpoints, which holds up no state machine.

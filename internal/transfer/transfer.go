@@ -33,6 +33,7 @@ type fetch struct {
 	insist      bool          // even if the sender leads, and has better things to do
 	unshared    bool          // a new image need not be one that other replicas have pinned too
 	unconfirmed bool          // a move's page need not be from a confirmed state: a takeover waits, or all have refused
+	missed      Wait          // at which the receiver gave up its own state, once all have refused it another
 	relief      float64       // that the copy brings for each byte, or 0 if it neither gives way nor is given way to
 	maxBytes    int           // of each page
 	from        []byte
@@ -50,7 +51,7 @@ func (f *fetch) frame() []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, f.first), f.pages), f.askedAt), f.move)
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendImageID(b, f.image), f.since), f.atLeast), f.insist), f.unshared)
 	b = wire.Bytes(wire.Uint(wire.Fixed(wire.Bool(b, f.unconfirmed), math.Float64bits(f.relief)), f.maxBytes), f.from)
-	return wire.Uint(wire.Bytes(b, f.end), f.stripeBytes)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, f.end), f.stripeBytes), f.missed.Move), f.missed.Index)
 }
 
 func decodeFetch(content []byte) (fetch, error) {
@@ -59,7 +60,7 @@ func decodeFetch(content []byte) (fetch, error) {
 		nonce: r.Fixed(), first: r.Uint(), pages: min(r.Uint(), maxPages), askedAt: time.Duration(r.Uint()),
 		move: grid.MoveID(r.Uint()), image: readImageID(&r), since: r.Uint(), atLeast: r.Uint(), insist: r.Bool(),
 		unshared: r.Bool(), unconfirmed: r.Bool(), relief: math.Float64frombits(r.Fixed()), maxBytes: int(min(r.Uint(), maxPageBytes)), from: r.Bytes(),
-		end: keyOrNil(r.Bytes()), stripeBytes: int(min(r.Uint(), maxPages*maxPageBytes)),
+		end: keyOrNil(r.Bytes()), stripeBytes: int(min(r.Uint(), maxPages*maxPageBytes)), missed: Wait{grid.MoveID(r.Uint()), r.Uint()},
 	}, r.Err()
 }
 

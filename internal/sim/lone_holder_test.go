@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/sim/witness"
+)
+
+// leaveLoneHolder has two services arrive at group 1, perhaps in one entry. Half of its followers can't reach the one source,
+// and half the other, so only its leader gets past both takeovers. It returns a service that was there before.
+func (s *simulation) leaveLoneHolder(inOneEntry bool) (resident *service) {
+	services, g := s.deployOn(0, 2, 1), s.groups[1]
+	followers, order := except(g.members, g.leader()), new(apiv1.OrderRequest)
+	for i, source := range []grid.GroupID{0, 2} {
+		s.fill(services[i], 100<<10)
+		order.Moves = append(order.Moves, to(services[i], g.id))
+		for _, m := range followers[i*len(followers)/2:][:len(followers)/2] {
+			s.sever(func(from, to grid.NodeID) bool { return from == m.id && to.Group == source })
+		}
+	}
+	s.awaitCalls()
+	hear := func() {}
+	if inOneEntry {
+		s.watch.promptly = phasePrepared
+		s.when(phasePrepared, func(*sighting) { hear = s.cutLinks(grid.Registry, g.id) })
+	}
+	for _, move := range s.give(order).Moves {
+		s.awaitPhase(move.Id, phaseCommitted)
+	}
+	hear()
+	s.awaitEvents("waited for a copy", len(followers))
+	taken := g.committed.takeovers
+	s.expect(len(taken) == 2 && (!inOneEntry || taken[0].index == taken[1].index), "the takeovers are not as they were meant to be: %v", taken)
+	return services[2]
+}
+
+// The lone holder diverges. All the others are sound and in touch, and would outvote it if they had the copies. So it must
+// not give them its state. In a group of three that ends in a tie, which the operator settles.
+func TestALoneHolderThatHasDivergedIsNotCopied(t *testing.T) {
+	for _, replicas := range []int{3, 7} {
+		for _, inOneEntry := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d replicas, in one entry %t", replicas, inOneEntry), func(t *testing.T) {
+				story(t, calm(3, replicas), func(s *simulation) {
+					resident := s.leaveLoneHolder(inOneEntry)
+					s.diverge(s.groups[1].leader())
+					s.outcomeOf(s.ask(resident, witness.Task{}))
+					s.expect(s.reached["replica diverged"] == 1, "no replica has diverged")
+					s.attend()
+					stop := s.keepCalling(resident, 50*time.Millisecond, witness.Task{}) // for the audits
+					s.await(2*patience, s.unreadyReplicas)
+					stop()
+					s.awaitCalls()
+					s.expect(!s.keepsStrayValue(resident), "the service goes on with a value that only one replica wrote")
+				})
+			})
+		}
+	}
+}
+
+// None of those that wait has got further than another, but each half has the copy that the other lacks.
+func TestReplicasThatLackDifferentCopiesForOneEntryCatchUp(t *testing.T) {
+	for _, replicas := range []int{3, 7} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			story(t, calm(3, replicas), func(s *simulation) {
+				s.leaveLoneHolder(true)
+				s.await(patience, s.unreadyReplicas)
+				s.awaitMoves(patience)
+			})
+		})
+	}
+}
