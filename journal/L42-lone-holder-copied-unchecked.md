@@ -17,11 +17,13 @@ That alone would bring S8's first story back. So a replica that has missed one c
 waits for *another* copy and has got at least as far. The holder has confirmed that state, and the copy that was missed is in it. The replica fetches the other copy itself,
 and is then the second witness that the holder lacked. In a group of three, a holder that has diverged then ends in a tie, which `status` reports.
 
+A replica that has given up its state no longer asks the source. So while a takeover isn't stable it does that only if two peers are past it, or one is and another waits for a different copy.
+
 ## The tests
 
-`sim`: `TestALoneHolderThatHasDivergedIsNotCopied`, `TestReplicasThatLackDifferentCopiesForOneEntryCatchUp`.
+`sim`: `TestALoneHolderThatHasDivergedIsNotCopied`, `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard`, `TestReplicasThatLackDifferentCopiesForOneEntryCatchUp`.
 
 ## What it costs
 
 If only one replica is past a takeover, and those that wait can reach no source, the group waits until they can: that is S8's open case, now also with two
-sources down and no holder lost. Replicas that wait at one entry for different copies may meanwhile take each other's states again and again. The protocol changes: two more fields in a fetch.
+sources down and no holder lost. Replicas that wait at one entry for different copies may meanwhile take each other's states again and again. The protocol changes: two more fields in a fetch, and a witness names the copy that it waits for.

@@ -46,19 +46,45 @@ func TestALoneHolderThatHasDivergedIsNotCopied(t *testing.T) {
 			t.Run(fmt.Sprintf("%d replicas, in one entry %t", replicas, inOneEntry), func(t *testing.T) {
 				story(t, calm(3, replicas), func(s *simulation) {
 					resident := s.leaveLoneHolder(inOneEntry)
-					s.diverge(s.groups[1].leader())
-					s.outcomeOf(s.ask(resident, witness.Task{}))
-					s.expect(s.reached["replica diverged"] == 1, "no replica has diverged")
-					s.attend()
-					stop := s.keepCalling(resident, 50*time.Millisecond, witness.Task{}) // for the audits
-					s.await(2*patience, s.unreadyReplicas)
-					stop()
-					s.awaitCalls()
-					s.expect(!s.keepsStrayValue(resident), "the service goes on with a value that only one replica wrote")
+					// For a while no other replica can get past both.
+					s.After(20*time.Second, s.sever(func(from, to grid.NodeID) bool { return from.Group == 1 && (to.Group == 0 || to.Group == 2) }))
+					s.expectDivergenceUndone(s.groups[1].leader(), resident)
 				})
 			})
 		}
 	}
+}
+
+// The replica that needs a state is behind the log, and the only other one waits for a copy.
+func TestALoneHolderThatHasDivergedIsNotCopiedToALaggard(t *testing.T) {
+	shape := calm(2, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		mover, resident, holder, lacking := services[0], services[1], g.leader(), s.follower(g)
+		_, allowFreeze := s.checkWithout(mover, lacking)
+		mend := s.cutOff(except(g.members, holder, lacking)[0])
+		s.outrunLog(resident)
+		allowFreeze()
+		s.expectEvent("waited for a copy")
+		s.After(time.Second, mend)
+		s.After(20*time.Second, s.MendAll)
+		s.expectDivergenceUndone(holder, resident)
+		s.expectEvent("log rebased")
+	})
+}
+
+// expectDivergenceUndone has a replica write a wrong value, which must be gone once all are ready again.
+func (s *simulation) expectDivergenceUndone(m *member, c *service) {
+	s.diverge(m)
+	s.outcomeOf(s.ask(c, witness.Task{}))
+	s.expect(s.reached["replica diverged"] == 1, "no replica has diverged")
+	s.attend()
+	stop := s.keepCalling(c, 50*time.Millisecond, witness.Task{}) // for the audits
+	s.await(2*patience, s.unreadyReplicas)
+	stop()
+	s.awaitCalls()
+	s.expect(!s.keepsStrayValue(c), "the service goes on with a value that only one replica wrote")
 }
 
 // None of those that wait has got further than another, but each half has the copy that the other lacks.
