@@ -14,3 +14,7 @@ lacked the entry, and the stream gave it to that one. Any 8 MiB of entries in fl
 At 1 Gbit/s a deploy and a move of 15 MiB now cause no election. At 200 Mbit/s both end too; the deploy was followed by three elections in two groups, on a busy machine.
 
 **What it costs.** One more connection to each follower that has lately lagged, and 20 small frames a second while it does. The new channel changes the protocol.
+
+**Attacked.** Broken, and mended. If a leader's machine loses large packets, its entries never arrive, and its pulses do. It then kept the lead for ever, and reported that it was ready. Pulses now end
+when nothing has been committed for 20 s (`TestPulsesDoNotKeepALeaderWhoseEntriesNeverArrive`), so an entry that takes longer than that to reach a majority causes elections again. The seeds
+reorder pulses and appends, with any `PulseBytes`, and found no harm in that.

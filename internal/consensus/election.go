@@ -22,9 +22,10 @@ type election struct {
 	waited       bool // the last round that we won relied on OldDisks
 
 	// While we lead:
-	progressAt time.Duration // when checkProgress last had no complaint
-	commit     uint64        // at that time
-	tried      int           // the replica that it last gave way to, or this one
+	committedAt time.Duration // when it last committed something, or had nothing to commit
+	commit      uint64        // at that time
+	progressAt  time.Duration // when checkProgress last had no complaint
+	tried       int           // the replica that it last gave way to, or this one
 
 	// The votes of the round in progress. Raft sees none until there are enough by our count.
 	round   round
@@ -219,16 +220,18 @@ func (n *Node) countVotes() {
 // checkQuorum steps down if a majority has stopped answering, so that those who can still hear us are free to vote.
 // To hear a peer is not enough: one that doesn't hear us asks for votes all the time.
 func (n *Node) checkQuorum() {
-	now, answering := n.World.Elapsed(), 1
-	for _, p := range n.others {
+	now, answering, voters := n.World.Elapsed(), 1, 1
+	for i, p := range n.others {
 		if now-max(p.answeredAt, n.vote.tookOfficeAt) < 2*n.Limits.ElectionTimeout.Get() {
-			answering++
+			if answering++; p.id == voterID(i) {
+				voters++
+			}
 		}
 	}
 	n.vote.ledAt, n.vote.leased = now, false
 	n.postpone()
 	if answering >= grid.Majority(n.Replicas) {
-		n.checkProgress(answering == n.Replicas)
+		n.checkProgress(answering == n.Replicas, voters >= grid.Majority(n.Replicas))
 		return
 	}
 	n.Event("leader stepped down")
@@ -240,12 +243,17 @@ func (n *Node) checkQuorum() {
 // checkProgress lets the followers try in turn, if nothing is committed while some peer doesn't answer. Of those who do,
 // one may have restarted, or lack a state or space, and a follower may reach the rest. To step down instead would leave
 // the group with no leader to catch up from, in the usual case that the rest are dead.
-func (n *Node) checkProgress(allAnswer bool) {
+//
+// If those who answer could commit, one of them may only be slow. Its vote would be as slow, and too late for any election.
+func (n *Node) checkProgress(allAnswer, couldCommit bool) {
 	v, now := &n.vote, n.World.Elapsed()
-	if allAnswer || n.commit != v.commit || n.commit == n.Log.Last() {
-		v.commit, v.progressAt = n.commit, now
+	if n.commit != v.commit || n.commit == n.Log.Last() {
+		v.commit, v.committedAt = n.commit, now
 	}
-	if !n.Limits.CommitPatience.Reached(now - v.progressAt) {
+	if allAnswer || v.committedAt == now {
+		v.progressAt = now
+	}
+	if !n.Limits.CommitPatience.Reached(now-v.progressAt) || couldCommit && !n.Limits.SlowCommit.Reached(now-v.committedAt) {
 		return
 	}
 	for step := 1; step <= n.Replicas; step++ {

@@ -56,8 +56,11 @@ const pulseContext = "pulse"
 
 func isPulse(m *pb.Message) bool { return string(m.GetContext()) == pulseContext }
 
-// pulse is called at each of a leader's ticks.
+// pulse is called at each of a leader's ticks. It gives up in the end: the entries may never arrive, and another leader's might.
 func (n *Node) pulse() {
+	if n.Limits.SlowCommit.Reached(n.World.Elapsed() - n.vote.committedAt) {
+		return
+	}
 	match := n.matches()
 	for i := range n.others {
 		if n.Limits.PulseBytes.Reached(n.Log.Bytes(match[i])) {

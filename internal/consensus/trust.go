@@ -242,7 +242,7 @@ func (n *Node) takeOffice() {
 		t.fence = 0
 	}
 	now := n.World.Elapsed()
-	n.vote.tookOfficeAt, n.vote.progressAt, n.vote.tried = now, now, int(n.Self.Index)
+	n.vote.tookOfficeAt, n.vote.committedAt, n.vote.progressAt, n.vote.tried = now, now, now, int(n.Self.Index)
 	for i, p := range n.others {
 		p.fence, p.fencedAt, p.flowing = n.Log.Last(), now, false
 		p.id = voterID(i)

@@ -30,6 +30,9 @@ type Consensus struct {
 	// CommitPatience is how long a leader that some peer doesn't answer may commit nothing, before a follower gets to try.
 	// It must outlast a hand-over.
 	CommitPatience Duration `default:"3s" draw:"2s.."`
+	// SlowCommit is the longest that a slow disk or link is given for one commit. Only then does a leader that is answered by
+	// enough replicas to commit let a follower try, and stop sending the heartbeats that pass the entries.
+	SlowCommit Duration `default:"20s" draw:"2s.."`
 	// VetoTime is how long a replica with a newer log has to object to an election that relies on OldDisks.
 	VetoTime Duration `default:"150ms" draw:"1ms.."`
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -59,5 +60,20 @@ func TestALargeEntryOnSlowLinksUnseatsNoLeader(t *testing.T) {
 		s.outcomeOf(s.ask(keeper, witness.Task{Path: []string{strings.Repeat("x", 400<<10)}}))
 		s.pass(5 * time.Second)
 		s.expect(s.reached["event: elected"] == elections, "there have been %d elections", s.reached["event: elected"]-elections)
+	})
+}
+
+// The leader's machine loses large packets. Each connection that has one to send stands still, while its pulses still arrive.
+func TestPulsesDoNotKeepALeaderWhoseEntriesNeverArrive(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		keeper, leader := s.deployOn(0)[0], s.groups[0].leader()
+		stands, pulse := map[grid.NodeID]bool{}, false
+		s.Tap = func(from, to grid.NodeID, frame []byte) {
+			s.overhear(from, to, frame)
+			pulse = len(frame) < 1<<10 && bytes.Contains(frame, []byte("pulse"))
+			stands[to] = stands[to] || from == leader.id && to.Group == from.Group && len(frame) > 100<<10
+		}
+		s.sever(func(from, to grid.NodeID) bool { return from == leader.id && stands[to] && !pulse })
+		s.outcomeOf(s.ask(keeper, witness.Task{Path: []string{strings.Repeat("x", 400<<10)}}))
 	})
 }
