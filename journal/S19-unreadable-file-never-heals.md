@@ -6,8 +6,8 @@ The same files healed if they read as zeros.
 **The cause.** Only bytes that were read and found wrong counted as damage.
 
 **The fix** (`replica/unreadable.go`). A failed read leaves a mark that names the file. Each later opening counts itself in the mark, with a flush, and then reads that file through. If it can, the mark
-goes. After nine such openings, 23 s, the files of that folder that can't be read are moved to `unreadable/`, and the replica heals as from any missing file. A log that has
-lost a file in this way is known to be damaged, even if it was the last.
+goes. After nine such openings, 23 s, the files of that folder that can't be read are moved to `unreadable/`, and the replica heals as from any missing file. If the file
+is the log's, the whole log goes, in one step.
 
 An opening counts only if the disk has just taken a write. So storage that is away from a whole group, for however long, costs no file. Should the files have been readable after all,
 they are there until the replica has caught up. A group of one moves nothing.
@@ -15,3 +15,8 @@ they are there until the replica has caught up. A group of one moves nothing.
 **Tests.** `replica`: `TestAReplicaHealsFromFilesThatItsDiskCannotRead` and `TestAReplicaGivesUpNothingThatItsDiskCannotReadForAWhile`.
 
 **What it costs.** The replica is down for those 23 s, and then reads the folder once. A disk that is too full for the mark heals only once it has space. No existing format changes.
+
+**Attacked.** Broken, and mended. At first only the unreadable files of a log were moved. The log then took those behind the hole for spares, and overwrote them. So 23 s in which most of a group's disks
+took writes and failed to read one file destroyed confirmed entries on all of them, where before the fix nothing was lost. Now the log is set aside whole, which also leaves no half-done move for a crash, and no mark
+that could outlive a catch-up. Such a group is still down, until an operator puts the logs back as the runbook says (`TestLogsThatWereGivenUpCanBePutBack`). The old log takes space until the
+replica has caught up. A single replica also healed from each of these alone: the label, one segment, and the store's manifest and options.

@@ -97,10 +97,7 @@ func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 	if r.log, err = r.cfg.openLog(r.space, early); err != nil {
 		return err
 	}
-	if r.cfg.lacksLogFiles() {
-		r.log.MarkDamaged()
-	}
-	if r.log.Damaged() {
+	if r.log.Damaged() || r.log.Last() == 0 && r.cfg.hasLogAside() {
 		r.lastRepair = cmp.Or(r.lastRepair, "its log was damaged or lost")
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 
 // A file that can't be read is the usual form of damage. But the same error comes from every disk of a group while
 // their storage is away, and nothing is lost then. So a file is given up only if it has stayed unreadable through
-// many openings, in each of which the disk took a write. It is then moved away, and the replica heals as from any missing file.
+// many openings, in each of which the disk took a write. It is then moved away, and the replica heals as from any that is missing.
 
 const (
 	readMark      = "read-failed" // has a count of those openings, and the file's folder and name
@@ -55,6 +55,11 @@ func (r *Replica) reviewUnreadable() error {
 		case !wal.Unreadable(err):
 		case !r.limits.UnreadableOpenings.Reached(openings):
 			return err
+		case dir == logDir:
+			c.Log.Error("a file of the log has stayed unreadable, so the log is set aside", "error", err)
+			if err := c.setLogAside(); err != nil {
+				return err
+			}
 		default:
 			if err := r.moveUnreadable(dir); err != nil {
 				return err
@@ -73,7 +78,23 @@ func (c *Config) readThrough(dir, name string) error {
 	return errors.Join(err, file.Close())
 }
 
-// moveUnreadable takes all such files out of a folder. The folder that it makes for them is what says that they are missing.
+// setLogAside moves all of the log. One that lacks a file would overwrite those that follow it, which may be the last
+// copies. A log that was set aside before is kept, since the present one is then only the start of its replacement.
+func (c *Config) setLogAside() error {
+	to := c.FS.PathJoin(c.Dir, unreadableDir, logDir)
+	if c.hasLogAside() {
+		to += ".later"
+	}
+	if err := errors.Join(c.FS.MkdirAll(c.path(unreadableDir), 0o700), c.syncDir(c.Dir), c.FS.RemoveAll(to)); err != nil {
+		return err
+	}
+	if err := c.FS.Rename(c.path(logDir), to); err != nil {
+		return err
+	}
+	return errors.Join(c.syncDir(c.path(unreadableDir)), c.syncDir(c.Dir))
+}
+
+// moveUnreadable takes all such files out of a folder.
 func (r *Replica) moveUnreadable(dir string) error {
 	c := &r.cfg
 	to := c.FS.PathJoin(c.Dir, unreadableDir, dir)
@@ -92,8 +113,7 @@ func (r *Replica) moveUnreadable(dir string) error {
 	return errors.Join(c.syncDir(to), c.syncDir(c.path(dir)))
 }
 
-// lacksLogFiles reports whether a part of the log has been moved away. If that was its end, the log itself can't tell.
-func (c *Config) lacksLogFiles() bool {
+func (c *Config) hasLogAside() bool {
 	_, err := c.FS.Stat(c.FS.PathJoin(c.Dir, unreadableDir, logDir))
 	return err == nil
 }
