@@ -38,5 +38,5 @@ the cut while only they keep it from fitting (`applier.crowded`), and goes on wi
 that may not grow can't be given new code. A stream that waits holds up all that is behind it, so a move toward that one group can't get on.
 It changes what entries do (`entryFormat`), and adds two control messages (the protocol).
 
-**What is left.** If more than the reserve waits for groups that are down when another program takes every free byte, no checkpoint fits until they are back.
+**What is left.** If more than about half of the reserve waits for groups that are down when another program takes every free byte, no checkpoint fits until they are back.
 The group goes on until its log has taken half of the reserve.

@@ -91,7 +91,13 @@ type need struct {
 
 // hasSpaceFor reports whether a majority's disks could take an input, those ahead of it, and all that waits already.
 // Each is there twice while a checkpoint is written.
+//
+// Our own streams only have to fit that checkpoint. They drain when a peer takes them, and that peer may be as full,
+// and be waiting for us to take its own.
 func (l *leader) hasSpaceFor(n need) bool {
 	usage := diskspace.Usage{Available: l.facts.available, Reserve: l.facts.credit.GetReserve()}
-	return n.rank == diskspace.Essential || l.facts.credit == nil || usage.Spare(n.rank) >= 2*(l.r.disk.waiting+int64(l.queuedBytes+n.bytes))
+	d := &l.r.disk
+	bytes := 2 * (d.waiting - d.streams + int64(l.queuedBytes+n.bytes))
+	return n.rank == diskspace.Essential || l.facts.credit == nil ||
+		usage.Spare(n.rank) >= bytes && usage.Spare(diskspace.Message) >= bytes+d.streams
 }

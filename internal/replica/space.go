@@ -18,6 +18,7 @@ type diskState struct {
 	reported    *control.DiskCredit // the last that the leader was told
 	storedBytes int64               // by the group's services
 	waiting     int64               // see applier.waitingBytes
+	streams     int64               // of those, in the streams to other groups
 	starved     bool                // a checkpoint is waiting for space
 	erasure
 }
@@ -32,7 +33,10 @@ func (r *Replica) measureDisk() {
 	a := r.applier
 	a.lane.Do(func() {
 		written, unsaved, known := a.countWrites()
-		starved, waiting, stored := a.starved || a.crowded(), a.waitingBytes(), int64(0)
+		starved, waiting, streams, stored := a.starved || a.crowded(), a.waitingBytes(), int64(0), int64(0)
+		if a.machine != nil {
+			streams = int64(a.machine.StreamBytes())
+		}
 		if a.host != nil {
 			stored = a.host.StoredBytes()
 		}
@@ -50,7 +54,7 @@ func (r *Replica) measureDisk() {
 			}
 			r.control.Do(func() {
 				r.disk.measuring, r.disk.credit, r.disk.starved, r.disk.storedBytes = false, credit, starved, stored
-				r.disk.waiting = waiting
+				r.disk.waiting, r.disk.streams = waiting, streams
 				r.onDiskMeasured(usage)
 			})
 		})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/knownbug"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -44,4 +45,42 @@ func TestCallsThatWaitedBeforeTheDisksFilledDoNotStopTheirGroupForGood(t *testin
 		}
 		s.expectToCheckpointAndRead(doomed, read, s.groups[0])
 	})
+}
+
+// fillBetween has so many calls of 10 KiB wait in each of two groups for the other, fills the disks of both, and mends the link.
+func fillBetween(t *testing.T, calls int) {
+	story(t, cramped(2, 3), func(s *simulation) {
+		services, padding := s.deployOn(0, 1), strings.Repeat("x", 10<<10)
+		mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
+		for i, caller := range services {
+			s.outcomeOf(s.ask(caller, witness.Task{Path: []string{services[1-i].address, padding}, Fan: calls}))
+		}
+		for _, g := range s.groups {
+			for _, m := range g.members {
+				m.fill(0, 32)
+			}
+		}
+		s.pass(10 * time.Second)
+		for _, mend := range mends {
+			mend()
+		}
+		s.pass(patience)
+		s.expect(s.undrainedStreams() == "", "the two groups wait for each other: %s", s.undrainedStreams())
+		for _, g := range s.groups {
+			for _, m := range g.members {
+				m.disk.SetFree(simdisk.Capacity)
+			}
+		}
+	})
+}
+
+// What waits is under a third of the reserve.
+func TestTwoFullGroupsTakeWhatEachHasForTheOther(t *testing.T) { fillBetween(t, 30) }
+
+// What waits is twice the reserve. Neither can write a checkpoint until the other has taken most of it into its log.
+func TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn(t *testing.T) {
+	if knownbug.Open(t, "S29", `the two groups wait for each other`) {
+		return
+	}
+	fillBetween(t, 200)
 }
