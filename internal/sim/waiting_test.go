@@ -84,3 +84,45 @@ func TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn(t *testing.T) {
 	}
 	fillBetween(t, 200)
 }
+
+// More than half of the reserve is gone. The reply to one call then stays in its stream, ahead of all that the destination says of the move.
+func TestAFullGroupGivesAServiceToAGroupThatOwesItAReply(t *testing.T) {
+	if knownbug.Open(t, "S30", `move \d+ was aborted`) {
+		return
+	}
+	story(t, cramped(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0, 1)
+		mover, caller, callee := services[0], services[1], services[2]
+		mend := s.cutLinks(1, 0)
+		s.outcomeOf(s.ask(caller, relay(callee, 1)))
+		for _, m := range s.groups[0].members {
+			m.fill(0, 15)
+		}
+		s.pass(3 * time.Second)
+		mend()
+		s.move(mover, 1)
+		for _, m := range s.groups[0].members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
+
+// Twice the reserve waits for a group that stays down, and then the disks fill. Calls go on until they have filled the log.
+func TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn(t *testing.T) {
+	if knownbug.Open(t, "S31", `the group can't delete a service`) {
+		return
+	}
+	story(t, cramped(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0, 0, 1)
+		caller, doomed, read, callee := services[0], services[1], services[2], services[3]
+		s.cutLinks(0, 1)
+		s.outcomeOf(s.ask(caller, witness.Task{Path: []string{callee.address, strings.Repeat("x", 10<<10)}, Fan: 200}))
+		for _, m := range s.groups[0].members {
+			m.fill(0, 32)
+		}
+		stop := s.keepCalling(read, 100*time.Millisecond, witness.Task{Path: []string{strings.Repeat("x", 4<<10)}})
+		s.pass(30 * time.Second)
+		stop()
+		s.expectToCheckpointAndRead(doomed, read, s.groups[0])
+	})
+}
