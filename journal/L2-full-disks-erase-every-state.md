@@ -31,3 +31,6 @@ The mutant is `erase-on-the-stable-index-alone`.
 
 **What it costs.** An erasure comes up to a second later. While no majority with states is in touch, a starved replica stays full until it is given space.
 A standing has two new fields, which changes the protocol.
+
+**Attacked.** It held, in 200 seeds of 40 s that were changed to have mostly full disks, with cuts, power cuts and bad disks, a third of which last to the end. The state that is replaced at
+one peer's first page is no loss: the log has been given a new base by then, so nothing could continue that state. Two of the stories catch the mutant. The ordinary seeds 1 to 455 don't.

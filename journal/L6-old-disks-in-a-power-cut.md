@@ -22,3 +22,6 @@ the rule for that is not used too widely, and would pass for no reason with the 
 **What it costs.** After most of a group of 4 or more has restarted, it serves only when all of its replicas are back, or after `trust-disks`. Before, five of seven
 were enough, after 2 s. One dead machine, or one whose log can take no entry, now makes a power cut wait for an operator, in every group that it has a replica of. A
 restart also takes as long as the slowest replica needs to read its log. No format changes.
+
+**Attacked.** It held in the seeds of L2's attack. The stories with one old disk run as all stories did before, and `tolerates` only allows more faults than it did.
+A replica with a full log that is needed for a commit still writes a vote at each change of leader, so days of that could use up its last space. That was not run, and would lose nothing.

@@ -18,3 +18,6 @@ Seeds now have an operator who vouches truly, and whose request comes again. The
 
 **What it costs.** A replica that starts after the command needs the command again. The API's `TrustDisks` takes two requests, and one with no lives vouches for nothing.
 The envelope of consensus has one more flag, and the question another form, which changes the protocol. `Consensus.VouchTime` is gone.
+
+**Attacked.** It held in the seeds of L2's attack, in which an operator often vouches among power cuts and rewound disks. The story with a late copy and the test of `consensus` catch the mutant.
+The ordinary seeds 1 to 379 don't.

@@ -17,3 +17,6 @@ groups now refuse, drop and reload modules (`registry`); `TestUnusedModulesDoNot
 
 **What it costs.** An upgrade or a deletion looks at every service once. Undoing an upgrade sends the old module again. It changes the registry's
 state (`stateFormat`), what entries do (`entryFormat`), and the protocol.
+
+**Attacked.** It held in 200 seeds that were changed so that over a third of the operator's commands are upgrades, each to a new module, among moves, deletes and all faults.
+No replica, late or replaying, missed a module: the modules are part of the state that it replays from.

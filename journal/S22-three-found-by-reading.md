@@ -26,3 +26,5 @@ only an eighth of a reserve, and never over 256 MiB, which is a second or two of
 it refuses nothing. Neither was built.
 
 **The test.** `TestACatchUpOnANearlyFullDiskEndsUnderAFloodOfLargeCalls` (`e2e/fulldisk`) is expected to fail.
+
+**Attacked.** The registry's disks were among those that the seeds of L2's attack filled, and nothing broke. The other two parts were not attacked.

@@ -15,3 +15,5 @@ the seal, and from then on it applies and fetches nothing.
 
 **What it costs.** A batch is charged in full, also if it only overwrites, until the disks are next measured. So a move toward a group that is
 within a second's writes of refusing growth may be aborted though it would just have fitted. It changes what an entry does (`entryFormat`).
+
+**Attacked.** It held. The test on real processes, with the larger source, still fails without the fix: the destination answers no read.

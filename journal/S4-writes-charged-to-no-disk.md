@@ -40,3 +40,7 @@ It changes what entries do (`entryFormat`), and adds two control messages (the p
 
 **What is left.** If more than about half of the reserve waits for groups that are down when another program takes every free byte, no checkpoint fits until they are back.
 The group goes on until its log has taken half of the reserve.
+
+**Attacked.** Broken in three ways. [S29](S29-two-full-groups-wait-for-each-other.md) is mended in part. [S30](S30-a-reply-holds-up-a-full-groups-move.md) and [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)
+are open. On real processes a group with no free byte, and a third of its reserve waiting behind a cut link, answered 4,700 reads in 40 s, took a delete, and restarted. The simulation's disks get nothing
+back from compactions, so it can't say how long a full group lasts.

@@ -13,3 +13,5 @@ on another disk, and isn't there while the replica is closed.
 
 **What it costs.** 8 KiB in each node's folder. A node that restarts on a full disk has forgotten the other groups' replacements since it filled, and accepts their
 predecessors until the registry or a peer has told it again. No existing format changes.
+
+**Attacked.** Only by reading, and by running its tests again. The change that fills all three folders where no replica of the group is replaced makes its test stricter.
