@@ -13,5 +13,8 @@ fail the load balancer's checks. The admin port, which speaks only HTTP/1, has t
 **The tests.** `TestAStrangerCannotTakeAGatewaysMemory` and `TestAStrangersBodyThatNeverComesIsTimedOut`, on real processes;
 `TestStrangersShareASmallBoundAndCannotKeepOthersOut`.
 
-**What it costs.** A connection of HTTP/2 carries 100 requests at once, not 250. Each of the console's files must load in 15 s. Connections that
-have shown a token are timed out and not counted. No format changes.
+**What it costs.** A connection of HTTP/2 carries 100 requests at once, not 250. Each of the console's files must load in 15 s. No format changes.
+
+**Attacked.** It broke. A header of 4 bytes takes about 90 once it has been read, so 8,000 connections that each sent 19 KB of tiny headers, and never
+finished them, took over 3 GiB in seconds. A connection on which no request is let in now weighs by what has been read from it, and the lobby is bounded by
+weight. That should cover whatever else a stranger can make the server keep, such as answers to pings. `TestTinyHeadersDoNotTakeAGatewaysMemory` shows it, on real processes.

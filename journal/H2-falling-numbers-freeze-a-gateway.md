@@ -13,3 +13,6 @@ processes; `TestTheFirstHeldCallIsTheFirstInTheQueueInAnyOrderOfNumbers`.
 
 **What it costs.** A few allocations for each flow that begins, and a logarithm for each call. `BenchmarkPipeline` with 30,000 services went from 5.7, 6.6 and 7.4 µs of CPU
 for a call to 6.8, 6.8 and 9.1, on a busy machine and with all of the gateway's fixes. With one service the change was within the noise. No format changes.
+
+**Attacked.** On real processes, with 500,000 resends of one call that have different timeouts, as many invented addresses, and as many acknowledgements with falling numbers.
+A neighbour's longest waits were 0.07, 1.1 and 0.5 s. It held.

@@ -25,3 +25,10 @@ slow the machine is. Those in `gateway/memory_test.go` stop the router and count
 **What it costs.** A few deadlines and one more frame of HTTP/2 for each request, and a copy of some replies: a call over HTTP/2 went from 125 to 132 µs of CPU
 to 131 to 151 (`BenchmarkHTTP`, three runs each). A token with over 150 MiB of unread
 replies is refused calls over HTTP. One with 1,024 abandoned requests is refused until they time out. No format changes.
+
+**Attacked.** It broke in three ways, each with over 3 GiB on real processes: [tiny headers](H1-strangers-take-a-gateways-memory.md) on connections that had once shown a token;
+the same headers on calls that were let in; and malformed requests of HTTP/2 behind one that had a token. Now a request has at most 128 headers, each token has a lobby for its
+connections on which nothing is let in, and it may keep 256 connections of HTTP/2 busy. Beyond that it is `rate_limited`. So a token with over 1,024 well-used connections that are idle loses
+the oldest. The tests are `TestTinyHeadersDoNotTakeAGatewaysMemory`, `TestMalformedRequestsAfterATokenDoNotTakeAGatewaysMemory`,
+`TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent` and `TestATokenPaysForOnlySoManyBusyConnections`. It held against 1,000 messages of gRPC that announce 25 MiB and
+never come, and against 500,000 calls to invented addresses.

@@ -50,6 +50,7 @@ func (g *Gateway) api() (string, http.Handler) {
 			g.strangers.serve(w, r, func() { errorWriter.Write(w, r, apiError(d.ending())) })
 			return
 		}
+		defer visitorOf(r).admit()()
 		handler, limit := small, int64(smallRequestBytes)
 		if b.Role.Allows(token.Deploy) {
 			handler, limit = large, admin.MaxRequestBytes

@@ -56,6 +56,9 @@ type bearer struct {
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
+	waiting lobby        // its connections on which no request is let in
+	busy    atomic.Int64 // its connections of HTTP/2 that have requests open
+
 	calls, room, open atomic.Int64
 	unsent            atomic.Int64 // bytes of outcomes and responses
 	lastSeen          atomic.Int64 // in seconds since 1970
@@ -158,15 +161,17 @@ func (d *denial) retryAfter() time.Duration {
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
 	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
-	if err == nil {
-		g.strangers.recognise(r)
-	}
+	paid := err == nil && visitorOf(r).recognise(b, r.ProtoMajor > 1)
 	var d *denial
 	switch {
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}
 	case !b.Role.Allows(needed):
 		d = forbidden(b, needed)
+	case countHeaders(r) > maxHeaders:
+		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers", maxHeaders)}
+	case !paid:
+		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
 	case b.rate != nil && !b.rate.Allow():
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
 	case b.open.Add(int64(w)) > maxOpen:
@@ -193,6 +198,7 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 			return
 		}
 		defer b.leave(held)
+		defer visitorOf(r).admit()()
 		out := g.respond(w, b)
 		serve(out, r, b)
 		out.end(r)

@@ -164,6 +164,7 @@ var tooLarge = &denial{outcome.TooLarge, fmt.Sprintf("a call's body is at most %
 
 func readBody(w http.ResponseWriter, r *http.Request) ([]byte, *denial) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, grid.MaxBodyBytes))
+	r.Trailer = nil // nothing is charged for it
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, tooLarge
 	} else if err != nil {

@@ -130,7 +130,7 @@ func New(cfg Config) (*Gateway, error) {
 		Handler: g.routes(), Protocols: protocols,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		// Every request begins as a stranger's. One that is let in gets longer.
-		ReadTimeout: headerTimeout, WriteTimeout: strangerTimeout, ConnContext: g.strangers.connect, ConnState: g.strangers.follow,
+		ReadTimeout: headerTimeout, WriteTimeout: strangerTimeout, ConnContext: withVisitor, ConnState: followVisitor,
 		// A stream's deadline can't end a write to a connection that is not read at all.
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: bodyTimeout},
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
@@ -147,6 +147,7 @@ func New(cfg Config) (*Gateway, error) {
 // Serve takes connections, and returns nil after Shutdown. It closes the listener.
 func (g *Gateway) Serve(listener net.Listener) error {
 	defer listener.Close()
+	listener = door{listener, &g.strangers}
 	var err error
 	if address, ok := listener.Addr().(*net.TCPAddr); g.cfg.TLS != nil {
 		err = g.server.ServeTLS(listener, "", "")

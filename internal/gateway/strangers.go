@@ -15,58 +15,161 @@ const (
 	maxStreams = 100
 	// maxStrangeRequests bounds the open requests that no token pays for.
 	maxStrangeRequests = 2048
-	// maxStrangeConnections bounds the busy connections of HTTP/2 that have never shown a token. The server answers
-	// malformed requests by itself, so those can only be counted by their connections.
-	maxStrangeConnections = 128
-	// maxNewcomers bounds all connections that have never shown a token, and leaves most descriptors to the others.
+	// maxStrangeConnections bounds the busy connections of HTTP/2 that no token pays for, and maxBusyConnections those
+	// of one token. The server answers malformed requests by itself, so those can only be counted by their connections.
+	maxStrangeConnections, maxBusyConnections = 128, 256
+
+	// A connection on which no request is let in may be in the middle of its headers, which take twenty times their size.
+	// So it weighs byteWeight for each byte that has ever been read from it, within these bounds.
+	byteWeight, leastWeight, mostWeight = 3, 2 << 10, 32 << 10
+	// maxNewcomers bounds such connections, at their least weight: those of all strangers, and those of each token.
 	maxNewcomers = maxOpen
+	// maxHeaders bounds the headers of a request that is let in.
+	maxHeaders = 128
 )
 
 // A lobby bounds what is held for those who have not been let in. When it is full, whoever has been there longest loses
 // the connection. An honest request stays for a moment, so a flood can't keep out a load balancer's checks.
 type lobby struct {
 	mu     sync.Mutex
-	guests list.List // of *visitor
+	guests list.List // of *seat
+	weight int
 }
 
-func (l *lobby) enter(v *visitor, limit int) *list.Element {
+// A seat is a connection's place in one lobby at a time.
+type seat struct {
+	conn  net.Conn
+	lobby *lobby
+
+	place  *list.Element // these two are under the lobby's lock
+	weight int
+}
+
+// take enters a lobby, or changes the weight in it.
+func (s *seat) take(l *lobby, weight, limit int) {
+	if s.lobby != l {
+		s.leave()
+		s.lobby = l
+	}
+	var oldest []net.Conn
 	l.mu.Lock()
-	place := l.guests.PushBack(v)
-	var oldest *visitor
-	if l.guests.Len() > limit {
-		oldest = l.guests.Remove(l.guests.Front()).(*visitor)
+	if s.place == nil {
+		s.place = l.guests.PushBack(s)
+	}
+	for l.weight, s.weight = l.weight+weight-s.weight, weight; l.weight > limit; {
+		first := l.guests.Front().Value.(*seat)
+		l.remove(first)
+		oldest = append(oldest, first.conn)
 	}
 	l.mu.Unlock()
-	if oldest != nil {
-		hangUp(oldest.conn)
+	for _, conn := range oldest {
+		conn.Close()
 	}
-	return place
 }
 
-// leave may be given nil, or a place that has been left or lost.
-func (l *lobby) leave(place *list.Element) {
-	if place != nil {
+// leave may be called for a seat that has been left or lost.
+func (s *seat) leave() {
+	if l := s.lobby; l != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.guests.Remove(place)
+		l.remove(s)
+		s.lobby = nil
+	}
+}
+
+func (l *lobby) remove(s *seat) {
+	if s.place != nil {
+		l.guests.Remove(s.place)
+		l.weight, s.place, s.weight = l.weight-s.weight, nil, 0
 	}
 }
 
 // hangUp skips TLS's farewell, which could wait on a client that has stopped reading.
-func hangUp(conn net.Conn) {
+func hangUp(conn net.Conn) { beneathTLS(conn).Close() }
+
+func beneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+		return secure.NetConn()
 	}
-	conn.Close()
+	return conn
 }
 
-// A visitor is a connection.
+// A visitor is a connection, beneath its TLS.
 type visitor struct {
-	conn  net.Conn
-	idled atomic.Bool                  // one of HTTP/2 is idle before its first request
-	known atomic.Bool                  // it has shown a valid token
-	place atomic.Pointer[list.Element] // among the busy ones
-	since *list.Element                // its place among the newcomers
+	net.Conn
+	strangers *strangers
+	weight    atomic.Int64 // it stops growing beyond mostWeight
+
+	mu          sync.Mutex
+	bearer      *bearer // of the latest valid token that it has shown
+	payer       *bearer // among whose busy connections it counts
+	multiplexed bool    // it has shown that token over HTTP/2
+	idled       bool    // one of HTTP/2 is idle before its first request
+	busy, gone  bool
+	admitted    int // its open requests that have been let in
+
+	waiting, strange seat
+}
+
+func (v *visitor) Read(p []byte) (int, error) {
+	n, err := v.Conn.Read(p)
+	if v.weight.Load() < mostWeight && v.weight.Add(byteWeight*int64(n)) > leastWeight {
+		v.change(func() {})
+	}
+	return n, err
+}
+
+// CloseWrite lets the server's last response arrive, although the request has not been read to its end.
+func (v *visitor) CloseWrite() error {
+	if tcp, ok := v.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+// change calls f, and then counts the visitor wherever it now belongs. It reports whether it is busy with nobody to pay for that.
+func (v *visitor) change(f func()) (unpaid bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	f()
+	home := &v.strangers.newcomers
+	if v.bearer != nil {
+		home = &v.bearer.waiting
+	}
+	if v.gone || v.admitted > 0 {
+		v.waiting.leave()
+	} else {
+		v.waiting.take(home, min(max(int(v.weight.Load()), leastWeight), mostWeight), maxNewcomers*leastWeight)
+	}
+
+	busy := v.busy && !v.gone && (v.bearer == nil || v.multiplexed)
+	switch {
+	case !busy && v.payer != nil:
+		v.payer.busy.Add(-1)
+		v.payer = nil
+	case !busy || v.payer != nil || v.bearer == nil:
+	case v.bearer.busy.Add(1) > maxBusyConnections:
+		v.bearer.busy.Add(-1)
+	default:
+		v.payer = v.bearer
+	}
+	if unpaid = busy && v.payer == nil; unpaid {
+		v.strange.take(&v.strangers.connections, 1, maxStrangeConnections)
+	} else {
+		v.strange.leave()
+	}
+	return unpaid
+}
+
+// recognise notes that a request has shown a valid token, and reports whether that has room for its connection.
+func (v *visitor) recognise(b *bearer, multiplexed bool) bool {
+	return !v.change(func() { v.bearer, v.multiplexed = b, multiplexed })
+}
+
+// admit notes that a request has been let in, until leave is called.
+func (v *visitor) admit() (leave func()) {
+	v.change(func() { v.admitted++ })
+	return func() { v.change(func() { v.admitted-- }) }
 }
 
 type visitorKey struct{}
@@ -74,49 +177,56 @@ type visitorKey struct{}
 func visitorOf(r *http.Request) *visitor { return r.Context().Value(visitorKey{}).(*visitor) }
 
 // strangers keeps the bounds on what has no valid token, or was not let in with it. The server's timeouts do the rest.
-type strangers struct {
-	visitors                         sync.Map // by net.Conn
-	newcomers, connections, requests lobby
+type strangers struct{ newcomers, connections, requests lobby }
+
+// A door is a listener whose connections are visitors.
+type door struct {
+	net.Listener
+	strangers *strangers
 }
 
-func (s *strangers) connect(ctx context.Context, conn net.Conn) context.Context {
-	v := &visitor{conn: conn}
-	v.since = s.newcomers.enter(v, maxNewcomers)
-	s.visitors.Store(conn, v)
-	return context.WithValue(ctx, visitorKey{}, v)
+func (d door) Accept() (net.Conn, error) {
+	conn, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return d.strangers.meet(conn), nil
 }
 
-func (s *strangers) follow(conn net.Conn, state http.ConnState) {
-	found, ok := s.visitors.Load(conn)
-	if !ok {
-		return
-	}
-	v := found.(*visitor)
-	s.connections.leave(v.place.Swap(nil))
-	switch state {
-	case http.StateIdle:
-		v.idled.Store(true)
-	case http.StateActive:
-		if v.idled.Load() && !v.known.Load() {
-			v.place.Store(s.connections.enter(v, maxStrangeConnections))
-		}
-	case http.StateClosed, http.StateHijacked:
-		s.visitors.Delete(conn)
-		s.newcomers.leave(v.since)
+func (s *strangers) meet(conn net.Conn) *visitor {
+	v := &visitor{Conn: conn, strangers: s, waiting: seat{conn: conn}, strange: seat{conn: conn}}
+	v.change(func() {})
+	return v
+}
+
+func withVisitor(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, visitorKey{}, beneathTLS(conn))
+}
+
+func followVisitor(conn net.Conn, state http.ConnState) {
+	if v, ok := beneathTLS(conn).(*visitor); ok {
+		v.change(func() {
+			v.idled = v.idled || state == http.StateIdle
+			v.busy = v.idled && state == http.StateActive
+			v.gone = v.gone || state == http.StateClosed || state == http.StateHijacked
+		})
 	}
 }
 
-// recognise notes that a request has shown a valid token.
-func (s *strangers) recognise(r *http.Request) {
-	if v := visitorOf(r); !v.known.Swap(true) {
-		s.newcomers.leave(v.since)
-		s.connections.leave(v.place.Swap(nil))
+// countHeaders also counts the trailers that a request announces.
+func countHeaders(r *http.Request) int {
+	count := len(r.Trailer)
+	for _, values := range r.Header {
+		count += len(values)
 	}
+	return count
 }
 
 // serve answers a request that has not been let in.
 func (s *strangers) serve(w http.ResponseWriter, r *http.Request, respond func()) {
-	defer s.requests.leave(s.requests.enter(visitorOf(r), maxStrangeRequests))
+	place := &seat{conn: visitorOf(r)}
+	place.take(&s.requests, 1, maxStrangeRequests)
+	defer place.leave()
 	respond()
 	flushStream(w, r)
 }
