@@ -18,4 +18,4 @@ And a node believed any peer about its own replacement.
 **What it costs.** The saved offer has one more field (`savedFormat`). A replaced node that reaches only other groups is refused by them, but
 runs until it reaches its own or the registry.
 
-**Not tried.** By reading, a gateway takes a service's new route from any group's answer, so a stolen replica could draw other services' calls to its group.
+**Attacked.** A gateway takes a service's new route from any group's answer, so a stolen replica can draw other services' calls to its group. That is [H16](H16-a-replicas-key-draws-calls.md), and open.

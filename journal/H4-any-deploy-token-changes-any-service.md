@@ -14,3 +14,7 @@ another token of the creator's, and an operator's, still work.
 
 **What it costs.** One entry in the registry's log for each upgrade, export and page of an import, unless an operator asks. The registry's
 `entryFormat` and `savedFormat` change. There is no way to hand a service to another subject, and a module's code is still no secret.
+
+**Attacked.** One way round was found. An import goes on in a service that has its export's name, whoever had made that. So Mallory could prepare the address, with her own code,
+and an operator's `import` filled it and reported success. Now only the same subject goes on with an import: `TestAnImportDoesNotGoOnInAnotherSubjectsService`. By reading, a
+repeated key doesn't pass the check, and services can't call `$` methods. Code can still be read: [H17](H17-any-deploy-token-reads-any-code.md).
