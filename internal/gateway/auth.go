@@ -80,6 +80,8 @@ func newBearers(key token.Key, dir string) (*bearers, error) {
 
 var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
 
+var errNoList = errors.New("this gateway is new, and has yet to hear from the registry which tokens are revoked")
+
 func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
@@ -109,6 +111,8 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	defer bs.mu.Unlock()
 	if bs.revoked.ids[claims.ID] {
 		return nil, token.ErrRevoked
+	} else if !bs.revoked.known() {
+		return nil, errNoList
 	}
 	b := bs.known[secret]
 	if b == nil {
@@ -161,9 +165,15 @@ func (d *denial) retryAfter() time.Duration {
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
 	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
+	if errors.Is(err, errNoList) {
+		g.bearers.revoked.await(r.Context())
+		b, err = g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
+	}
 	paid := err == nil && visitorOf(r).recognise(b, r.ProtoMajor > 1)
 	var d *denial
 	switch {
+	case errors.Is(err, errNoList):
+		d = &denial{outcome.Unavailable, err.Error()}
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}
 	case !b.Role.Allows(needed):

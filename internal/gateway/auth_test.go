@@ -129,6 +129,30 @@ func TestARevocationEndsOpenPipelinesAndOutlivesTheRegistryAndTheGateway(t *test
 	want(t, gateway.post("s/add", other, ""), "2")
 }
 
+func TestAGatewayWithAnEmptyDiskLetsNoRevokedTokenIn(t *testing.T) {
+	t.Parallel()
+	g := newTestGrid(t)
+	g.revoked, g.noAnswers = []string{"stolen"}, true
+	gateway := g.open(0, Config{Dir: t.TempDir()})
+	stolen := g.token(token.Claims{ID: "stolen", Role: token.Call})
+	want(t, gateway.post("s/add", stolen, ""), "refusal unavailable retryable")
+	ready, _ := gateway.do(http.MethodGet, "/readyz", "", "")
+	want(t, ready.Status, "503 Service Unavailable")
+
+	g.change(func() { g.noAnswers = false })
+	eventually(t, "the list has come", gateway.bearers.revoked.known)
+	want(t, gateway.post("s/add", stolen, ""), "refusal unauthenticated")
+}
+
+func TestAnEmptyListOutlivesTheRegistryAndTheGatewayToo(t *testing.T) {
+	g, dir := newTestGrid(t), t.TempDir()
+	gateway := g.open(0, Config{Dir: dir})
+	eventually(t, "the list has come", gateway.bearers.revoked.known)
+	g.change(func() { g.noAnswers = true })
+	gateway.stop()
+	want(t, g.open(0, Config{Dir: dir}).post("s/add", g.token(token.Claims{Role: token.Call}), ""), "1")
+}
+
 func TestAStaleListBringsNoTokenBack(t *testing.T) {
 	var r revocations
 	r.load("")

@@ -225,6 +225,8 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "stopping", http.StatusServiceUnavailable)
 	case g.cfg.Router.Stats().Leaders == 0:
 		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
+	case !g.bearers.revoked.known():
+		http.Error(w, "waiting for the registry's list of revoked tokens", http.StatusServiceUnavailable)
 	default:
 		g.lastReady.Store(new(time.Now()))
 		g.readyChecks.Add(1)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 	revocationPoll    = time.Second
 	revocationsFile   = "revoked.json"
 	revocationsFormat = 1
+	// firstListWait is how long a request waits for a new gateway's first list.
+	firstListWait = 5 * time.Second
 )
 
 // revocations is the gateway's copy of the registry's list of revoked tokens.
@@ -28,6 +31,26 @@ type revocations struct {
 	index uint64 // of the registry's log, as of which the list is whole
 	path  string // empty if it isn't kept
 	dirty bool
+	// fetched is closed once there is a list. An empty disk is no proof that nothing has been revoked.
+	fetched chan struct{}
+}
+
+func (r *revocations) known() bool {
+	select {
+	case <-r.fetched:
+		return true
+	default:
+		return false
+	}
+}
+
+// await gives the first list some time to come.
+func (r *revocations) await(ctx context.Context) {
+	select {
+	case <-r.fetched:
+	case <-ctx.Done():
+	case <-time.After(firstListWait):
+	}
 }
 
 type savedRevocations struct {
@@ -37,8 +60,9 @@ type savedRevocations struct {
 }
 
 func (r *revocations) load(dir string) error {
-	r.ids = map[string]bool{}
-	if dir == "" {
+	r.ids, r.fetched = map[string]bool{}, make(chan struct{})
+	if dir == "" { // it keeps no list, and so has none to lose
+		close(r.fetched)
 		return nil
 	}
 	r.path = filepath.Join(dir, revocationsFile)
@@ -68,7 +92,10 @@ func (r *revocations) update(index uint64, ids []string) {
 		next[id] = true
 	}
 	r.dirty = r.dirty || !maps.Equal(next, r.ids)
-	r.ids, r.index = next, max(r.index, index)
+	if r.ids, r.index = next, max(r.index, index); !r.known() {
+		r.dirty = true // even if it is empty
+		close(r.fetched)
+	}
 }
 
 func (r *revocations) save() error {

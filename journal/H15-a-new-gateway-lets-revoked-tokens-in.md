@@ -1,0 +1,11 @@
+# H15: a new gateway let revoked tokens in
+
+**How it showed.** A gateway that started with an empty disk served a revoked token until its first fetch, and so for as long as the registry was down.
+
+**The cause.** A missing `revoked.json` was taken for an empty list.
+
+**The fix.** A gateway that has no list is not ready, and lets nobody in. A request waits 5 s for the list, and is then refused as `unavailable`. The first list is saved even if it is empty, so a restart needs no registry.
+
+**The tests.** `TestAGatewayWithAnEmptyDiskLetsNoRevokedTokenIn`, `TestAnEmptyListOutlivesTheRegistryAndTheGatewayToo`.
+
+**What it costs.** A new gateway serves nothing while the registry is down, not even `status` or `trust-disks`, unless it is given another's file. A gateway that comes back with an old list still goes by that until its first fetch. No format changes.
