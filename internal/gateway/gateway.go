@@ -48,9 +48,10 @@ type Config struct {
 	Replicas int
 	// Check reports whether the replicas would load a module.
 	Check func(code []byte) error
-	// Learn and Generation are those of admin.Config.
+	// Learn, Generation and Retire are those of admin.Config.
 	Learn      func(*apiv1.DirectoryResponse) error
 	Generation func(grid.NodeID) uint32
+	Retire     func([]grid.GroupID)
 
 	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down.
 	Dir string
@@ -112,7 +113,7 @@ func New(cfg Config) (*Gateway, error) {
 	g := &Gateway{cfg: cfg}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
-		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation,
+		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire,
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {

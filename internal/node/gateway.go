@@ -35,6 +35,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		known, _ := n.directory.Find(id)
 		return known.Generation
 	}
+	config.Retire = n.follower.retired
 	listener, err := listen("clients", n.config.Public)
 	if err != nil {
 		return err
@@ -48,6 +49,9 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
 		Groups: len(config.Groups), Replicas: config.Replicas, Timeline: n.timeline,
 	}, w)
+	for _, group := range n.retirees.all() { // or it could still reach them through a gateway that has not heard
+		config.Router.Retire(group)
+	}
 	n.life.Store(&life{w, config.Router})
 	g, err := gateway.New(config)
 	if err != nil {

@@ -39,6 +39,7 @@ type node struct {
 	directory  *directory
 	transport  *transport.Transport
 	follower   *follower
+	retirees   *retirees
 	timeline   *timeline.Recorder
 	clock      process.Clock
 	flushDelay atomic.Int64         // a time.Duration, from the fault switch
@@ -138,14 +139,14 @@ func (n *node) connect(stop func(error)) error {
 	if err != nil {
 		return err
 	}
-	gone := openRetirees(n.folder, n.log)
-	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Retired: gone.has, Node: n, Log: n.log})
+	n.retirees = openRetirees(n.folder, n.log)
+	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Log: n.log})
 	n.directory.changed, n.directory.replaced = n.transport.Refresh, stop
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
 	n.follower.retired = func(groups []grid.GroupID) {
 		if slices.Contains(groups, n.self.ID().Group) {
 			stop(errors.Join(errRetired, topology.WriteFile(n.folder.Path(topology.RetiredFile), nil)))
-		} else if gone.add(groups) {
+		} else if n.retirees.add(groups) {
 			n.transport.Refresh()
 		}
 	}

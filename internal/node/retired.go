@@ -17,7 +17,9 @@ type retirees struct {
 
 	mu     sync.Mutex
 	groups []grid.GroupID
-	saved  int // how many of them the file holds; used by add alone
+
+	adding sync.Mutex // held while the file is written, for which has must not wait
+	saved  int        // how many of the groups the file holds
 }
 
 func openRetirees(folder topology.Folder, log *slog.Logger) *retirees {
@@ -39,8 +41,16 @@ func (r *retirees) has(group grid.GroupID) bool {
 	return slices.Contains(r.groups, group)
 }
 
-// add reports whether any of the groups is news. It is for one goroutine.
+func (r *retirees) all() []grid.GroupID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.groups)
+}
+
+// add reports whether any of the groups is news.
 func (r *retirees) add(groups []grid.GroupID) bool {
+	r.adding.Lock()
+	defer r.adding.Unlock()
 	news := slices.DeleteFunc(slices.Clone(groups), r.has)
 	r.mu.Lock()
 	r.groups = append(r.groups, news...)
