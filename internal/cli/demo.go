@@ -27,8 +27,11 @@ const (
 	demoEnd   = 26
 )
 
-// demoWorkload offers group 0 a little more work than the one core that a replica has. With much more, a
-// machine of two cores could not carry it after the moves either. The work is calibrated to the machine.
+// demoRelief is how many times shorter than their peak the waits must end, to count as having fallen.
+const demoRelief = 10
+
+// demoWorkload offers group 0 a little more work than the one core that a replica has. Even so, a
+// machine of two cores may not carry it after the moves either. The work is calibrated to the machine.
 const demoWorkload = `
 seed = 1
 duration = "%[1]ds"
@@ -60,7 +63,8 @@ func demoCommand() *cobra.Command {
 		Short: "Overload a group, move its busiest services, and check every call",
 		Long: `Demo starts a small grid on this machine and gives one group more work than it can
 do. It then moves that group's busiest services while they run, checks every call
-and every stored value, prints the result and cleans up. It takes under a minute.`,
+and every stored value, prints the result and cleans up. It takes under a minute.
+The waits fall only if the machine has cores to spare; the verdict says if they didn't.`,
 		Example: "  meridian demo\n  meridian demo --stay",
 		Args:    arguments(),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return d.run(cmd) },
@@ -164,14 +168,28 @@ func (d *demo) bars(ctx context.Context, g *localgrid.Grid) string {
 
 func (d *demo) conclude(r *bench.Report) {
 	p99, last := r.Series.P99, 3
-	d.say("\nWaits, at p99:  %s when calm, %s when overloaded, %s in the last %d s", durationText(slices.Max(p99[:demoHot]).D()),
-		durationText(slices.Max(p99[demoHot:]).D()), durationText(slices.Max(p99[demoEnd-last:]).D()), last)
+	calm, hot, end := slices.Max(p99[:demoHot]).D(), slices.Max(p99[demoHot:]).D(), slices.Max(p99[demoEnd-last:]).D()
+	d.say("\nWaits, at p99:  %s when calm, %s when overloaded, %s in the last %d s", durationText(calm), durationText(hot), durationText(end), last)
 	d.say("Moves:          %d of %d done in %s, with %s of state", r.Moves.Done, r.Moves.Ordered, durationText(r.Moves.SlowestOrder.D()), sizeText(r.Moves.Bytes))
 	d.say("Calls:          %s answered of %s, and %s rejected", countText(float64(r.Calls.Answered)), countText(float64(r.Calls.Offered)), countText(float64(r.Calls.Rejected)))
-	if r.Passed() {
-		d.say("Verdict:        PASS. No call was lost, repeated or reordered, and every stored value is right.")
-	} else {
+	var misses []string
+	if end > hot/demoRelief {
+		misses = append(misses, "The waits did not fall to a tenth of their peak. The groups share this machine's cores, and moves add none.")
+	}
+	if r.Moves.Done < r.Moves.Ordered {
+		misses = append(misses, "Some moves were not done.")
+	}
+	if r.Calls.Rejected > 0 {
+		misses = append(misses, "Some calls were rejected. Their callers were told, and they had no effect.")
+	}
+	const safe = "No call was lost, repeated or reordered, and every stored value is right."
+	switch {
+	case !r.Passed():
 		d.say("Verdict:        FAIL\n  %s", strings.Join(r.Violations, "\n  "))
+	case len(misses) > 0:
+		d.say("Verdict:        SAFE, BUT NOT SMOOTH. %s\n  %s", safe, strings.Join(misses, "\n  "))
+	default:
+		d.say("Verdict:        PASS. %s", safe)
 	}
 }
 
