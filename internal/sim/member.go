@@ -58,6 +58,7 @@ type member struct {
 // stray follows a replica that has been made to diverge, until it agrees with its peers again.
 type stray struct {
 	armed        bool   // its next handler will write a wrong value
+	alike        bool   // the same one as its leader, even if it is the scribe
 	since        uint64 // the index by which it had; 0 if it agrees
 	index, trace uint64 // the last that it has applied
 }
@@ -345,8 +346,9 @@ func (m *member) Stray() (strays, differently bool) {
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
 	m.s.count("replica diverged")
+	differently = !m.stray.alike && m.mayBeScribeOf(m.applied+1)
 	m.stray, m.group.diverged = stray{since: m.applied + 1}, true
-	return true, m.mayBeScribeOf(m.applied + 1)
+	return true, differently
 }
 
 // mayBeScribeOf reports whether an entry names this replica as its scribe, or can't be read.

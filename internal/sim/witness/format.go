@@ -39,6 +39,8 @@ type Task struct {
 	Fan  int      // how many times to call the first
 	// Within gives each of those calls, and those that they lead to, a deadline this long after it is made.
 	Within time.Duration
+	// Swayed lets a divergence show: a replica that has the stray value makes one call more, and gives a LargeReply.
+	Swayed bool
 }
 
 // Encode returns t as the body of a call.
@@ -50,8 +52,11 @@ func (t *Task) Encode() []byte {
 	for _, address := range t.Path {
 		b = wire.Bytes(b, address)
 	}
-	if t.Within != 0 {
+	if t.Within != 0 || t.Swayed {
 		b = wire.Uint(b, t.Within)
+	}
+	if t.Swayed {
+		b = wire.Bool(b, true)
 	}
 	return b
 }
@@ -69,6 +74,7 @@ func decodeTask(b []byte) (Task, error) {
 	if r.More() {
 		t.Within = time.Duration(r.Uint())
 	}
+	t.Swayed = r.More() && r.Bool()
 	return t, r.Err()
 }
 

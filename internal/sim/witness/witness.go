@@ -196,6 +196,9 @@ func (r *run) task() {
 		r.err = wire.ErrMalformed
 		return
 	}
+	if t.Swayed && r.hasStrayed() {
+		t.Fan, t.Ending = t.Fan+1, LargeReply
+	}
 	r.fuel += t.Work.Microseconds() * sandbox.FuelPerMicrosecond
 	debt := note{caller: t.Session + r.m.Caller, call: t.Number}
 	r.observer.Began(debt.caller, t.Number)
@@ -249,6 +252,11 @@ func (r *run) maybeStray(t *Task) {
 		stray, _ := r.host.Get([]byte(keyStray))
 		r.put([]byte(keySteady), slices.Clone(stray))
 	}
+}
+
+func (r *run) hasStrayed() bool {
+	stray, _ := r.host.Get([]byte(keyStray))
+	return slices.ContainsFunc(stray, func(b byte) bool { return b != 0 })
 }
 
 func roomKey(kind sandbox.Kind, number uint64) []byte {
