@@ -119,10 +119,11 @@ func (w *crew) expireSessions(s *service) grid.Time {
 }
 
 // forgetSession removes an idle session's record, unless its stamps are so new that fresh calls might have the same.
-// A service that is short of room for sessions takes the wall time at its word.
+// A service that is short of room for sessions takes the wall time at its word: after an outage the settled time is
+// behind for up to a day, and new sessions would be refused that long.
 func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 	wall := w.env.SettledWall()
-	if 4*s.sessions.len()*sessionBytes > w.host.round.records.Share() {
+	if s.shortOfSessions() {
 		wall = w.env.Wall()
 	}
 	if !w.env.Limits.Client.OutcomeLife.Exceeded(wall.Sub(known.newestStamp)) {
@@ -134,4 +135,11 @@ func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 	s.subjects.add(id, -1, -known.saved)
 	s.sessions.remove(s, id)
 	return true
+}
+
+// shortOfSessions reports whether the sessions take half of what mayRecord allows them. The reserve and the equal part
+// count as they do there, so that neighbours who fill the pool don't make every service short.
+func (s *service) shortOfSessions() bool {
+	pool, bytes := &s.crew.host.round.records, s.sessions.len()*sessionBytes
+	return 2*bytes > pool.Reserve && 4*bytes > max(pool.Share(), pool.EqualPart())
 }

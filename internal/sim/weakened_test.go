@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/knownbug"
+	"meridian/internal/limits"
+	code "meridian/internal/outcome"
+	"meridian/internal/sim/witness"
+)
+
+// The service has one outcome to keep, and all the room that it could want.
+func TestAClientThatWasCutOffForLongStillGetsItsOutcome(t *testing.T) {
+	if knownbug.Open(t, "P11", `a resend after 7 minutes is told expired`) {
+		return
+	}
+	story(t, calm(1, 3), func(s *simulation) {
+		first := s.ask(s.deployOn(0)[0], witness.Task{})
+		s.outcomeOf(first)
+		s.Leap(7 * time.Minute)
+		s.pass(5 * time.Second)
+		said := s.resend(first)
+		s.expect(said == code.Replied, "a resend after 7 minutes is told %v", said)
+	})
+}
+
+// The groups of the caller and of the callee are sound throughout.
+func TestAnOutcomeOutlivesTheGroupThatWasToPassItOn(t *testing.T) {
+	if knownbug.Open(t, "P11", `[1-9]\d* outcomes were lost`) {
+		return
+	}
+	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, false)
+}
+
+// The source and the destination are sound, and in touch with each other.
+func TestAFrozenServiceDoesNotWaitForARegistryThatIsDown(t *testing.T) {
+	if knownbug.Open(t, "P11", `the service is still frozen`) {
+		return
+	}
+	story(t, calm(2, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		_, thaw := s.freeze(c, 1)
+		restart := s.cutPower(s.registry.members)
+		thaw()
+		held := s.ask(c, witness.Task{})
+		s.pass(3 * time.Minute)
+		s.expect(held.outcome != nil, "the service is still frozen")
+		restart()
+	})
+}
+
+// runAhead has some sessions call a service while all clocks are two days ahead, and puts those right after a while.
+func (s *simulation) runAhead(c *service, sessions int, lasting time.Duration) {
+	s.setClocks(twoDays, s.firstClocks(3)...)
+	s.pass(believed)
+	for range sessions {
+		from := s.newSession(c)
+		from.skew = twoDays
+		s.expect(s.outcomeOf(s.perform(from, witness.Task{})).status == grid.Replied, "a call has not run")
+	}
+	for range 4 {
+		s.Leap(lasting / 4)
+		s.pass(5 * time.Second)
+	}
+	s.setClocks(0, s.firstClocks(3)...)
+	s.pass(believed)
+}
+
+func (s *simulation) expectFreshCallServed(c *service) {
+	o := s.outcomeOf(s.ask(c, witness.Task{}))
+	s.expect(o.status != grid.Expired, "a fresh call is told expired, though all clocks are right again")
+	s.expect(o.status == grid.Replied, "%v has status %d", o, o.status)
+}
+
+// noMemoryForRecords is a group whose services have only their reserves, as when neighbours have filled its pool.
+func noMemoryForRecords() setup {
+	shape := calm(1, 3)
+	shape.limits = func(l *limits.Set) { l.Host.RecordBytes.Set(1) }
+	return shape
+}
+
+func TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock(t *testing.T) {
+	story(t, noMemoryForRecords(), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 10, time.Hour)
+		s.expectFreshCallServed(c)
+	})
+}
+
+// The other side of that choice: a service that is short of room doesn't keep its sessions for as long again as an outage lasted.
+func TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage(t *testing.T) {
+	story(t, noMemoryForRecords(), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		restart := s.cutPower(s.groups[0].members)
+		s.Leap(twoDays)
+		restart()
+		s.pass(believed)
+		for range 3 {
+			for range 60 { // the reserve holds 128
+				s.expectServed(c, witness.Task{}, time.Second)
+			}
+			for range 2 {
+				s.Leap(grid.SessionLife)
+				s.pass(5 * time.Second)
+			}
+		}
+	})
+}
+
+func TestFreshCallsAreServedOnceClocksAreRightAgain(t *testing.T) {
+	if knownbug.Open(t, "P11", `a fresh call is told expired, though all clocks are right again`) {
+		return
+	}
+	story(t, calm(1, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 1, 36*time.Hour)
+		s.expectFreshCallServed(c)
+	})
+}
+
+func TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain(t *testing.T) {
+	if knownbug.Open(t, "L31", `a fresh call is told expired, though all clocks are right again`) {
+		return
+	}
+	story(t, noMemoryForRecords(), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 100, time.Hour)
+		s.expectFreshCallServed(c)
+	})
+}
