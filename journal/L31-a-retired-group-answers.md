@@ -7,7 +7,7 @@ killed. Then only that group and a gateway start. The deleted counter replied 6.
 Since [H12](H12-a-replicas-key.md) a node saves the retired groups. But it did so only when it next asked for the directory, up to 90 s after its router had
 heard, and a restarted router was not told of the saved ones.
 
-**The fix.** A gateway saves the list whenever it reads the registry's groups, which is once a second, and gives it to its router when it starts.
+**The fix.** The gateway that retires a group saves that before it answers, and the others when they next read the registry's groups, which is once a second. Each gives the list to its router when it starts.
 
 **Open: a gateway that never heard.** If it was down or cut off from the retirement until the group came back, or has an old disk, it is still answered.
 To it, that is a grid whose registry is down, and calls must go on then. Two things are left to try:

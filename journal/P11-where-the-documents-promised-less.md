@@ -18,7 +18,7 @@ These are the rest. The tests that are called open are in `internal/sim/weakened
 off and never gives it, or is deleted first. Its handler's writes and calls are committed, so a reject would be false, and only the service can make a reply. Waiting for ever is no outcome at all.
 Only taking deferred replies out of the API would end it.
 
-**W5.** A client that is cut off looks like one that has gone for good, and a plain HTTP client never says that it has its outcome. On finite disks a service must in the end forget such outcomes, or refuse all new calls.
+**W5.** A client that is cut off looks like one that has gone for good, and a client need never say that it has its outcome. On finite disks a service must in the end forget such outcomes, or refuse all new calls.
 So some bound stays, and `expired` is true: the call doesn't run again, and its effects stay. But the bound could be one of space, so that an outcome is dropped only when its room is needed.
 Open: `TestAClientThatWasCutOffForLongStillGetsItsOutcome`.
 

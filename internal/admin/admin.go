@@ -93,7 +93,7 @@ type Config struct {
 	Learn func(*apiv1.DirectoryResponse) error
 	// Generation, if set, returns that of the machine which the Router takes for a node. The registry may not know of it.
 	Generation func(grid.NodeID) uint32
-	// Retire, if set, is told of the retired groups at each look, so that the node can refuse them after a restart too.
+	// Retire, if set, is told of retired groups, again and again, so that the node can refuse them after a restart too.
 	Retire func([]grid.GroupID)
 	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID

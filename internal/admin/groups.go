@@ -162,7 +162,19 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 		check = s.checkDead
 	}
 	c := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
-	return checked[apiv1.RetireGroupResponse](ctx, s, c, check(ctx, r.Msg.Group))
+	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, check(ctx, r.Msg.Group))
+	if err == nil {
+		s.shun(grid.GroupID(r.Msg.Group))
+	}
+	return response, err
+}
+
+// shun has this gateway ignore a retired group, now and after a restart.
+func (s *Server) shun(id grid.GroupID) {
+	if s.cfg.Retire != nil {
+		s.cfg.Retire([]grid.GroupID{id})
+	}
+	s.cfg.Router.Retire(id)
 }
 
 func (s *Server) checkDrained(ctx context.Context, id uint32) error {

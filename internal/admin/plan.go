@@ -39,17 +39,12 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Survey{Survey: q}}, survey, timeout); err != nil {
 		return nil, err
 	}
-	var retired []grid.GroupID
 	for _, g := range survey.Groups {
 		if g.Retired {
-			retired = append(retired, grid.GroupID(g.Group))
-			s.cfg.Router.Retire(grid.GroupID(g.Group))
+			s.shun(grid.GroupID(g.Group))
 		} else {
 			s.cfg.Router.Meet(grid.GroupID(g.Group))
 		}
-	}
-	if s.cfg.Retire != nil {
-		s.cfg.Retire(retired)
 	}
 	// A new registry has yet to be told of the first groups, and without them a grid would look healthy too soon.
 	var unlisted []*apiv1.Group

@@ -29,14 +29,13 @@ func (u user) retireOwnerOfVisits() {
 		return !strings.Contains(u.run("services"), "visits")
 	})
 	u.mentions("retire 1 --dead", "retired")
-	u.run("status") // for which its gateway reads the registry's list of groups
 	for _, group := range []grid.GroupID{grid.Gateways, grid.Registry, 0} {
 		u.onEachReplica(group, (*localgrid.Node).Kill)
 	}
 }
 
 // expectNoStaleReply brings back the retired group and one gateway, and nobody who could tell them anything.
-func (u user) expectNoStaleReply(gateway int) {
+func (u user) expectNoStaleReply(gateway int, within string) {
 	u.fault("restart", "1")
 	u.must(u.gateway(gateway).Restart())
 	g, err := localgrid.Open(u.gridDir())
@@ -44,7 +43,7 @@ func (u user) expectNoStaleReply(gateway int) {
 	_, err = g.Leader(u.Context(), 1)
 	u.must(err)
 	u.waitUntil("the gateway has taken the call", func() bool {
-		reply, stderr, err := u.try(nil, "call visits add 1 --timeout 10s")
+		reply, stderr, err := u.try(nil, "call visits add 1 --timeout "+within)
 		if err == nil {
 			u.Fatalf("a deleted service has replied %s from a retired group", reply)
 		}
@@ -56,7 +55,7 @@ func TestARestartedGatewayRemembersThatAGroupIsRetired(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.retireOwnerOfVisits()
-	u.expectNoStaleReply(0)
+	u.expectNoStaleReply(0, "5s")
 }
 
 func TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup(t *testing.T) {
@@ -66,5 +65,5 @@ func TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup(t *testing.T) {
 	}
 	u := newUser(t)
 	u.retireOwnerOfVisits()
-	u.expectNoStaleReply(1)
+	u.expectNoStaleReply(1, "1m")
 }
