@@ -164,7 +164,7 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 	c := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
 	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, check(ctx, r.Msg.Group))
 	if err == nil {
-		s.shun(grid.GroupID(r.Msg.Group))
+		_, _ = s.survey(ctx, false, queryTimeout) // which shuns the group; if this one fails, the autopilot's next will
 	}
 	return response, err
 }
