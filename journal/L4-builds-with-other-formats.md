@@ -16,7 +16,7 @@ came to lead, and wrote an entry that made all the old replicas exit. Logs then 
 `node`: `TestDataOfAnotherReplicaOrBuildIsRefusedAndLeftUntouched`.
 
 **What it costs.** No upgrade crosses formats, and the disks of f65167d and earlier builds can't be read: services go over by export and import, under that build and this one.
-The protocol went from 6 to 7, and the store's format from 4 to 5.
+The protocol went from 6 to 7, the store's format from 4 to 5, and the log's from 2 to 3.
 
 **Attacked.** With a real build of f65167d: each build refused the other's disks and left every byte as it was, `restart --binary` refused both ways, and an export of the old
 grid ran in the new. One gap is left. An unmarked log of that build, copied alone into a marked folder, passes the marks and is marked itself. The replica then exited at its first entry,

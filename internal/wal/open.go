@@ -20,7 +20,7 @@ import (
 // The label is a file of one block that is written once: checksum:8 version:8 secret:8, then zeros.
 const (
 	labelName     = "label"
-	formatVersion = 2
+	formatVersion = 3
 )
 
 // Formats has the version of what this package writes, for package formats.
