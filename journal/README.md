@@ -94,3 +94,103 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [peer](peer.md): giving Restate a fair run.
 - [separate-machines](separate-machines.md): climbing from 3 groups to 48, and the wrong guesses on the way.
 - [playing-on-many-hosts](playing-on-many-hosts.md): one command on every host, none of which takes commands from another.
+
+## Bugs
+
+One page for each. L: data was lost, or an answer was wrong. S: something stopped. H: a hole in security. P: another broken promise.
+Those that are still open are in [the known issues](../README.md#known-issues).
+
+- [L1](L1-late-copy-loses-records.md): a late copy that was opened as it landed loaded none of its records.
+- [L2](L2-full-disks-erase-every-state.md): with full disks, restarts alone made every replica erase its state.
+- [L3](L3-native-stack-overflow.md): one call to a small module panicked every replica.
+- [L4](L4-builds-with-other-formats.md): builds that differed in the format of entries mixed, and then neither could start the group.
+- [L5](L5-foreign-data.md): one replica on another group's or grid's data overwrote the other six.
+- [L6](L6-old-disks-in-a-power-cut.md): by default, a power cut and two old disks of seven lost confirmed calls.
+- [L7](L7-trust-disks-covers-later-disks.md): `trust-disks` vouched for any disk that started in the next 30 s.
+- [L8](L8-failed-handlers-lose-timers-and-outcomes.md): a timer or an outcome was destroyed when its handler failed.
+- [L9](L9-export-lacks-confirmed-calls.md): an export after a change of leader lacked confirmed calls.
+- [L10](L10-replace-ends-a-needed-replica.md): `replace` ended a live replica that its group couldn't spare.
+- [L11](L11-plan-without-lock-or-check.md): the plan had no lock, and was never checked against the registry.
+- [L12](L12-new-grid-erases-nodes.md): `up` and `provision` erased the disks of nodes in their folder.
+- [L13](L13-half-imported-service-is-exported.md): a half-imported service was exported as if it were whole.
+- [L14](L14-damage-before-the-takeover.md): damage to a copy just before the takeover cost the destination all of its services.
+- [L15](L15-real-outcomes-became-lost.md): retiring a dead group turned real outcomes into `Lost`.
+- [L16](L16-retired-group-swallows-outcomes.md): a retired group that came back swallowed outcomes.
+- [L17](L17-replies-that-were-changed.md): a reply that had been given became "no reply" or `expired`.
+- [L18](L18-deferred-reply-runs-out-in-an-outage.md): the time for a deferred reply ran out through an outage.
+- [L19](L19-diverged-leader-changes-a-moving-service.md): one diverged leader of a source changed a moving service for good.
+- [L20](L20-resent-command-is-done-again.md): a resent command was done again later.
+- [L21](L21-deployed-address-is-unknown.md): a service was told that a deployed address is unknown.
+- [L22](L22-resend-to-a-lost-service.md): a resend to a service that was lost with its group was told "no effect".
+- [L23](L23-imported-tickets.md): after an import, a stored ticket answered another caller's call.
+- [L24](L24-export-drops-timers.md): an export dropped timers without a word.
+- [L25](L25-lone-replica-with-a-hole.md): a group of one answered from a log that it knew to have a hole.
+- [L26](L26-cache-size-changes-answers.md): a small `cache_bytes` brought back an overwritten value, and a large one panicked.
+- [L27](L27-a-machines-trouble-became-an-outcome.md): one machine's trouble became a service's reject.
+- [L28](L28-reset-connection-reads-as-refusal.md): the Go client reported a change that was made as "nothing was changed".
+- [L29](L29-a-step-of-the-clients-clock.md): a step of the client's clock let a later call pass one in doubt.
+- [L30](L30-a-divergence-with-a-sound-disk.md): a leader with a sound disk diverged once, under orders of 550 moves.
+- [L31](L31-a-dispute-is-settled-by-a-guess.md): a dispute is settled by a guess.
+- [L31](L31-a-full-pool-and-a-wrong-clock.md): a full pool made services forget sessions on a wrong clock.
+- [L31](L31-a-retired-group-answers.md): a retired group that came back answered from a stale copy.
+- [L32](L32-a-diverged-replica-is-believed.md): a diverged replica is believed before its peers have compared.
+- [L37](L37-old-ticket-answers-a-new-call.md): a ticket that had outlasted its session answered another call.
+- [L42](L42-lone-holder-copied-unchecked.md): a diverged replica that alone was past two takeovers gave its state to all the others.
+- [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
+- [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
+- [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
+- [S4](S4-writes-charged-to-no-disk.md): waiting calls, modules and mirrors were charged to no disk.
+- [S5](S5-full-disk-refuses-new-peers.md): a replica with no free byte refused every peer that told it of a new machine.
+- [S6](S6-leader-that-cannot-commit.md): a leader that couldn't commit kept a sound majority from electing.
+- [S7](S7-large-module-unseats-leaders.md): on a network of 1 Gbit/s, a large module left a group electing for good.
+- [S8](S8-waiting-replicas-stop-their-group.md): replicas that waited for a copy stopped their group, though peers had the whole state.
+- [S9](S9-destination-destroyed-at-the-commit.md): a destination that was destroyed at the commit could never be retired.
+- [S10](S10-modules-were-never-freed.md): modules were never freed.
+- [S11](S11-late-resend-to-a-busy-service.md): a resend after its deadline was never answered by a busy service.
+- [S12](S12-large-reads-close-a-service.md): one batch of large reads closed a service for 5 minutes.
+- [S13](S13-deferred-replies-keep-out-the-news.md): deferred replies kept out the call that would give them.
+- [S14](S14-parked-outcomes-stop-reads.md): outcomes that waited for disk space stopped all reads.
+- [S15](S15-calls-to-a-down-group-fill-the-records.md): a group that was down made its callers' other calls fail.
+- [S16](S16-calls-shed-after-an-outage.md): accepted calls were shed after an outage.
+- [S17](S17-session-blocked-after-a-long-outage.md): after an outage of over 5 minutes, a session was blocked for 5 more.
+- [S18](S18-memory-with-no-bound.md): a replica's memory had no bound.
+- [S19](S19-unreadable-file-never-heals.md): a replica whose disk couldn't read a file never healed.
+- [S20](S20-a-move-that-never-ends.md): a move never ended, behind a paused one or while its service appended.
+- [S21](S21-tiny-modules-starve-a-neighbour.md): tiny modules made a neighbour wait 40 s for each call.
+- [S22](S22-three-found-by-reading.md): the registry's disks, progress from each new leader, and a catch-up under a flood.
+- [S23](S23-long-ticket-keeps-old-outcomes.md): one deferred call kept its service `busy` for the rest of an outage.
+- [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
+- [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.
+- [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md): a large backlog for a dead group stops a group whose disks then fill.
+- [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
+- [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
+- [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
+- [H4](H4-any-deploy-token-changes-any-service.md): any `deploy` token exported, replaced or deleted anyone's service.
+- [H5](H5-revoke-revokes-nothing.md): `token revoke` said "revoked" when it had revoked nothing.
+- [H6](H6-modules-that-are-dear-to-compile.md): a small module took gigabytes to check, or panicked the check.
+- [H7](H7-slow-initialisation.md): a module's initialisation froze a gateway, and delayed restarts.
+- [H8](H8-one-request-stops-the-registry.md): one request stopped the registry.
+- [H9](H9-one-subject-locks-a-service.md): one subject locked all others out of a service.
+- [H10](H10-one-token-uses-up-the-addresses.md): one deploy token used up the grid's addresses.
+- [H11](H11-a-view-token-calls-and-slows.md): a `view` token could call any service, and slow any group.
+- [H12](H12-a-replicas-key.md): any replica's key read other groups' data, and stopped their nodes for good.
+- [H13](H13-ended-tokens-come-back.md): ended tokens came back, ending them locked the operator out, and the first one outlived its revocation.
+- [H14](H14-no-flag-for-a-rate.md): `token create` could not give a rate.
+- [H15](H15-a-new-gateway-lets-revoked-tokens-in.md): a new gateway let revoked tokens in.
+- [H16](H16-a-replicas-key-draws-calls.md): one replica's stolen key draws other groups' calls.
+- [H17](H17-any-deploy-token-reads-any-code.md): any `deploy` token reads any service's code.
+- [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
+- [P2](P2-an-orders-key.md): an order's key didn't hold.
+- [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
+- [P4](P4-exports-in-a-row.md): the 17th export in a row failed, and a finished import couldn't be run again.
+- [P5](P5-one-bad-node-or-program.md): a local grid was at the mercy of one bad program or replica.
+- [P6](P6-diverged-follower-aborts-a-move.md): one diverged follower of a source aborted a move.
+- [P7](P7-service-in-its-own-module.md): a service in its author's own Go module couldn't be built.
+- [P8](P8-export-and-delete.md): `export` onto a link, resuming `import --group`, and an unconfirmed `delete`.
+- [P8](P8-plan-and-token.md): a backup of `authority/` was not enough for `replace`, and `up` printed the operator's token into a pipe.
+- [P8](P8-readyz.md): `/readyz` never said that a gateway was stopping.
+- [P9](P9-the-demo-passed-without-relief.md): the demo said PASS though the waits had not fallen.
+- [P10](P10-a-pause-that-had-not-begun.md): a paused leader's group answered in 9 ms, and CI failed.
+- [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
+- [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
+- [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
