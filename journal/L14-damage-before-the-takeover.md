@@ -34,3 +34,7 @@ Damage that happens after the last reading is damage to the replica's state, lik
 
 One more reading of each copy, at about 0.5 s a gigabyte, and again in a replay. No call waits for it, unless the service meanwhile writes more than the cache may
 hold unwritten. A move is done that much later, plus any checkpoint that was being written. The protocol changes: the answer to a question for traces has one more field.
+
+**Attacked.** 1,400 stories had replicas miss or damage copies, and then destroyed a whole minority, those that had got furthest first, as a catch-up began or had its first page. Nothing was lost. The old state stays on disk until
+that page, and not until the last. So if the one peer dies then, all rests on the others that made the takeover stable, of which one outlives any minority. With *more* than a minority failing, copies that rot after their
+last reading included, a state can be lost that a rule asking for a majority of newer ones would have kept. No test held the rule to "a majority in touch": `TestNoStateIsGivenUpWithoutAMajorityInTouch` now does.

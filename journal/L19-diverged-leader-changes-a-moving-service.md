@@ -29,3 +29,6 @@ A freeze is one commit of the source longer, plus the time that a majority takes
 2.2 and 2.5 ms to 3.7 and 3.8 ms; the new build had other fixes too. Meanwhile even a busy leader tells its followers
 of each commit at once. A source whose majority is more than 3 s behind in applying has its moves aborted. The log's entries and the protocol change: a new fact,
 and a new field in a standing.
+
+**Attacked.** The seeds' ambush for "frozen" waits for the seal, so none is laid between the freeze and the seal. 90 stories struck there, with changes of leader, a minority down, power cuts, cancels, pauses and full disks, and 120 more had
+a replica of the source diverge during the move, with its leader often cut off at the freeze. All held. `TestFaultsBetweenTheFreezeAndTheSeal` keeps six such faults.

@@ -31,3 +31,5 @@ The mutant is `erase-on-the-stable-index-alone`.
 
 **What it costs.** An erasure comes up to a second later. While no majority with states is in touch, a starved replica stays full until it is given space.
 A standing has two new fields, which changes the protocol.
+
+**Attacked.** 99 stories filled disks at random in groups of 3, 5 and 7, among restarts, cuts, pauses and slow replays, and wiped a disk right after each erasure. No step left a state that a minority could have lost.

@@ -25,3 +25,5 @@ small chunks now always come from Go's heap.
 ## What it costs
 
 One of the store's eight parts caches at most 98,304 large records, which is 6 GiB or more. No format changes.
+
+**Attacked.** Without the check for a sweep, the test of the prefetched page fails. The fix was read for other pages that outlive an eviction, and none was found. No new workload was tried.

@@ -24,3 +24,5 @@ It has no transfer, verifier or scribe in it, so a rarer second cause there is n
 ## What it costs
 
 Nothing.
+
+**Attacked.** The stress fails within 0.1 s without L1's fix, and passes with it.

@@ -21,3 +21,5 @@ checkpoint is slow. Only a receiver that waits at the takeover, or that all have
 
 A page from a new checkpoint may wait for a tick of 50 ms, and a sender that its peers don't hear costs each receiver 3 s. A sender exchanges a few small frames with each peer at
 each tick, until 10 s after its last page. The protocol changes: one more field in a fetch.
+
+**Attacked.** In the stories of L19 a diverged follower, unheard by its peers, was often one of only two senders that could be reached. A receiver that all have refused can still be misled, as the documents say, but no wrong value was ever taken over.

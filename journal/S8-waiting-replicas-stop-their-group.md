@@ -35,3 +35,5 @@ room for two states, or the holders to keep the service's final state after they
 
 A replica that can't reach the source for 5 s may now take a whole state where waiting would have been cheaper.
 The protocol changes: one more field in the answer to a question for traces.
+
+**Attacked.** Broken: the first rule let one diverged replica give its state to all the others. See [L42](L42-lone-holder-copied-unchecked.md). The second held in the stories of [L14](L14-damage-before-the-takeover.md), and the stories of holders fail if one rank fewer is asked for.
