@@ -102,9 +102,10 @@ type Config struct {
 
 // A Server has the methods of apiv1connect.GridHandler, but for Call.
 type Server struct {
-	cfg     Config
-	founded atomic.Bool   // the registry has all of Config.Groups
-	checks  chan struct{} // a place for each module that is being compiled
+	cfg        Config
+	founded    atomic.Bool   // the registry has all of Config.Groups
+	checks     chan struct{} // a place for each module that is being compiled
+	explaining chan struct{} // and for each request that holds timelines
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
 	// that is behind it, so through one gateway the registry never seems to go back.
@@ -117,7 +118,7 @@ func New(cfg Config) *Server {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{cfg: cfg, checks: make(chan struct{}, 2)}
+	s := &Server{cfg: cfg, checks: make(chan struct{}, 2), explaining: make(chan struct{}, maxExplainers)}
 	var groups []*apiv1.Group
 	for _, g := range cfg.Groups {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})

@@ -22,6 +22,7 @@ import (
 const (
 	maxOnwardCalls   = 1024
 	maxChainCalls    = 32 // the work grows with the square of this
+	maxExplainers    = 16
 	maxExplainedWait = 10 * time.Minute
 	defaultSlowCalls = 3
 	maxSlowCalls     = 20
@@ -41,6 +42,11 @@ func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRe
 	if !r.Msg.Start.IsValid() || wait <= 0 || wait > maxExplainedWait || len(addresses)+len(r.Msg.Onward) > 2*maxOnwardCalls {
 		return nil, invalid("give the call's start, a wait of at most %v, and at most %d onward calls", maxExplainedWait, maxOnwardCalls)
 	}
+	done, err := s.turnToExplain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	x := &explainer{Server: s, ctx: ctx}
 	services, err := x.resolve(addresses)
 	if err != nil {
@@ -60,8 +66,24 @@ func (s *Server) Explain(ctx context.Context, r *connect.Request[apiv1.ExplainRe
 	return connect.NewResponse(explanation), nil
 }
 
+// turnToExplain bounds the requests that are worked on. The timelines that one fetches are charged to no token, and
+// a thousand at once would crowd out the gateway's calls.
+func (s *Server) turnToExplain(ctx context.Context) (done func(), err error) {
+	select {
+	case s.explaining <- struct{}{}:
+		return func() { <-s.explaining }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 // SlowCalls finds the slowest calls to and from a service, and explains each.
 func (s *Server) SlowCalls(ctx context.Context, r *connect.Request[apiv1.SlowCallsRequest]) (*connect.Response[apiv1.SlowCallsResponse], error) {
+	done, err := s.turnToExplain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	x := &explainer{Server: s, ctx: ctx}
 	address, limit := r.Msg.Address, int(min(cmp.Or(r.Msg.Limit, defaultSlowCalls), maxSlowCalls))
 	to := s.cfg.Timeline.Now()
