@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -283,62 +284,71 @@ func TestStrangersShareASmallBoundAndCannotKeepOthersOut(t *testing.T) {
 
 type countedConn struct {
 	net.Conn
-	closed *int
+	closed *atomic.Int64
 }
 
 func (c *countedConn) Close() error {
-	*c.closed++
+	c.closed.Add(1)
 	return nil
 }
 
 func TestOnlyConnectionsThatHaveShownNoTokenArePushedOut(t *testing.T) {
-	var s strangers
-	var known, others int
-	s.meet(&countedConn{closed: &known}).recognise(new(bearer), false)
-	for range maxNewcomers + 3 {
-		s.meet(&countedConn{closed: &others})
-	}
-	want(t, fmt.Sprint(known, others), "0 3")
+	synctest.Test(t, func(t *testing.T) {
+		var s strangers
+		var known, others atomic.Int64
+		s.meet(&countedConn{closed: &known}).recognise(new(bearer), false)
+		for range maxNewcomers + 3 {
+			s.meet(&countedConn{closed: &others})
+		}
+		synctest.Wait()
+		want(t, fmt.Sprint(known.Load(), others.Load()), "0 3")
+	})
 }
 
 func (c *countedConn) Read(p []byte) (int, error) { return len(p), nil }
 
 func TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent(t *testing.T) {
-	var s strangers
-	var served, others, own int
-	b := new(bearer)
-	meet := func(b *bearer, closed *int) *visitor {
-		v := s.meet(&countedConn{closed: closed})
-		v.recognise(b, false)
-		v.Read(make([]byte, 2*mostWeight))
-		return v
-	}
-	meet(b, &served).admit()
-	meet(new(bearer), &others)
-	for range maxNewcomers*leastWeight/mostWeight + 3 {
-		meet(b, &own).admit()()
-	}
-	want(t, fmt.Sprint(served, others, own), "0 0 3")
+	synctest.Test(t, func(t *testing.T) {
+		var s strangers
+		var served, others, own atomic.Int64
+		b := new(bearer)
+		meet := func(b *bearer, closed *atomic.Int64) *visitor {
+			v := s.meet(&countedConn{closed: closed})
+			v.recognise(b, false)
+			v.Read(make([]byte, 2*mostWeight))
+			return v
+		}
+		meet(b, &served).admit()
+		meet(new(bearer), &others)
+		for range maxNewcomers*leastWeight/mostWeight + 3 {
+			meet(b, &own).admit()()
+		}
+		synctest.Wait()
+		want(t, fmt.Sprint(served.Load(), others.Load(), own.Load()), "0 0 3")
+	})
 }
 
 func TestATokenPaysForOnlySoManyBusyConnections(t *testing.T) {
-	var s strangers
-	var closed int
-	b := new(bearer)
-	begin := func() (*visitor, bool) {
-		v := s.meet(&countedConn{closed: &closed})
-		followVisitor(v, http.StateIdle)
-		followVisitor(v, http.StateActive)
-		return v, v.recognise(b, true)
-	}
-	first, _ := begin()
-	paid := 1
-	for range maxBusyConnections + maxStrangeConnections + 2 {
-		if _, ok := begin(); ok {
-			paid++
+	synctest.Test(t, func(t *testing.T) {
+		var s strangers
+		var closed atomic.Int64
+		b := new(bearer)
+		begin := func() (*visitor, bool) {
+			v := s.meet(&countedConn{closed: &closed})
+			followVisitor(v, http.StateIdle)
+			followVisitor(v, http.StateActive)
+			return v, v.recognise(b, true)
 		}
-	}
-	followVisitor(first, http.StateIdle)
-	_, again := begin()
-	want(t, fmt.Sprint(paid, closed, again), fmt.Sprint(maxBusyConnections, 4, true))
+		first, _ := begin()
+		paid := 1
+		for range maxBusyConnections + maxStrangeConnections + 2 {
+			if _, ok := begin(); ok {
+				paid++
+			}
+		}
+		followVisitor(first, http.StateIdle)
+		_, again := begin()
+		synctest.Wait()
+		want(t, fmt.Sprint(paid, closed.Load(), again), fmt.Sprint(maxBusyConnections, 4, true))
+	})
 }

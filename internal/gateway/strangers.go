@@ -51,19 +51,15 @@ func (s *seat) take(l *lobby, weight, limit int) {
 		s.leave()
 		s.lobby = l
 	}
-	var oldest []net.Conn
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	if s.place == nil {
 		s.place = l.guests.PushBack(s)
 	}
 	for l.weight, s.weight = l.weight+weight-s.weight, weight; l.weight > limit; {
 		first := l.guests.Front().Value.(*seat)
 		l.remove(first)
-		oldest = append(oldest, first.conn)
-	}
-	l.mu.Unlock()
-	for _, conn := range oldest {
-		conn.Close()
+		go first.conn.Close() // that waits for its reader to be run, and the listener must not
 	}
 }
 
