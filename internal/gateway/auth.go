@@ -53,6 +53,7 @@ type bearer struct {
 	end    context.CancelCauseFunc
 	rate   *rate.Limiter       // nil if there is no limit
 	frames *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
+	queued *semaphore.Weighted // calls, likewise
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
@@ -116,7 +117,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	}
 	b := bs.known[secret]
 	if b == nil {
-		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes)}
+		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls)}
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight

@@ -207,6 +207,30 @@ func TestAPipelineIsNotReadWhileItsFramesWaitForTheRouter(t *testing.T) {
 	eventually(t, "no frame is charged", func() bool { return b.frames.TryAcquire(maxFramesBytes) })
 }
 
+// Small calls fit the frames' room by the million, and everyone else's would wait behind them on the router's lane.
+func TestOneTokenHasOnlySoManyCallsWaitingForTheRouter(t *testing.T) {
+	const calls = 3 * maxQueuedCalls
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	conn, b, resume := gateway.upgrade(secret), gateway.bearer(secret), gateway.stopRouter()
+	go io.Copy(io.Discard, conn)
+	var batch pipeline.Batch
+	for n := range uint64(calls) {
+		batch.AddCall(&pipeline.Call{Address: []byte("s"), Method: []byte("add"), Session: []byte("x"), Number: n + 1})
+	}
+	written := make(chan error, 1)
+	go func() { written <- batch.Flush(conn) }()
+	eventually(t, "the pipeline waits", func() bool { return !b.queued.TryAcquire(0) || b.calls.Load() == calls })
+	if held := b.calls.Load(); held > 2*maxQueuedCalls {
+		t.Errorf("%d calls wait", held)
+	}
+	resume()
+	<-written
+	conn.Close()
+	gateway.awaitFree(b)
+	eventually(t, "no call is counted", func() bool { return b.queued.TryAcquire(maxQueuedCalls) })
+}
+
 func TestAbsurdRequestsAreRefusedBeforeTheRouter(t *testing.T) {
 	g := newTestGrid(t)
 	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Operate})

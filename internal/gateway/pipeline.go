@@ -21,6 +21,8 @@ const (
 	// maxFramesBytes bounds the frames that one token's pipelines have begun to read, and the router has yet to take.
 	// Further ones wait in their connections.
 	maxFramesBytes = 64 << 20
+	// maxQueuedCalls bounds the calls among them that wait on the router's lane, where everyone else's wait behind them.
+	maxQueuedCalls = 32 << 10
 	// maxKeptBytes is the largest buffer that a pipe keeps between writes.
 	maxKeptBytes = 128 << 10
 	maxKeptCalls = 1024
@@ -135,6 +137,9 @@ func (p *pipe) readCalls(conn net.Conn, in *bufio.Reader) error {
 			} else if p.mustWait() {
 				p.dispatch(&scratch, done)
 				err = p.bearer.rate.Wait(p.ctx)
+			} else if len(scratch) == maxQueuedCalls/4 {
+				p.dispatch(&scratch, done)
+				err = p.ctx.Err()
 			}
 			if err == nil {
 				scratch = p.admit(scratch, &c)
@@ -153,7 +158,11 @@ func (p *pipe) mustWait() bool { return p.bearer.rate != nil && !p.bearer.rate.A
 
 func (p *pipe) dispatch(scratch *[]router.Call, done func(router.Outcome)) {
 	if calls := *scratch; len(calls) > 0 {
-		p.gateway.cfg.Router.Call(append([]router.Call(nil), calls...), done)
+		queued, count := p.bearer.queued, int64(len(calls))
+		turn := queued.Acquire(p.ctx, count) // calls that have been let in go on, even if the pipeline has ended
+		if p.gateway.cfg.Router.Call(append([]router.Call(nil), calls...), done); turn == nil {
+			p.gateway.cfg.Router.Then(func() { queued.Release(count) })
+		}
 		clear(calls)
 		if *scratch = calls[:0]; cap(calls) > maxKeptCalls {
 			*scratch = nil
