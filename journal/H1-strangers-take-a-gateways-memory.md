@@ -17,4 +17,5 @@ fail the load balancer's checks. The admin port, which speaks only HTTP/1, has t
 
 **Attacked.** It broke. A header of 4 bytes takes about 90 once it has been read, so 8,000 connections that each sent 19 KB of tiny headers, and never
 finished them, took over 3 GiB in seconds. A connection on which no request is let in now weighs by what has been read from it, and the lobby is bounded by
-weight. That should cover whatever else a stranger can make the server keep, such as answers to pings. `TestTinyHeadersDoNotTakeAGatewaysMemory` shows it, on real processes.
+weight. `TestTinyHeadersDoNotTakeAGatewaysMemory` shows it, on real processes. A gigabyte of pings whose answers were never read then took 1.2 GiB. It also took minutes of CPU time,
+and held up a new connection for over a minute on a crowded machine: floods are not defended.

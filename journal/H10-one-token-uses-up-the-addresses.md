@@ -11,3 +11,5 @@ that its living services use, which S10's fix alone would have let it pin. A gro
 
 **What it costs.** Such a subject has at most 65,536 addresses, and 256 MiB of different modules in use, which is about 120 of Go. Each of its deploys and upgrades looks at every service. It changes
 what the registry's entries do (`entryFormat`).
+
+**Attacked.** By reading only: deploys that race are checked again when they are carried out, and a repeated import adds no address. Nothing was found.

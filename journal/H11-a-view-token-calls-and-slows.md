@@ -12,3 +12,6 @@ The second used to compare a group's CPU time in two spells of 10 s. On a busy m
 names that reach the leaders.
 
 **What it costs.** A program that both watches and calls needs two tokens. A large `Explain` still takes seconds of the gateway's CPU, so give a token that you don't trust a rate.
+
+**Attacked.** A `view` token with 1,000 large `Explain`s open took 1.3 GiB, and held up a neighbour's calls for 7 s. A gateway now works on 16 at a time, and that wait was 0.3 s:
+`TestOnlyAFewExplanationsAreWorkedOnAtOnce`. Such a token can still make others' explanations wait. The test of `Top` fails if addresses are repeated again.

@@ -14,3 +14,5 @@ token of their own, which is kept nowhere. The replicas' ports take `authority/a
 `TestALocalGridStartsAfterItsFirstTokenIsRevoked`. In `internal/e2e/misuse`: `TestARevokedFirstTokenOpensNoReplica`.
 
 **What it costs.** Whatever reads a replica's `/health` or profiles needs the new secret, which is `admin_secret` in a local grid's `grid.json`.
+
+**Attacked.** A replaced gateway has the right key, but had no list of single revocations: [H15](H15-a-new-gateway-lets-revoked-tokens-in.md). Nothing else was tried.

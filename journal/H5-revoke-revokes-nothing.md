@@ -11,3 +11,6 @@ doesn't list, unless it came from a whole token, is the caller's own, or `--unli
 **The tests.** `TestRevokeReportsSuccessOnlyIfATokenHasEnded`, `TestRevokingSucceedsOnlyIfItEndsTheToken`.
 
 **What it costs.** The registry's `entryFormat` changes.
+
+**Attacked.** By reading: tokens that are cut short, padded or expired, and other spellings of one token. On real processes: a revocation during a flood, which was slow ([H2](H2-falling-numbers-freeze-a-gateway.md)).
+A gateway with an empty disk let a revoked token in: [H15](H15-a-new-gateway-lets-revoked-tokens-in.md).

@@ -16,3 +16,6 @@ A gateway keeps a call that was told `Busy` at the head of its service's queue, 
 
 **What it costs.** With many subjects a service may keep 384 MiB of outcomes and not 256, and a third more sessions. A subject's sessions differ in 96 bits and not 128. It changes a
 service's records (`savedFormat`), what an entry does (`entryFormat`), and the id that a gateway gives a session and adds a status (the protocol).
+
+**Attacked.** A subject over its share left 100,000 calls with long timeouts at the gateway, and was revoked. Another subject was refused as `overloaded` for 4 s, while its own first call
+made the gateway turn those away, and was then served. It held.

@@ -12,3 +12,6 @@ grid compares the stamp with its own. A call that the token may not make is refu
 
 **What it costs.** A call in doubt is resent, once a second at most, for as long as the grid can't say. If its address doesn't exist, or its stamp is far ahead, that session's
 later calls to that address wait behind it, and time out, for longer than the 6 minutes of before. A new session is served at once. No format changes.
+
+**Attacked.** `TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal` plays gateways and a service to the real client, with stray attempts, broken connections, refusals, expiries and leaps of its clock,
+in random orders. It held for 100,000 seeds.

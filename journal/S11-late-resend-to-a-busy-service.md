@@ -9,3 +9,5 @@
 **The test.** `TestACallThatHasRunIsAnsweredWhenItIsResentAfterItsDeadlineToABusyService`.
 
 **What it costs.** A new call that is already late waits its turn for a reject, where it used to be refused at once. No format changes.
+
+**Attacked.** By reading only: a late call is never dropped from the queue, and one that is sent without its body can't run. Nothing was found.

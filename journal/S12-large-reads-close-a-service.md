@@ -11,3 +11,6 @@ refuses it, and lets it pass a queue that stands. The service drops the outcomes
 
 **What it costs.** Up to four small records a second for a flow of large replies. The service may still be closed for the quarter of a second until the client's next sweep. The host's `entryFormat` changes. The
 pipeline's version doesn't: an older gateway calls the record malformed, and the client then drops it. Plain HTTP has no such record, and a client that dies acknowledges nothing.
+
+**Attacked.** The random test of [L29](L29-a-step-of-the-clients-clock.md) has acknowledgements too, and checks that no call takes a number that one has had. It fails if one number too many is acknowledged.
+Half a million acknowledgements from a hostile client stalled nobody. It held.
