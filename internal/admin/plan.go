@@ -41,7 +41,7 @@ func (s *Server) survey(ctx context.Context, services bool, timeout time.Duratio
 	}
 	for _, g := range survey.Groups {
 		if g.Retired {
-			s.cfg.Router.Retire(grid.GroupID(g.Group))
+			s.shun(grid.GroupID(g.Group))
 		} else {
 			s.cfg.Router.Meet(grid.GroupID(g.Group))
 		}

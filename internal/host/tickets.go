@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/wire"
 )
 
 // MaxReplyWait bounds a service's own delay, so the time for a deferred reply runs only while the service could give it.
@@ -67,6 +68,12 @@ func (s *service) giveBack(id ticketID, waited time.Duration) {
 	}
 }
 
+// overdue returns for how long a timer may have been due, by the clock. A calendar that is ahead runs slower than that.
+func (s *service) overdue(t timer) time.Duration {
+	late := min(max(s.calendar.Sub(t.at), 0), grid.MaxSpan)
+	return late + late/(calendarSlack-1)
+}
+
 // waits returns for how long tickets have been waiting for something that serves them.
 func (w *crew) waits(s *service) map[ticketID]time.Duration {
 	w.charge((s.pending.len()+s.kept.len()+s.timers.len())*reviewWork, 0)
@@ -79,7 +86,7 @@ func (w *crew) waits(s *service) map[ticketID]time.Duration {
 		note(k.serves, grid.MaxSpan)
 	}
 	for _, t := range s.timers.rows.all {
-		note(t.serves, s.calendar.Sub(t.at))
+		note(t.serves, s.overdue(t))
 	}
 	return waits
 }
@@ -120,9 +127,20 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
 	s.countTicket(t.asker, -1)
-	if known, ok := s.sessions.get(t.session); ok && t.service == 0 {
-		s.dropOutcome(clientCallID{t.session, t.number}, &known)
+	if call := (clientCallID{t.session, t.number}); t.service == 0 {
+		// A ticket can outlast its session, once its call has been acknowledged. The name may then stand for another call.
+		known, ok := s.sessions.get(t.session)
+		if !ok || t.number > known.dropped && !readOutcome(s.savedOutcome(call)).awaits(id) {
+			return
+		}
+		s.dropOutcome(call, &known)
 		s.sessions.put(s, t.session, known)
 	}
 	w.conclude(s, &t.asker, status, body)
+}
+
+// awaits reports whether this is the record of the call that has that ticket.
+func (o outcome) awaits(id ticketID) bool {
+	r := wire.Read(o.body)
+	return o.status == deferred && ticketID(r.Uint()) == id
 }
