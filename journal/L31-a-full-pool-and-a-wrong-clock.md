@@ -16,3 +16,6 @@ No call runs twice either way. What is left to try is in [P11](P11-where-the-doc
 `TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain` is expected to fail.
 
 **What it costs.** After a jump, services keep up to half of their allowance of sessions for longer. It changes what an entry does (`entryFormat`).
+
+**Attacked.** Broken, and mended. A service's timers and calls take from the same allowance as its sessions, but were left out. One whose timers had used that up was refused its 129th session and still wasn't short,
+so after an outage it would have told new clients `busy` for up to a day. They count now (`host`: `TestAServiceWhoseOtherRecordsLeaveNoRoomForgetsItsSessionsAfterAnOutage`). Such a service is truly short from 65 sessions on.

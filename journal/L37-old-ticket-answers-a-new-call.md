@@ -6,8 +6,11 @@ was given at last, it went to the new call with that number, and was saved as it
 **The cause.** Since [L18](L18-deferred-reply-runs-out-in-an-outage.md) a ticket waits for as long as its call does, so it can outlast a session. Only the saved record of the deferred call kept the session, and an
 acknowledgement drops that.
 
-**The fix.** A ticket's reply goes to a client only if the call's record still names that ticket, or if that number has been dropped from a session that the service still has.
+**The fix.** A ticket's reply goes to a client only if the call's record still names that ticket.
 
 **The test.** `TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext`.
 
 **What it costs.** Nothing that can be measured. What an entry does has changed: `entryFormat`.
+
+**Attacked.** Broken, and mended. At first the reply was also given if the call's number had been dropped. But that may be a call of the next session, whose resend then got the old reply as its own
+(`TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext`). Now a call whose record has gone is only ever told `expired`.

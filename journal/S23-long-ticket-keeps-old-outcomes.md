@@ -5,8 +5,11 @@ the service refused clients, and went on doing so after all of those were past t
 
 **The cause.** A session's outcomes are dropped in order, and since [L18](L18-deferred-reply-runs-out-in-an-outage.md) the record of a deferred call lasts as long as its ticket.
 
-**The fix.** While the service is at its limit of saved outcomes, that record expires after 5 minutes like any other.
+**The fix.** While the service is at its limit of saved outcomes, that record expires after 5 minutes like any other, if its session has later outcomes and at least a quarter of what an average one has.
 
 **The test.** `TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes`.
 
 **What it costs.** A resend of that call, over 5 minutes after it ran, is then told `expired`. What an entry does has changed: `entryFormat`.
+
+**Attacked.** Broken, and mended. At first every such record expired in a full service. So other clients' large replies cost a waiting call its outcome, though that made no room
+(`TestOtherSessionsOutcomesDoNotExpireACallThatWaits`).

@@ -250,8 +250,7 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 		if expiredBy != grid.Never {
 			value := s.savedOutcome(next)
 			o := readOutcome(value)
-			// It lasts as long as its ticket, unless the service is full: the session's later outcomes can't go before it.
-			if o.status == deferred && o.expires <= expiredBy && !w.limits.MaxSavedBytes.Reached(s.savedBytes) {
+			if o.status == deferred && o.expires <= expiredBy && !s.keptFullBy(known) { // it lasts as long as its ticket
 				o.expires = expiredBy.Add(w.env.Limits.Client.OutcomeLife.Get())
 			}
 			if known.checkAt = o.expires; known.checkAt > expiredBy {
@@ -264,6 +263,12 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 			return
 		}
 	}
+}
+
+// keptFullBy reports whether the service is full, and a session has later outcomes, which can't go before its first. Those
+// sessions that have far less than the average don't count: all of them together can't keep it full.
+func (s *service) keptFullBy(known *session) bool {
+	return s.crew.limits.MaxSavedBytes.Reached(s.savedBytes) && known.ran > known.dropped+1 && 4*known.saved >= s.savedBytes/int64(s.sessions.len())
 }
 
 func (o outcome) encode() []byte {

@@ -72,3 +72,50 @@ func TestADeferredReplyWaitsWhileACalleesGroupAcknowledgesNothing(t *testing.T) 
 	g.passSeconds(grid.MaxReplyWait * 13 / 12)
 	g.expect(g.told(), "2 no reply")
 }
+
+// The new session's call 2 has expired, so a resend of it may be waiting at a gateway. The old reply is not its outcome.
+func TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext(t *testing.T) {
+	g := newBench(t)
+	g.handler = relayOr([]byte("new"))
+	g.client(1, g.now, "get")
+	g.client(2, g.now, "relay")
+	g.host.Deliver((&grid.ClientCall{To: a, Epoch: 1, Number: 2, Received: 2}).Append(nil))
+	g.passSeconds(grid.SessionLife + time.Minute)
+	g.told()
+	g.expect(g.client(1, g.now, "get"), "1 replied new")
+	g.expect(g.client(2, g.now, "get"), "2 replied new")
+	g.passSeconds(grid.OutcomeLife + time.Minute)
+	g.stream(1, outcomeFromFar(1, grid.Replied, nil))
+	g.expect(g.told(), "")
+}
+
+// Others fill the service with outcomes. Dropping the record of the call that waits would make no room.
+func TestOtherSessionsOutcomesDoNotExpireACallThatWaits(t *testing.T) {
+	g := newBench(t)
+	g.handler = relayOr(make([]byte, grid.MaxBodyBytes))
+	sent := g.now
+	g.client(1, sent, "relay")
+	g.client(2, sent, "relay")
+	g.passSeconds(grid.OutcomeLife - time.Minute)
+	for session := uint64(1); g.told() != "1 busy"; session++ {
+		g.clientOf(a, session, 1, nil)
+		g.wait(100 * time.Millisecond)
+	}
+	g.passSeconds(2 * time.Minute)
+	g.expect(g.client(1, sent, "relay"), "")
+	g.stream(1, outcomeFromFar(1, grid.Replied, nil))
+	g.expect(g.told(), "1 replied old")
+}
+
+// relayOr is a service whose reply to "relay" waits for far. Its other calls get this reply.
+func relayOr(reply []byte) func(sandbox.Host, *sandbox.Message) error {
+	return func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind == sandbox.KindOutcome {
+			return h.ReplyTo(1, []byte("old"))
+		} else if string(m.Method) != "relay" {
+			return h.Reply(reply)
+		}
+		_, _ = h.Defer()
+		return h.Call([]byte("far"), []byte("ask"), nil, []byte("heard"), nil, 0)
+	}
+}

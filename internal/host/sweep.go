@@ -138,8 +138,9 @@ func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 }
 
 // shortOfSessions reports whether the sessions take half of what mayRecord allows them. The reserve and the equal part
-// count as they do there, so that neighbours who fill the pool don't make every service short.
+// count as they do there, so that neighbours who fill the pool don't make every service short. So do its other records.
 func (s *service) shortOfSessions() bool {
 	pool, bytes := &s.crew.host.round.records, s.sessions.len()*sessionBytes
-	return 2*bytes > pool.Reserve && 4*bytes > max(pool.Share(), pool.EqualPart())
+	others := s.recordBytes() - s.stranded() - bytes
+	return 2*bytes > pool.Reserve && others+4*bytes > max(pool.Share(), pool.EqualPart())
 }

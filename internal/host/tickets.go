@@ -128,9 +128,9 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 	s.tickets.remove(s, id)
 	s.countTicket(t.asker, -1)
 	if call := (clientCallID{t.session, t.number}); t.service == 0 {
-		// A ticket can outlast its session, once its call has been acknowledged. The name may then stand for another call.
+		// A ticket can outlast its call's record, and then its session. The name may then stand for another call.
 		known, ok := s.sessions.get(t.session)
-		if !ok || t.number > known.dropped && !readOutcome(s.savedOutcome(call)).awaits(id) {
+		if !ok || !readOutcome(s.savedOutcome(call)).awaits(id) {
 			return
 		}
 		s.dropOutcome(call, &known)
