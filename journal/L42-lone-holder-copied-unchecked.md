@@ -27,3 +27,6 @@ A replica that has given up its state no longer asks the source. So while a take
 
 If only one replica is past a takeover, and those that wait can reach no source, the group waits until they can: that is S8's open case, now also with two
 sources down and no holder lost. Replicas that wait at one entry for different copies may meanwhile take each other's states again and again. The protocol changes: two more fields in a fetch, and a witness names the copy that it waits for.
+
+**Attacked.** In 72 stories, with groups of 3, 5 and 7, replicas restarted all through the exchange of states, and in half of them the holder diverged. No wrong value was copied. But a holder that restarts can leave
+its group waiting for a source: [S37](S37-a-restarted-holder-confirms-no-state.md).

@@ -7,6 +7,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/knownbug"
 	"meridian/internal/sim/witness"
 )
 
@@ -98,4 +99,26 @@ func TestReplicasThatLackDifferentCopiesForOneEntryCatchUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The holder has restarted from a checkpoint, so it can no longer say whether it had the state at which the others wait.
+func TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted(t *testing.T) {
+	if knownbug.Open(t, "S37", `the group still waits for a source`) {
+		return
+	}
+	story(t, calm(3, 3), func(s *simulation) {
+		s.leaveLoneHolder(true)
+		g := s.groups[1]
+		holder := g.leader()
+		mend := s.sever(func(from, to grid.NodeID) bool {
+			return from.Group == g.id && to.Group == g.id && from != holder.id && to != holder.id
+		})
+		s.pass(time.Minute) // for a checkpoint
+		restart := s.cutPower(g.members) // the others forget that it had agreed with them
+		mend()
+		restart()
+		s.pass(patience)
+		s.expect(s.unreadyReplicas() == "", "the group still waits for a source")
+		s.awaitMoves(patience)
+	})
 }

@@ -1,0 +1,12 @@
+# S37: a lone holder that has restarted can confirm no waiting replica's state
+
+**How it showed.** In stories that restarted replicas during the case of [L42](L42-lone-holder-copied-unchecked.md). Only the leader was past two takeovers, and each of the others could reach just one of
+the two sources. When the leader restarted before they had exchanged a state, the group waited until a link came back. Nothing was lost, and no answer was wrong.
+
+**The cause.** A waiting replica gives its state away only once the holder has agreed with it. Traces are kept in memory, and begin at the checkpoint from which a replica starts. So the holder can no longer
+say what it had before the takeovers, and nobody can confirm its own state either.
+
+**Open.** Letting a replica with no state ask for a waiting one's was tried, and doesn't help. To give away a state that is unconfirmed would bring L42 back. What is left to try is to save the trace from before a
+takeover until that is stable, which changes a format, or to let waiting replicas confirm each other before one gives up its state.
+
+**The test.** `sim`: `TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted` is expected to fail. It passes if the links are mended.
