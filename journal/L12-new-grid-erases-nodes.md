@@ -20,3 +20,5 @@ same name was gone with its log, even a running one.
 
 **Attacked.** A running grid without its `authority/`, a folder with data alone, and a running replica's data folder were all refused. But a grid could be made *in* a node's folder, which
 set its `ca.pem` aside, so that it didn't start again. That is refused now (`TestNoGridIsMadeInTheFolderOfANode`).
+
+**Attacked again.** Grids that were made in another's `authority/`, in its `nodes/`, and beneath a node's folder set nothing aside.

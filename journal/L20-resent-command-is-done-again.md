@@ -21,3 +21,5 @@ registry does with an entry, and its state, have changed (`entryFormat`, the reg
 **Attacked.** It broke where a gateway refuses by itself. `retire` and `SetReplica` are checked against the groups before they reach the registry, and such a refusal
 was not kept. So after "group 1 is not down", another copy with the same key retired that group. These refusals now pass through the registry, and are their key's answer
 unless it has one (`TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy`; a new field of the registry's commands). Keys that were used again for other requests, and after the grid had changed, held.
+
+**Attacked again.** A check that was cut short was kept as a refusal too. That is [P17](P17-a-check-cut-short-refuses.md).

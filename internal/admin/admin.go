@@ -297,6 +297,9 @@ func checked[T any, M interface {
 	*T
 	proto.Message
 }](ctx context.Context, s *Server, c *request.Command, verdict error) (*connect.Response[T], error) {
+	if ctx.Err() != nil || within(ctx, commandTimeout) <= 0 { // a group that was not waited for is neither up nor down
+		return nil, unavailable("the request ended before the groups had been checked")
+	}
 	if key, _ := ctx.Value(requestKey{}).(string); key != "" && connect.CodeOf(verdict) == connect.CodeFailedPrecondition {
 		c.Refusal = errors.Unwrap(verdict).Error()
 	} else if verdict != nil {

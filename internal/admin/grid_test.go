@@ -218,3 +218,28 @@ func (d day) loseRegistry(t *testing.T) {
 	})
 	d.expect(t, "c4", "14", 1)
 }
+
+// A check that is cut short has found nothing, and a refusal would be the answer to every resend.
+func TestACheckThatIsCutShortRefusesNothing(t *testing.T) {
+	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
+	eventually(t, "the registry lists the groups", func() bool { return len(ask(t, d.Directory, new(apiv1.DirectoryRequest)).Groups) == 2 })
+	d.kill(t, 1)
+	retire := func(ctx context.Context) error {
+		request := connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1, Dead: true})
+		request.Header().Set(apiv1.KeyHeader, "once")
+		_, err := d.RetireGroup(ctx, request)
+		return err
+	}
+	broken, hangUp := context.WithCancel(t.Context())
+	defer time.AfterFunc(time.Second, hangUp).Stop()
+	retire(broken)
+	hasty, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := retire(hasty); connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		t.Errorf("with a short deadline: %v", err)
+	}
+	if err := retire(t.Context()); err != nil {
+		t.Errorf("the resend: %v", err)
+	}
+}
