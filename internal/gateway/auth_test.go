@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -142,6 +144,24 @@ func TestAGatewayWithAnEmptyDiskLetsNoRevokedTokenIn(t *testing.T) {
 	g.change(func() { g.noAnswers = false })
 	eventually(t, "the list has come", gateway.bearers.revoked.known)
 	want(t, gateway.post("s/add", stolen, ""), "refusal unauthenticated")
+}
+
+func TestANewGatewayTakesNoFirstListFromALeaderThatIsBehind(t *testing.T) {
+	g := newTestGrid(t)
+	g.revoked, g.behind = []string{"stolen"}, true
+	gateway := g.open(0, Config{Dir: t.TempDir()})
+	eventually(t, "the list has come", gateway.bearers.revoked.known)
+	want(t, gateway.post("s/add", g.token(token.Claims{ID: "stolen", Role: token.Call}), ""), "refusal unauthenticated")
+}
+
+// This is how an operator reaches trust-disks when the registry needs it, and no gateway has kept its disk.
+func TestAnOperatorCanGiveANewGatewayAnEmptyList(t *testing.T) {
+	g, dir := newTestGrid(t), t.TempDir()
+	g.noAnswers = true
+	if err := os.WriteFile(filepath.Join(dir, revocationsFile), []byte(`{"format":1}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	want(t, g.open(0, Config{Dir: dir}).post("s/add", g.token(token.Claims{Role: token.Call}), ""), "1")
 }
 
 func TestAnEmptyListOutlivesTheRegistryAndTheGatewayToo(t *testing.T) {

@@ -39,6 +39,7 @@ type testGrid struct {
 	revoked   []string
 	named     int     // addresses and services, in all questions
 	noAnswers bool    // from the registry
+	behind    bool    // the registry's leader has yet to apply the revocations, unless it is asked to confirm its answer
 	loss      float64 // of frames of calls and answers
 }
 
@@ -119,6 +120,9 @@ func (g *testGrid) report(body []byte) *control.Report {
 	g.named += len(q.GetResolve().GetAddresses()) + len(q.GetLoad().GetServices())
 	if query.GetRevocations() {
 		report.Registry = control.Append(nil, request.NewResponse(&request.Revocations{Ids: g.revoked}, nil))
+		if g.behind && !q.Confirmed {
+			report.Registry = control.Append(nil, request.NewResponse(new(request.Revocations), nil))
+		}
 	}
 	if query.GetSurvey() != nil {
 		report.Registry = control.Append(nil, request.NewResponse(&request.Survey{Groups: []*apiv1.Group{{Group: 0}, {Group: 1}}}, nil))

@@ -119,8 +119,12 @@ func decodeRevocations(report *control.Report) (index uint64, ids []string, ok b
 // pollRevocations is the only writer of the list, so it saves it without the lock.
 func (g *Gateway) pollRevocations() {
 	query := &request.Query{Kind: &request.Query_Revocations{Revocations: true}}
+	question, timeout := query.Question(), revocationPoll
+	if !g.bearers.revoked.known() { // a leader that is new or deposed may lack some, and there is no list to hold its own against
+		question.Confirmed, timeout = true, firstListWait
+	}
 	reports := make(chan *control.Report, 1)
-	g.cfg.Router.Ask(grid.Registry, query.Question(), revocationPoll, func(report *control.Report, _ error) { reports <- report })
+	g.cfg.Router.Ask(grid.Registry, question, timeout, func(report *control.Report, _ error) { reports <- report })
 	var report *control.Report
 	select {
 	case report = <-reports:
