@@ -32,3 +32,5 @@ connections on which nothing is let in, and it may keep 256 connections of HTTP/
 the oldest. The tests are `TestTinyHeadersDoNotTakeAGatewaysMemory`, `TestMalformedRequestsAfterATokenDoNotTakeAGatewaysMemory`,
 `TestATokensWaitingConnectionsAreBoundedByWhatTheyHaveSent` and `TestATokenPaysForOnlySoManyBusyConnections`. It held against 1,000 messages of gRPC that announce 25 MiB and
 never come, and against 500,000 calls to invented addresses.
+
+**Attacked again.** With honest clients: 250 connections of HTTP/2, and 1,000 of HTTP/1, lost no call. Larger pools did, which is [H23](H23-a-large-pool-loses-calls.md).

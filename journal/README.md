@@ -179,6 +179,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [H15](H15-a-new-gateway-lets-revoked-tokens-in.md): a new gateway let revoked tokens in.
 - [H16](H16-a-replicas-key-draws-calls.md): one replica's stolen key draws other groups' calls.
 - [H17](H17-any-deploy-token-reads-any-code.md): any `deploy` token reads any service's code.
+- [H23](H23-a-large-pool-loses-calls.md): a large pool of honest connections lost calls.
 - [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
 - [P2](P2-an-orders-key.md): an order's key didn't hold.
 - [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
@@ -194,3 +195,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
 - [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
 - [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
+- [P17](P17-a-check-cut-short-refuses.md): a check that was cut short said that a dead group was not down.

@@ -57,6 +57,7 @@ type bearer struct {
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
 	waiting lobby        // its connections on which no request is let in
+	coming  atomic.Int64 // what those with a call of HTTP/1 open will weigh there
 	busy    atomic.Int64 // its connections of HTTP/2 that have requests open
 
 	calls, room, open atomic.Int64
@@ -208,6 +209,9 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 			return
 		}
 		defer b.leave(held)
+		if r.ProtoMajor == 1 && held == plainWeight {
+			defer b.reserve(w, r)()
+		}
 		defer visitorOf(r).admit()()
 		out := g.respond(w, b)
 		serve(out, r, b)

@@ -172,6 +172,23 @@ func (v *visitor) admit() (leave func()) {
 	return func() { v.change(func() { v.admitted-- }) }
 }
 
+// reserve keeps a place in a token's lobby for a connection of HTTP/1, or else has the response say that it is the last.
+// A connection that is closed without a word takes with it the call that its client was just sending.
+func (b *bearer) reserve(w http.ResponseWriter, r *http.Request) (release func()) {
+	weight := int64(mostWeight)
+	if r.ContentLength >= 0 {
+		weight = min(max(visitorOf(r).weight.Load()+byteWeight*min(r.ContentLength, mostWeight), leastWeight), mostWeight)
+	}
+	b.waiting.mu.Lock()
+	defer b.waiting.mu.Unlock()
+	if int64(b.waiting.weight)+b.coming.Load()+weight > maxNewcomers*leastWeight*3/4 { // those that end pass through it too
+		w.Header().Set("Connection", "close")
+		weight = 0
+	}
+	b.coming.Add(weight)
+	return func() { b.coming.Add(-weight) }
+}
+
 type visitorKey struct{}
 
 func visitorOf(r *http.Request) *visitor { return r.Context().Value(visitorKey{}).(*visitor) }
