@@ -162,6 +162,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S29](S29-two-full-groups-wait-for-each-other.md): two full groups wait for each other.
 - [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.
 - [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md): a large backlog for a dead group stops a group whose disks then fill.
+- [S37](S37-a-restarted-holder-confirms-no-state.md): a lone holder that has restarted can confirm no waiting replica's state.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
