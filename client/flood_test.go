@@ -20,6 +20,23 @@ import (
 	"meridian/internal/localgrid/gridtest"
 )
 
+var chain uint64 // keeps the compiler from dropping the work
+
+// stepsIn says how many of the service's steps this processor can do in d at best. Each step needs the one before, so the
+// service can be no faster. Trials are short enough that some are not interrupted, however busy the machine is just then.
+func stepsIn(d time.Duration) int {
+	const steps = 50_000
+	fastest := patience
+	for range 2000 {
+		x, began := chain|1, time.Now()
+		for range steps {
+			x = x*6364136223846793005 + x>>32
+		}
+		chain, fastest = x, min(fastest, time.Since(began))
+	}
+	return int(steps * d / fastest)
+}
+
 // One session offers 300 calls a second, with a timeout of 5 s, to a service that can do 185 at best. However slow the
 // machine is, the service must work only on calls that someone waits for, and the rest must be refused.
 func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
@@ -47,19 +64,8 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 		calls, _ = strconv.Atoi(string(reply.Body))
 		return calls
 	}
-	// Trials run in bursts, so that the time of a commit hardly counts.
-	const trialSteps, burst = 3_000_000, 20
-	fastest := patience
-	for range 10 {
-		began := time.Now()
-		var calls sync.WaitGroup
-		for range burst {
-			calls.Go(func() { work(trialSteps) })
-		}
-		calls.Wait()
-		fastest = min(fastest, time.Since(began)/burst)
-	}
-	body := []byte(strconv.Itoa(int(trialSteps * time.Second / capacity / fastest)))
+	body := []byte(strconv.Itoa(stepsIn(time.Second / capacity)))
+	t.Logf("a call has %s steps", body)
 
 	type ending struct {
 		reply int

@@ -197,3 +197,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
 - [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
 - [P17](P17-a-check-cut-short-refuses.md): a check that was cut short said that a dead group was not down.
+- [P30](P30-a-flood-that-was-measured-too-early.md): a test's flood was no flood, and the test failed.
