@@ -28,8 +28,9 @@ import (
 // The spaces of the store. A service's is named for what brought it, so that neither A → B → A nor a
 // second attempt at a move meets old keys, or their cleanup.
 const (
-	tableSpace  store.SpaceID = 1
-	moduleSpace store.SpaceID = 2
+	tableSpace    store.SpaceID = 1
+	moduleSpace   store.SpaceID = 2
+	overflowSpace store.SpaceID = 8
 )
 
 func bornSpace(id grid.ServiceID) store.SpaceID   { return scatter(1<<48 | store.SpaceID(id)) }
@@ -67,6 +68,8 @@ type Host struct {
 	parkedBytes  int
 	noticed      []grid.ServiceID // those whose rows have a notice
 	recheckAt    grid.Time        // when the services that hold their clients next get a turn, or Never
+	stranded     int              // the charge for stranded calls, when they were last counted: see memory.go
+	strandedAt   grid.Time        // when they may next be
 	round        round
 	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
 	lastSlowCrew int
@@ -80,6 +83,7 @@ type Host struct {
 	pumpedAt   grid.Time
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
+	overflows  map[grid.ServiceID]overflow
 	doubts     doubts
 	residences residences
 	compiling  map[moduleHash]struct{}
@@ -171,7 +175,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	wake := h.takeTurns(budget)
 	h.merge(h.desk())
 	h.reloadModule()
-	return min(wake, h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
+	return min(wake, h.drainOverflows(), h.advanceDoubts(), h.advanceDepartures(facts), h.freeOldCopies(), h.nextAlarm(), h.recheckAt)
 }
 
 func (h *Host) tellRegistry(m *control.Message) { h.env.Tell(grid.Registry, m) }

@@ -29,7 +29,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	if err != nil {
 		return err
 	}
-	config.Check = engine.Check
+	config.Check = engine.CheckApart
 	config.Learn = func(listed *apiv1.DirectoryResponse) error { return n.directory.Learn(provision.Listed(listed)...) }
 	listener, err := listen("clients", n.config.Public)
 	if err != nil {
@@ -59,6 +59,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	n.addFirstGroups(ctx, config.Router, config.Groups)
 	<-ctx.Done()
 
+	g.GiveNotice()
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)
 	defer cancelGrace()
 	return errors.Join(g.Shutdown(grace), <-served)
