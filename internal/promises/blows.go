@@ -150,6 +150,7 @@ func (t *target) damage(nodes ...*node) {
 		return
 	}
 	t.mark(t.damaged, true, nodes...)
+	t.mark(t.everDamaged, true, nodes...)
 	for _, n := range nodes {
 		var files []string
 		t.must(filepath.WalkDir(n.DataDir(), func(path string, d fs.DirEntry, err error) error {

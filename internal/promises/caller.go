@@ -166,5 +166,8 @@ type bearer struct {
 func (b bearer) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
 	req.Header.Set("Authorization", "Bearer "+b.token)
+	if key, ok := req.Context().Value(commandKey{}).(string); ok {
+		req.Header.Set("Idempotency-Key", key)
+	}
 	return b.Transport.RoundTrip(req)
 }

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -75,6 +76,8 @@ func (r *run) watchStatus(stop context.Context) {
 	unwell := func(g *apiv1.GroupStatus) bool { return g.Condition != apiv1.Condition_CONDITION_HEALTHY }
 	for sleep(stop, statusInterval) {
 		if status := r.status(stop); status != nil {
+			// A handler that traps as it was asked to explains no call's wait.
+			status.Stuck = slices.DeleteFunc(status.Stuck, func(line string) bool { return strings.Contains(line, "limp") })
 			s := Status{At: r.now(), Healthy: len(status.Stuck) == 0 && !slices.ContainsFunc(status.Groups, unwell)}
 			for _, g := range status.Groups {
 				s.Groups = append(s.Groups, !unwell(g))

@@ -42,6 +42,10 @@ var groupFaults = []fault{
 	{"cut-gateway-link", cutGatewayLink},
 	{"restart-loaded", restartLoaded},
 	{"step-clocks", stepClocks},
+	{"pause-minority", pauseMinority},
+	{"old-minority", oldMinority},
+	{"trust-disks", trustDisks},
+	{"long-handlers", longHandlers},
 	{intolerable, rewindAll},
 }
 
@@ -237,6 +241,7 @@ func replace(t *target) {
 	t.cure()
 	old := t.shuffled()[0]
 	t.kill(old)
+	t.readAlarms() // its log is set aside
 	t.mark(t.copied, false, old)
 	ctx, cancel := context.WithTimeout(t.alive, patience)
 	defer cancel()

@@ -13,7 +13,7 @@ import (
 )
 
 // diskFaults need Options.DiskBytes.
-var diskFaults = []string{"full-disk", "shrink-disk", "full-minority", "full-retried"}
+var diskFaults = []string{"full-disk", "shrink-disk", "full-minority", "full-retried", "full-restarts", "full-arrival"}
 
 const (
 	roomShrunk = 64 << 20 // bytes that are free on each disk once it has shrunk under a move

@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,8 @@ type havoc struct {
 	held    map[grid.NodeID]bool // down on purpose
 	damaged map[grid.NodeID]bool // perhaps in a part of its disk that it hasn't read yet
 	copied  map[grid.NodeID]bool
+
+	everDamaged map[grid.NodeID]bool
 }
 
 // The names of the targets that have no number.
@@ -55,7 +58,8 @@ type target struct {
 }
 
 func newHavoc(r *run) *havoc {
-	h := &havoc{run: r, held: map[grid.NodeID]bool{}, damaged: map[grid.NodeID]bool{}, copied: map[grid.NodeID]bool{}}
+	h := &havoc{run: r, held: map[grid.NodeID]bool{}, damaged: map[grid.NodeID]bool{}, copied: map[grid.NodeID]bool{},
+		everDamaged: map[grid.NodeID]bool{}}
 	for i := range r.Groups {
 		h.targets = append(h.targets, h.target(grid.GroupID(i), fmt.Sprint(i)))
 	}
@@ -98,6 +102,20 @@ func (h *havoc) revive(n *localgrid.Node) {
 	}
 	h.must(n.Restart())
 	time.Sleep(300 * time.Millisecond) // one that can't start mustn't flood the report
+}
+
+// readAlarms reports each node whose log tells of a panic, a divergence or a dispute. A replica heals from those within
+// seconds, so no client need see them. As in revive, a damaged disk is reason to panic.
+func (h *havoc) readAlarms() {
+	for _, line := range h.grid.Alarms() {
+		id, text, _ := strings.Cut(strings.TrimPrefix(line, "node "), ": ")
+		wasDamaged := func(n *node) bool { return n.ID.String() == id }
+		if crashLine.MatchString(text) && slices.ContainsFunc(h.marked(h.everDamaged, h.grid.Nodes()), wasDamaged) {
+			h.logf("after damage to its disk: %s", line)
+		} else {
+			h.broken(NoAlarm, "%s", line)
+		}
+	}
 }
 
 // must notes a fault that couldn't be dealt. The run goes on, as less harm is still within the tolerance.
@@ -148,7 +166,7 @@ func (h *havoc) wants(f fault) bool {
 	if h.DiskBytes == 0 && slices.Contains(diskFaults, f.name) {
 		return false
 	}
-	return len(h.Faults) == 0 && f.name != intolerable || slices.Contains(h.Faults, f.name)
+	return len(h.Faults) == 0 && f.name != intolerable && (h.Thorough || !slices.Contains(rareFaults, f.name)) || slices.Contains(h.Faults, f.name)
 }
 
 // suffer deals one fault, heals it, and waits for the recovery.

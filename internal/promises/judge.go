@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/promises/witness"
 )
 
@@ -79,6 +80,8 @@ func (j *judge) responses(c *Call) {
 			}
 		case a.Result == Reject && service.mayBeDeleted() && !service.doomedBy(a.Ended) && !strings.Contains(a.Body, witness.Excuse) && !j.lackedRoom(c):
 			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
+		case a.Result == NoReply && c.Method != "never" && !service.doomedBy(a.Ended):
+			j.broken(HonestError, "its reply was lost: %v", c)
 		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
 		case a.Result.isOutcome() && (a.Result != first.Result || a.Body != first.Body):
@@ -98,6 +101,18 @@ func (j *judge) lackedRoom(c *Call) bool {
 // diskExcuses reports whether a call was under way while disks were full, writes, and was rejected for that reason.
 func (j *judge) diskExcuses(method, reason string, call Period) bool {
 	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
+}
+
+// retirementExcuses reports whether a call was under way when a dead group was retired, and ended for that reason.
+func (j *judge) retirementExcuses(reason string, call Period) bool {
+	return strings.Contains(reason, "retired") && call.overlapsAny(j.Retirements)
+}
+
+// visitedSpare reports whether a service has been on a group that was added in order to be retired. Those have no anchor.
+func (j *judge) visitedSpare(address string) bool {
+	return slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
+		return m.Address == address && j.Services[fmt.Sprint(kindAnchor, "-", m.Destination)] == nil
+	})
 }
 
 // outcomeLife is how long the documents say that an outcome is kept.

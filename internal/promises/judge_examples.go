@@ -69,7 +69,8 @@ func (j *judge) banks() {
 			case o.Result == Reply && o.Body == "sent":
 				want[address] -= amount
 				want[words[2]] += amount
-			case !strings.Contains(o.Body, "not enough money") && !strings.Contains(o.Body, "no such account") && !j.lackedRoom(c):
+			case !strings.Contains(o.Body, "not enough money") && !strings.Contains(o.Body, "no such account") && !j.lackedRoom(c) &&
+				!j.retirementExcuses(o.Body, Period{c.sent(), o.Ended}):
 				j.broken(NoReject, "a transfer failed for no reason of the banks': %v", c)
 			}
 		}

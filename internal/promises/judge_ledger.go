@@ -70,6 +70,15 @@ func (j *judge) witness(l *ledger) {
 			}
 		}
 	}
+	for _, e := range j.Exports {
+		if e.Service != l.address {
+			continue
+		} else if position, ok := l.holds(e.Head); ok {
+			sightings = append(sightings, sighting{e.Sent, e.Ended, 2*position + 1, e})
+		} else {
+			j.broken(OneHistory, "exported a state that is no part of the final ledger: %+v", e)
+		}
+	}
 	falls(sightings, func(earlier, later sighting) {
 		j.broken(NeverStale, "%v came before %v, which had ended when it was sent", later.what, earlier.what)
 	})
@@ -115,7 +124,8 @@ func (j *judge) clientCall(l *ledger, c *Call) (position int, ok bool) {
 // outcome checks what a caller, be it a client or a service, was told against the callee's ledger.
 func (j *judge) outcome(callee *ledger, id, method string, result Result, body string, during Period, deadline time.Duration, call any) {
 	position := callee.ran[id]
-	doomed := method == "fail" || method == "trap"
+	excuse := map[string]string{"fail": witness.Excuse, "trap": witness.Excuse, "spin": "out of fuel"}[method]
+	doomed := excuse != ""
 	claimed, held := callee.holds(body)
 	missed := deadline != 0 && result == Reject && body == sdk.ReasonDeadline
 	if deadline != 0 && j.clocksWereRight(during.To) {
@@ -130,7 +140,7 @@ func (j *judge) outcome(callee *ledger, id, method string, result Result, body s
 		j.broken(Atomic, "a handler that failed left its entry at %d: %v", position, call)
 	case result == Reject && position != 0:
 		j.broken(HonestError, "rejected, and ran at %d: %v", position, call)
-	case result == Reject && !missed && !(doomed && strings.Contains(body, witness.Excuse)) && !j.diskExcuses(method, body, during):
+	case result == Reject && !missed && !(doomed && strings.Contains(body, excuse)) && !j.diskExcuses(method, body, during) && !j.retirementExcuses(body, during):
 		j.broken(NoReject, "rejected, and not by the service: %v", call)
 	case result == Reject:
 	case position == 0:
@@ -139,27 +149,13 @@ func (j *judge) outcome(callee *ledger, id, method string, result Result, body s
 		j.broken(OneHistory, "%s has it at %v: %v", callee.address, callee.receipts[position], call)
 	case result == Reply && method == "never":
 		j.broken(OneOutcome, "a reply that was never given: %v", call)
-	case result == NoReply && !defers(method):
+	case result == NoReply && method != "never":
 		j.broken(HonestError, "its reply was lost: %v", call)
-	case result == NoReply && callee.answeredAtOnce(id, position):
-		j.broken(HonestError, "it was answered in good time, and its caller was told otherwise: %v", call)
 	}
 }
 
 func defers(method string) bool {
 	return method == "later" || method == "relay" || method == "hurry" || method == "bulk" || method == "never"
-}
-
-// goodTime, in nanoseconds of the service's clock, is well short of the deadline of a deferred reply.
-const goodTime = 5e9
-
-// answeredAtOnce reports whether the ledger shows that the deferred call at position was answered in good time.
-func (l *ledger) answeredAtOnce(id string, position int) bool {
-	answered := l.rang[id]
-	for p := position + 1; p < len(l.receipts) && l.sent[l.at(p).ID] == p; p++ {
-		answered = l.ended[l.at(p).ID] // a relay's calls follow its own entry, and the last one answers it
-	}
-	return answered != 0 && l.at(answered).Time-l.at(position).Time < goodTime
 }
 
 // A turn is the place of a client's call in its service's history.
@@ -232,6 +228,10 @@ func (j *judge) departures(l *ledger) {
 		if e.Kind == witness.Refused && !strings.Contains(e.Detail, "no room") && j.Services[e.Peer].Doomed == 0 &&
 			!j.diskExcuses("", e.Detail, Period{j.timeOf(e), j.timeOf(e)}) {
 			j.broken(NoReject, "%s has %q at %d", l.address, e, i+1)
+		}
+		if e.Kind == witness.Lost && !(j.retirementExcuses(e.Detail, Period{j.timeOf(l.at(max(1, l.sent[e.ID]))), j.timeOf(e)}) &&
+			(j.visitedSpare(l.address) || j.visitedSpare(e.Peer))) {
+			j.broken(HonestError, "%s has %q at %d, though that call was in no group that was retired", l.address, e, i+1)
 		}
 		result, isOutcome := results[e.Kind]
 		if !isOutcome {

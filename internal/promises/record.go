@@ -18,10 +18,12 @@ type Record struct {
 	Moves    []*apiv1.Move // as the registry listed them at the end
 	Glimpses []Glimpse
 	Lookups  []Lookup
+	Exports  []Export
 	Faults   []Fault
 
 	Deadlines   []Deadline
 	FullDisks   []Period      // in which some group's disks were made to be nearly full
+	Retirements []Period      // each from the death of a group until it had been retired
 	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
 	RightTimes  []Period      // in which every service's time must be right
 	Statuses    []Status      // in the order of asking
@@ -36,6 +38,7 @@ const (
 	kindBulk    = "bulk"   // a witness that never moves, and is one end of the heavy traffic between groups
 	kindHoard   = "hoard"  // a witness that fills its group's disks, and is then moved away or deleted
 	kindMover   = "mover"  // a witness that one scenario fills, and moves to a group that has never had it
+	kindFresh   = "fresh"  // a witness that is deployed during the run, and called at once
 	kindCounter = "counter"
 	kindBank    = "bank"
 )
@@ -60,7 +63,7 @@ type Service struct {
 
 // hasLedger reports whether the service is a witness whose ledger is read at the end.
 func (s *Service) hasLedger() bool {
-	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard || s.Kind == kindMover
+	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard || s.Kind == kindMover || s.Kind == kindFresh
 }
 
 // mayBeDeleted reports whether the service's ledger may be gone by the end.
@@ -172,6 +175,13 @@ type Lookup struct {
 	Group, Epoch uint32
 }
 
+// An Export is a complete export of a witness.
+type Export struct {
+	Service     string
+	Sent, Ended time.Duration
+	Head        string // the receipt that it holds
+}
+
 // A Fault lasts from its first blow until its group is whole again.
 type Fault struct {
 	Name, Group           string
@@ -234,6 +244,7 @@ const (
 	Decisions    Promise = "decisions-stand"
 	Progress     Promise = "progress"
 	HonestStatus Promise = "honest-status"
+	NoAlarm      Promise = "no-alarm"
 	Recovery     Promise = "recovery"
 	Freed        Promise = "copies-freed"
 )

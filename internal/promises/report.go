@@ -19,6 +19,8 @@ type Report struct {
 	DiskBytes  int64         // of all replicas, at that moment
 	Backlog    int64         // the most bytes that one group was seen to hold for another
 
+	Deploys, LateCopies int // of a thorough run
+
 	// Only a steady run has these.
 	Began, Duration time.Duration // of the faults
 	Samples         []Sample
@@ -64,6 +66,7 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "calls' deadlines: %s\n", tally(deadlines))
 	fmt.Fprintf(w, "ledger entries:   %s\n", tally(entries))
 	fmt.Fprintf(w, "moves:            %d (%s)\n", len(r.Record.Moves), tally(moves))
+	fmt.Fprintf(w, "commands:         %d exports, %d deploys, %d late copies of upgrades\n", len(r.Record.Exports), r.Deploys, r.LateCopies)
 	fmt.Fprintf(w, "old copies freed: %.1f s after the last move (promised: 60 s); %d MiB on all disks\n", r.Freeing.Seconds(), r.DiskBytes>>20)
 	fmt.Fprintf(w, "largest backlog:  %.1f MiB that one group held for another\n", float64(r.Backlog)/(1<<20))
 	r.printFaults(w)

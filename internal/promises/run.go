@@ -46,6 +46,7 @@ type Options struct {
 	Autopilot        bool     // on for the middle third of the run
 	Faults           []string // only those with these names; the default is all
 	Silences         bool     // some calls are never answered, so the run must outlast the deadline for replies
+	Thorough         bool     // adds the requests of commands.go, handlers that trap for a while, and the faults of faults_rare.go
 	Steady           bool     // the ledgers are read and dropped as they grow, and the report shows trends
 	Log              io.Writer
 }
@@ -110,6 +111,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r.storm(h)
 	r.settle(ctx)
 	h.close()
+	h.readAlarms()
 	r.logf("the services' states have been read")
 	r.report.Record = r.record
 	r.report.Violations = append(r.report.Violations, Judge(r.record)...)
@@ -155,6 +157,9 @@ func (r *run) storm(h *havoc) {
 	all := &r.clients
 	all.Go(func() { r.traffic(load) })
 	all.Go(func() { r.operate(load) })
+	if r.Thorough {
+		all.Go(func() { r.command(load) })
+	}
 	h.runScenarios(scenarios)
 
 	if r.Silences {
@@ -179,6 +184,9 @@ func (r *run) storm(h *havoc) {
 	endLoad()
 	r.logf("the faults are over")
 	_ = r.patiently(func() error { all.Wait(); return nil }) // Judge reports the calls that were given up
+	for _, address := range r.byKind[kindFresh][r.report.Deploys:] {
+		delete(r.record.Services, address) // it was never deployed
+	}
 }
 
 // fly turns the autopilot on for a while, so touchy that it finds work in this small load.

@@ -41,7 +41,7 @@ func build(ctx context.Context, pkg, out string, wasm bool) error {
 
 // deploy creates the services, and gives them their first state.
 func (r *run) deploy() error {
-	counts := map[string]int{kindAnchor: r.Groups, kindBulk: r.Groups, kindHoard: 4 * r.Rounds, kindMover: len(copyScenarios) * r.Rounds,
+	counts := map[string]int{kindAnchor: r.Groups, kindBulk: r.Groups, kindHoard: 5 * r.Rounds, kindMover: len(copyScenarios) * r.Rounds,
 		kindWitness: 4 * r.Groups, kindMortal: 2 * r.Groups, kindCounter: r.Groups, kindBank: r.Groups + 1}
 	for _, module := range []struct {
 		pkg   string
@@ -70,6 +70,9 @@ func (r *run) deploy() error {
 		if err != nil {
 			return fmt.Errorf("deploying %s: %w", module.pkg, err)
 		}
+	}
+	if r.Thorough {
+		r.planFresh()
 	}
 	pin := &apiv1.PinRequest{Addresses: slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk]), Pinned: true}
 	if _, err := invoke(r.alive, r, apiv1connect.GridClient.Pin, pin); err != nil {

@@ -125,6 +125,8 @@ func (s *session) errand(rng *rand.Rand, depth int) (method, args string) {
 		return pick(rng, []string{"fail", "trap"}), ""
 	case n >= 52 && n < 56 && depth < 2:
 		return "hurry", fmt.Sprint(pick(rng, s.byKind[kindWitness]), " ", 1+rng.IntN(4), " ", timeToDeadline(rng).Milliseconds())
+	case n >= 56 && n < 58 && s.Thorough:
+		return "stumble", fmt.Sprint(pick(rng, s.byKind[kindWitness]), " ", 1+rng.IntN(2500))
 	}
 	return "note", ""
 }

@@ -41,7 +41,7 @@ func main() {
 	faults := flag.String("faults", "", "only these, separated by commas: "+strings.Join(promises.FaultNames(), ", "))
 	keep := flag.Bool("keep", false, "keep the logs, disks and record even if every promise held")
 	flag.Parse()
-	o.Largest, o.DiskBytes, o.Silences = *largest<<20, *disk<<20, true
+	o.Largest, o.DiskBytes, o.Silences, o.Thorough = *largest<<20, *disk<<20, true, true
 	o.Faults = strings.FieldsFunc(*faults, func(r rune) bool { return r == ',' })
 	if err := check(o, *keep); err != nil {
 		fmt.Fprintln(os.Stderr, "check:", err)

@@ -14,6 +14,7 @@ const (
 	Replied  = "replied"  // the outcome of a sent call. Detail: the callee's receipt
 	Rejected = "rejected" // likewise. Detail: the reason
 	NoReply  = "noreply"  // likewise
+	Lost     = "lost"     // likewise
 	Set      = "set"      // a timer was set. Detail: its time
 	Fired    = "fired"    // a timer fired
 )

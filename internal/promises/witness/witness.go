@@ -7,6 +7,8 @@
 //	peek                                 changes nothing
 //	fail, trap                           write, call and set a timer, and then return an error, or panic
 //	later  MS                            replies from a timer
+//	stumble ADDRESS MS                   sets a timer and makes a call, whose handlers write and then trap for so long
+//	spin                                 writes, and runs until its fuel ends
 //	never                                defers its reply, and gives none
 //	relay  ADDRESS COUNT METHOD [MORE]   makes COUNT calls, and replies on the outcome of the last
 //	hurry  ADDRESS COUNT MS              likewise, and each call is a "note" whose deadline is so far from now
@@ -28,11 +30,11 @@ import (
 var Service = sdk.Service{
 	Calls: sdk.Calls{
 		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
-		"hurry": hurry, "bulk": bulk, "carry": carry, "hoard": hoard,
+		"hurry": hurry, "bulk": bulk, "carry": carry, "hoard": hoard, "stumble": stumble, "spin": spin,
 		"fill": fill, "audit": audit, "read": read, "drop": drop, "pending": pending,
 	},
-	Outcomes: sdk.Outcomes{"outcome": outcome},
-	Timers:   sdk.Timers{"fire": fire},
+	Outcomes: sdk.Outcomes{"outcome": outcome, "limp": limpOutcome},
+	Timers:   sdk.Timers{"fire": fire, "limp": limpTimer},
 }
 
 // Excuse is in the reason of each reject that the witness itself asks for.
@@ -105,6 +107,49 @@ func fire(c *sdk.Context, body []byte) error {
 	return nil
 }
 
+func stumble(c *sdk.Context, body []byte) ([]byte, error) {
+	id, receipt, more := begin(c, body)
+	ms, _ := strconv.ParseInt(more[1], 10, 64)
+	until := strconv.FormatInt(c.Now()+ms*1e6, 10)
+	enter(c, Set, id, "", until)
+	c.SetTimer(id, c.Now(), "limp", []byte(until+" "+id))
+	c.Put("p"+id, nil)
+
+	id = c.Self() + "#" + strconv.Itoa(head(c).Position+1)
+	if err := c.Call(more[0], "note", []byte(id+" 0"), "limp", []byte(until+" "+id)); err != nil {
+		enter(c, Refused, id, more[0], err.Error())
+	} else {
+		enter(c, Sent, id, more[0], "note")
+		c.Put("p"+id, nil)
+	}
+	return []byte(receipt), nil
+}
+
+// limp takes "TIME ID". It traps until that time, and then returns the ID.
+func limp(c *sdk.Context, body []byte) []byte {
+	text, id, _ := strings.Cut(string(body), " ")
+	if until, _ := strconv.ParseInt(text, 10, 64); c.Now() < until {
+		_, _ = trap(c, []byte(id+"-undone 0"))
+	}
+	return []byte(id)
+}
+
+func limpTimer(c *sdk.Context, body []byte) error { return fire(c, limp(c, body)) }
+
+func limpOutcome(c *sdk.Context, o sdk.Outcome) error {
+	o.Context = limp(c, o.Context)
+	return outcome(c, o)
+}
+
+// spin misses the processor's cache at each step, so that its fuel lasts long.
+func spin(c *sdk.Context, body []byte) ([]byte, error) {
+	begin(c, body)
+	memory := c.Buffer(8 << 20)
+	for x := uint32(1); ; x = x*1664525 + 1013904223 + uint32(memory[x>>9]) {
+		memory[x>>9]++
+	}
+}
+
 func relay(c *sdk.Context, body []byte) ([]byte, error) {
 	_, receipt, more := begin(c, body)
 	count, _ := strconv.Atoi(more[1])
@@ -168,7 +213,7 @@ func send(c *sdk.Context, receipt, to, method string, count int, args string, de
 
 func outcome(c *sdk.Context, o sdk.Outcome) error {
 	id, promise, _ := strings.Cut(string(o.Context), " ")
-	kinds := [...]string{sdk.Replied: Replied, sdk.Rejected: Rejected, sdk.NoReply: NoReply}
+	kinds := [...]string{sdk.Replied: Replied, sdk.Rejected: Rejected, sdk.NoReply: NoReply, sdk.Lost: Lost}
 	enter(c, kinds[o.Status], id, c.Caller(), string(o.Body))
 	c.Delete("p" + id)
 	answer(c, promise)

@@ -1,0 +1,153 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/promises/witness"
+)
+
+// freshServices is the most that a run deploys while it has faults.
+const freshServices = 300
+
+// A commandKey is the key of a context's value that is sent as Idempotency-Key.
+type commandKey struct{}
+
+// command exports, upgrades and deploys services, until stop is done.
+func (r *run) command(stop context.Context) {
+	var all sync.WaitGroup
+	for _, anchor := range r.byKind[kindAnchor] {
+		all.Go(func() { r.exportSome(stop, anchor) })
+	}
+	all.Go(func() { r.exportSome(stop, r.byKind[kindWitness][2:]...) })
+	all.Go(func() { r.upgradeWithKeys(stop) })
+	all.Go(func() { r.deployFresh(stop) })
+	all.Wait()
+}
+
+func (r *run) exportSome(stop context.Context, addresses ...string) {
+	for rng := r.random("exports of " + addresses[0]); sleep(stop, upTo(rng, time.Second)); {
+		r.export(stop, pick(rng, r.api), pick(rng, addresses))
+	}
+}
+
+// export records an export of a witness if it is complete, and checks that its entries lead up to its head.
+func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address string) {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	e := Export{Service: address, Sent: r.now(), Head: witness.Receipt{}.String()}
+	stream, err := api.Export(ctx, connect.NewRequest(&apiv1.ExportRequest{Address: address, DataOnly: true}))
+	if err != nil {
+		return // one that fails shows nothing
+	}
+	defer stream.Close()
+	var chain witness.Receipt
+	for stream.Receive() && stream.Msg().GetEnd() == nil {
+		for page := stream.Msg().GetPage(); len(page) > 0; {
+			var key, value []byte
+			if key, value, page = cutPair(page); string(key) == "head" {
+				e.Head = string(value)
+			} else if entry, err := witness.ParseEntry(string(value)); key[0] == 'e' && err == nil {
+				chain = chain.After(entry)
+			}
+		}
+	}
+	if stream.Err() != nil || stream.Msg().GetEnd() == nil {
+		return
+	}
+	e.Ended = r.now()
+	if !r.Steady && chain.String() != e.Head {
+		r.broken(Whole, "the entries of an export lead to %v: %+v", chain, e)
+	}
+	r.write(func(rec *Record) { rec.Exports = append(rec.Exports, e) })
+}
+
+// cutPair reads the first pair of an export's page: two lengths, the key after one byte of the grid's, and the value.
+func cutPair(page []byte) (key, value, rest []byte) {
+	keyBytes, n := binary.Uvarint(page)
+	valueBytes, m := binary.Uvarint(page[n:])
+	page = page[n+m:]
+	return page[1:keyBytes], page[keyBytes : keyBytes+valueBytes], page[keyBytes+valueBytes:]
+}
+
+// upgradeWithKeys upgrades a service, and then sends a copy of an earlier upgrade, as a gateway that had been paused
+// would. The copy must get the first one's answer, and leave the newer code in place.
+func (r *run) upgradeWithKeys(stop context.Context) {
+	address := r.byKind[kindBulk][0]
+	type answer struct {
+		version uint64
+		refused bool // for full disks
+	}
+	upgrade := func(n int) answer {
+		ctx := context.WithValue(stop, commandKey{}, fmt.Sprint("upgrade-", n))
+		resp, err := invoke(ctx, r, apiv1connect.GridClient.Upgrade, &apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: r.versions[n%2]}})
+		if err != nil && !r.refusedForSpace(err) && stop.Err() == nil {
+			r.broken(Recovery, "upgrade %d of %s failed: %v", n, address, err)
+		}
+		return answer{resp.GetVersion(), err != nil}
+	}
+	var answers []answer
+	for rng, module := r.random("keys"), r.versions[0]; sleep(stop, upTo(rng, 2*time.Second)); {
+		n, earlier := len(answers), rng.IntN(len(answers)+1)
+		if answers = append(answers, upgrade(n)); !answers[n].refused {
+			module = r.versions[n%2]
+		}
+		again := upgrade(earlier)
+		where, err := invoke(stop, r, apiv1connect.GridClient.Where, &apiv1.WhereRequest{Address: address})
+		switch {
+		case err != nil || stop.Err() != nil:
+		case again != answers[earlier]:
+			r.broken(Decisions, "upgrade %d was answered with %+v, and its copy with %+v", earlier, answers[earlier], again)
+		case !bytes.Equal(where.Service.Module, module):
+			r.broken(Decisions, "a copy of upgrade %d undid upgrade %d of %s", earlier, n, address)
+		default:
+			r.write(func(*Record) { r.report.LateCopies++ })
+		}
+	}
+}
+
+// refusedForSpace reports whether a command was refused for full disks, in a run that has filled some.
+func (r *run) refusedForSpace(err error) (yes bool) {
+	r.write(func(rec *Record) { yes = connect.CodeOf(err) == connect.CodeResourceExhausted && len(rec.FullDisks) > 0 })
+	return yes
+}
+
+// planFresh enters services in the record that no other client knows of.
+func (r *run) planFresh() {
+	known := len(r.addresses)
+	r.plan(kindFresh, freshServices)
+	r.addresses = r.addresses[:known]
+}
+
+// deployFresh deploys services, and at once has each called by a client and from every group.
+func (r *run) deployFresh(stop context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for rng := r.random("deploys"); r.report.Deploys < freshServices && sleep(stop, upTo(rng, 4*time.Second)); {
+		address := r.byKind[kindFresh][r.report.Deploys]
+		service := &apiv1.NewService{Address: address, Group: proto.Uint32(r.record.Services[address].Home)}
+		q := &apiv1.DeployRequest{Key: fmt.Sprint("deploy-", r.asked.Add(1)), Module: &apiv1.Module{Hash: r.versions[0]}, Services: []*apiv1.NewService{service}}
+		if _, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, q); r.refusedForSpace(err) {
+			continue
+		} else if err != nil {
+			r.broken(Recovery, "deploying %s failed: %v", address, err)
+			return
+		}
+		r.write(func(*Record) { r.report.Deploys++ })
+		for _, callee := range append(slices.Clone(r.byKind[kindAnchor]), address) {
+			name := callee + ".greets." + address
+			c := &Call{ID: name, Service: callee, Method: "relay", Args: address + " 1 note", Session: name, Number: 1}
+			calls.Go(func() { (&session{run: r}).insist(c, r.random(name), time.Now()) })
+		}
+	}
+}
