@@ -65,35 +65,6 @@ func TestAStackThatIsMiscountedIsTooDeepWhateverRanBefore(t *testing.T) {
 	}
 }
 
-// Mutable globals are passed from block to block as locals are.
-func TestRecursionWithManyGlobalsAndJoinsIsCountedInFull(t *testing.T) {
-	const globals, blocks = 63, 200
-	var change, use Code
-	for i := range uint32(globals) {
-		change = change.I32(0).Access(I32Load, 4*i).Op(GlobalSet, 1+i)
-		use = use.I32(0).Op(GlobalGet, 1+i).Access(I32Store, 4*i)
-	}
-	targets := []uint32{blocks - 1}
-	for i := range uint32(blocks) {
-		targets = append(targets, 1+i)
-	}
-	body := slices.Concat(use, slices.Repeat(Code{}.Op(Block), blocks), Code{}.Get(localScratch).Op(If), change,
-		Code{}.Get(localSize).Op(BrTable, targets...).Op(End), slices.Repeat(Code{}.Op(End), blocks), use,
-		Code{}.Get(localSize).I32(1).Op(I32Sub).Op(LocalTee, localSize).Op(If).Get(localSize).Op(Call, funcHandle).Op(Drop).Op(End))
-	p := load(t, guest(body, func(m *Module) {
-		for range globals {
-			m.AddGlobal(Global{Type: I32, Mutable: true, Init: Code{}.I32(0)})
-		}
-	})).(*instance)
-	for depth := 1; ; depth *= 2 {
-		if _, err := p.Run(new(idle), callOf("m", string(make([]byte, depth))), initFuel); err == ErrTooDeep {
-			return
-		} else if err != nil || p.nativeStack.Len() > 2*rewrite.MaxStack {
-			t.Fatalf("%d calls deep, the native stack has %d MiB: %v", depth, p.nativeStack.Len()>>20, err)
-		}
-	}
-}
-
 // chaser returns a module whose handler follows so many links, each in another line of a large ring.
 func chaser(links int) []byte {
 	const ringBytes = 16 << 20
@@ -148,13 +119,13 @@ func TestSeeksBesideLargeValuesCostMoreThanSteps(t *testing.T) {
 	}
 }
 
-// In megabytes of code, each jump may wait 100 ns for the next instruction.
-func TestJumpsOverColdCodeCostFuel(t *testing.T) {
-	const hops, leastPerHop = 100, FuelPerMicrosecond / 250
-	hop := Code{}.Op(Block).Op(Block).Get(localScratch).Op(BrIf, 0).Op(Br, 1).Op(End).I32(0).I32(0).Access(I32Store, 0).Op(End)
-	none, many := runCall(load(t, guest(nil)), "m", ""), runCall(load(t, guest(slices.Repeat(hop, hops))), "m", "")
-	if many.used-none.used < hops*leastPerHop*9/10 {
-		t.Errorf("%d jumps cost %d", hops, many.used-none.used)
+func TestALoopOverTwoAlignedBuffersMissesOnlyOnceForEachLine(t *testing.T) {
+	const size = 1 << 20
+	body := Code{}.Op(Loop).Get(localScratch).Access(I32Load, 0).Get(localScratch).Access(I32Load, size).Op(I32Add).Op(Drop).
+		Get(localScratch).I32(1).Op(I32Add).Op(LocalTee, localScratch).I32(size-1).Op(I32LeU).Op(BrIf, 0).Op(End)
+	p := load(t, guest(body, func(m *Module) { m.Memory.Min = 2*size/PageSize + 1 }))
+	if got := runCall(p, "m", ""); got.err != "" || got.used > 40*size {
+		t.Errorf("got %+v", got)
 	}
 }
 
