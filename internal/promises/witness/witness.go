@@ -144,7 +144,7 @@ func limpOutcome(c *sdk.Context, o sdk.Outcome) error {
 // spin misses the processor's cache at each step, so that its fuel lasts long.
 func spin(c *sdk.Context, body []byte) ([]byte, error) {
 	begin(c, body)
-	memory := c.Buffer(8 << 20)
+	memory := make([]byte, 8<<20)
 	for x := uint32(1); ; x = x*1664525 + 1013904223 + uint32(memory[x>>9]) {
 		memory[x>>9]++
 	}
