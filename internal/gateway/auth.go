@@ -56,6 +56,9 @@ type bearer struct {
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
+	waiting lobby        // its connections on which no request is let in
+	busy    atomic.Int64 // its connections of HTTP/2 that have requests open
+
 	calls, room, open atomic.Int64
 	unsent            atomic.Int64 // bytes of outcomes and responses
 	lastSeen          atomic.Int64 // in seconds since 1970
@@ -76,6 +79,8 @@ func newBearers(key token.Key, dir string) (*bearers, error) {
 }
 
 var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
+
+var errNoList = errors.New("this gateway is new, and has yet to hear from the registry which tokens are revoked")
 
 func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
@@ -106,6 +111,8 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	defer bs.mu.Unlock()
 	if bs.revoked.ids[claims.ID] {
 		return nil, token.ErrRevoked
+	} else if !bs.revoked.known() {
+		return nil, errNoList
 	}
 	b := bs.known[secret]
 	if b == nil {
@@ -158,15 +165,23 @@ func (d *denial) retryAfter() time.Duration {
 // enter checks a request's token, role and limits. If it lets the request in, the caller must leave.
 func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, *denial) {
 	b, err := g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
-	if err == nil {
-		g.strangers.recognise(r)
+	if errors.Is(err, errNoList) {
+		g.bearers.revoked.await(r.Context())
+		b, err = g.bearers.check(r.Header.Get("Authorization"), g.cfg.Router.Now())
 	}
+	paid := err == nil && visitorOf(r).recognise(b, r.ProtoMajor > 1)
 	var d *denial
 	switch {
+	case errors.Is(err, errNoList):
+		d = &denial{outcome.Unavailable, err.Error()}
 	case err != nil:
 		d = &denial{outcome.Unauthenticated, err.Error()}
 	case !b.Role.Allows(needed):
 		d = forbidden(b, needed)
+	case countHeaders(r) > maxHeaders:
+		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers", maxHeaders)}
+	case !paid:
+		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
 	case b.rate != nil && !b.rate.Allow():
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
 	case b.open.Add(int64(w)) > maxOpen:
@@ -193,6 +208,7 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 			return
 		}
 		defer b.leave(held)
+		defer visitorOf(r).admit()()
 		out := g.respond(w, b)
 		serve(out, r, b)
 		out.end(r)

@@ -48,9 +48,10 @@ type Config struct {
 	Replicas int
 	// Check reports whether the replicas would load a module.
 	Check func(code []byte) error
-	// Learn and Generation are those of admin.Config.
+	// Learn, Generation and Retire are those of admin.Config.
 	Learn      func(*apiv1.DirectoryResponse) error
 	Generation func(grid.NodeID) uint32
+	Retire     func([]grid.GroupID)
 
 	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down.
 	Dir string
@@ -112,7 +113,7 @@ func New(cfg Config) (*Gateway, error) {
 	g := &Gateway{cfg: cfg}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
-		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation,
+		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire,
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
@@ -130,7 +131,7 @@ func New(cfg Config) (*Gateway, error) {
 		Handler: g.routes(), Protocols: protocols,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		// Every request begins as a stranger's. One that is let in gets longer.
-		ReadTimeout: headerTimeout, WriteTimeout: strangerTimeout, ConnContext: g.strangers.connect, ConnState: g.strangers.follow,
+		ReadTimeout: headerTimeout, WriteTimeout: strangerTimeout, ConnContext: withVisitor, ConnState: followVisitor,
 		// A stream's deadline can't end a write to a connection that is not read at all.
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: bodyTimeout},
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
@@ -147,6 +148,7 @@ func New(cfg Config) (*Gateway, error) {
 // Serve takes connections, and returns nil after Shutdown. It closes the listener.
 func (g *Gateway) Serve(listener net.Listener) error {
 	defer listener.Close()
+	listener = door{listener, &g.strangers}
 	var err error
 	if address, ok := listener.Addr().(*net.TCPAddr); g.cfg.TLS != nil {
 		err = g.server.ServeTLS(listener, "", "")
@@ -224,6 +226,8 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "stopping", http.StatusServiceUnavailable)
 	case g.cfg.Router.Stats().Leaders == 0:
 		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
+	case !g.bearers.revoked.known():
+		http.Error(w, "waiting for the registry's list of revoked tokens", http.StatusServiceUnavailable)
 	default:
 		g.lastReady.Store(new(time.Now()))
 		g.readyChecks.Add(1)
