@@ -194,6 +194,10 @@ func retireDead(t *target) {
 	t.awaitStatus(patience, func(s *apiv1.StatusResponse) bool { return s.MovesQueued+s.MovesRunning == 0 })
 	ctx, cancel := context.WithTimeout(t.alive, patience)
 	defer cancel()
+	for i := range t.Replicas { // they are listed before they run, and revive must not take them for ended
+		t.mark(t.held, true, &node{ID: grid.NodeID{Group: grid.GroupID(t.Groups + t.sparesUsed), Index: uint16(i)}})
+	}
+	t.sparesUsed++
 	id, err := t.grid.AddGroup(ctx)
 	if err != nil {
 		t.orders.Unlock()

@@ -27,7 +27,7 @@ type havoc struct {
 	close   func()
 	stuck   atomic.Bool // a replica hasn't recovered, so one more blow might be too many
 
-	hoardsUsed, moversUsed int // by the scenarios so far, which run one at a time
+	hoardsUsed, moversUsed, sparesUsed int // by the scenarios so far, which run one at a time
 
 	mu      sync.Mutex
 	held    map[grid.NodeID]bool // down on purpose
