@@ -20,3 +20,5 @@ they are there until the replica has caught up. A group of one moves nothing.
 took writes and failed to read one file destroyed confirmed entries on all of them, where before the fix nothing was lost. Now the log is set aside whole, which also leaves no half-done move for a crash, and no mark
 that could outlive a catch-up. Such a group is still down, until an operator puts the logs back as the runbook says (`TestLogsThatWereGivenUpCanBePutBack`). The old log takes space until the
 replica has caught up. A single replica also healed from each of these alone: the label, one segment, and the store's manifest and options.
+
+A second try spoiled the replacement logs of all replicas too, twice over. The first logs were kept, and could be put back.

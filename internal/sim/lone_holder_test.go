@@ -113,7 +113,7 @@ func TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted(t *tes
 		mend := s.sever(func(from, to grid.NodeID) bool {
 			return from.Group == g.id && to.Group == g.id && from != holder.id && to != holder.id
 		})
-		s.pass(time.Minute) // for a checkpoint
+		s.pass(time.Minute)              // for a checkpoint
 		restart := s.cutPower(g.members) // the others forget that it had agreed with them
 		mend()
 		restart()
