@@ -53,10 +53,12 @@ type bearer struct {
 	end    context.CancelCauseFunc
 	rate   *rate.Limiter       // nil if there is no limit
 	frames *semaphore.Weighted // bytes that its pipelines have read, and the router has yet to take
+	queued *semaphore.Weighted // calls, likewise
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
 	waiting lobby        // its connections on which no request is let in
+	coming  atomic.Int64 // what those with a call of HTTP/1 open will weigh there
 	busy    atomic.Int64 // its connections of HTTP/2 that have requests open
 
 	calls, room, open atomic.Int64
@@ -116,7 +118,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	}
 	b := bs.known[secret]
 	if b == nil {
-		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes)}
+		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls)}
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
@@ -208,6 +210,9 @@ func (g *Gateway) guard(needed token.Role, held weight, serve func(http.Response
 			return
 		}
 		defer b.leave(held)
+		if r.ProtoMajor == 1 && held == plainWeight {
+			defer b.reserve(w, r)()
+		}
 		defer visitorOf(r).admit()()
 		out := g.respond(w, b)
 		serve(out, r, b)
