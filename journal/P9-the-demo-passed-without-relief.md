@@ -12,3 +12,5 @@ Another run on 2 cores had waits of 9 ms when calm, 3.1 s at the peak and 1.2 s 
 **The test.** `TestTheDemoPassesOnlyIfItShowedWhatItSetOutTo`, in `internal/cli`.
 
 **What it costs.** Nothing.
+
+**Attacked.** On 2 cores the demo ended with waits of 2.7 s and 1,598 rejects, and its verdict named both. It held.
