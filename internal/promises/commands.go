@@ -118,7 +118,9 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 
 // refusedForSpace reports whether a command was refused for full disks, in a run that has filled some.
 func (r *run) refusedForSpace(err error) (yes bool) {
-	r.write(func(rec *Record) { yes = connect.CodeOf(err) == connect.CodeResourceExhausted && len(rec.FullDisks) > 0 })
+	r.write(func(rec *Record) {
+		yes = connect.CodeOf(err) == connect.CodeResourceExhausted && len(rec.FullDisks) > 0
+	})
 	return yes
 }
 
