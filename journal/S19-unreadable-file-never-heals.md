@@ -22,3 +22,5 @@ that could outlive a catch-up. Such a group is still down, until an operator put
 replica has caught up. A single replica also healed from each of these alone: the label, one segment, and the store's manifest and options.
 
 A second try spoiled the replacement logs of all replicas too, twice over. The first logs were kept, and could be put back.
+A state could still be lost for good in two ways, both mended (`TestAStateThatWasGivenUpCanBePutBack`): if the empty file that names the store's manifest gave errors too, it was moved, and the store began afresh and
+removed its tables; and an unreadable manifest of the new store overwrote the one that had been set aside. Empty files now stay, and the new store's go to `unreadable/state.later`.

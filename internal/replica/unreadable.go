@@ -94,15 +94,22 @@ func (c *Config) setLogAside() error {
 	return errors.Join(c.syncDir(c.path(unreadableDir)), c.syncDir(c.Dir))
 }
 
-// moveUnreadable takes all such files out of a folder.
+// moveUnreadable takes all such files out of a folder. Those of a state that was set aside before are kept apart from
+// those of its replacement, which may have the same names.
 func (r *Replica) moveUnreadable(dir string) error {
 	c := &r.cfg
 	to := c.FS.PathJoin(c.Dir, unreadableDir, dir)
+	if _, err := c.FS.Stat(c.path(damagedDir)); err == nil {
+		to += ".later"
+	}
 	names, err := c.FS.List(c.path(dir))
 	if err = errors.Join(err, c.FS.MkdirAll(to, 0o700), c.syncDir(c.path(unreadableDir)), c.syncDir(c.Dir)); err != nil {
 		return err
 	}
 	for _, name := range names {
+		if info, err := c.FS.Stat(c.FS.PathJoin(c.Dir, dir, name)); err == nil && info.Size() == 0 {
+			continue // it says all by its name. A store that lacks its marker begins afresh, and removes its tables
+		}
 		if err := c.readThrough(dir, name); wal.Unreadable(err) {
 			c.Log.Error("a file has stayed unreadable, and is taken for damaged", "error", err)
 			if err := c.FS.Rename(c.FS.PathJoin(c.Dir, dir, name), c.FS.PathJoin(to, name)); err != nil {
