@@ -13,3 +13,4 @@
 **Attacked.** It broke. The first list was not confirmed by the registry's log, so a leader that was deposed, or had yet to apply its last entries, could give one that lacked a revocation.
 The first one now is, which costs one entry (`TestANewGatewayTakesNoFirstListFromALeaderThatIsBehind`). On real processes, new grids came up, and `status` and `trust-disks registry` worked after a power cut.
 If the only gateway had lost its disk too, the two waited for each other, and the documents gave no way out. Now they do: `TestAnOperatorCanGiveANewGatewayAnEmptyList`.
+A later reading of the last mend, with no run, found nothing.

@@ -11,3 +11,5 @@ The bound stays, for those who don't listen. Requests of the API and idle connec
 **The test.** `TestALargePoolIsToldWhichOfItsConnectionsEnd`.
 
 **What it costs.** A token's well-used connections beyond 768 carry one call each, and so take a handshake for it. No format changes.
+
+**Attacked.** It was only read, and nothing was found.

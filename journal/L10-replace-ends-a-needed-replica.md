@@ -21,3 +21,4 @@ entry does something else (`entryFormat`).
 **Attacked.** It refused too much. The registry is told of an unchecked replacement at the next `replace` in that group, and the check then counted neither that machine nor the
 dead one. So with one replica of three dead, or three of seven, none could be replaced, not even unchecked. A new machine that the gateway already reaches now counts
 (`TestAnUncheckedReplacementDoesNotStandInTheWayOfTheNext`). A refusal is also kept under its key: see [L20](L20-resent-command-is-done-again.md).
+A later reading of the last mend, with no run, found nothing.

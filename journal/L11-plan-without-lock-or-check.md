@@ -25,3 +25,4 @@ The registry's entries do something else (`entryFormat`).
 **Attacked.** It broke after `--unchecked`. The registry knows nothing of such a replacement, so a *checked* `replace` from a backup gave out its generation again. The gateway
 has met that machine, and now says so, and the command takes the next generation (`TestABackupOfThePlanDoesNotRepeatAnUncheckedReplacement`; `SetReplicaRequest` has a new field).
 Of a folder that was written unchecked and has never run, only its own plan knows.
+A later reading of the last mend, with no run, found nothing.

@@ -22,3 +22,4 @@ same name was gone with its log, even a running one.
 set its `ca.pem` aside, so that it didn't start again. That is refused now (`TestNoGridIsMadeInTheFolderOfANode`).
 
 **Attacked again.** Grids that were made in another's `authority/`, in its `nodes/`, and beneath a node's folder set nothing aside.
+A later reading of the last mend, with no run, found nothing.

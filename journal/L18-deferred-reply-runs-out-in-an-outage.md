@@ -21,3 +21,4 @@ was deleted, or was asked to wait about as long as it may.
 ticket ran out under a timer that had been overdue for 16 times `MaxReplyWait`, and seed 997 of the simulation failed. The lateness is now converted
 (`TestADeferredReplyWaitsForItsOverdueTimerWhileTheCalendarIsAhead`). The test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) found the same, and no other ticket that ended under its call or timer.
 That tickets can now last long brought two new bugs, both mended: [L37](L37-old-ticket-answers-a-new-call.md) and [S23](S23-long-ticket-keeps-old-outcomes.md).
+The conversion held in runs with a timer that failed for three hours, after the wall time had gone back a day or a minute, or forward an hour.

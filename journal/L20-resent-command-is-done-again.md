@@ -23,3 +23,4 @@ was not kept. So after "group 1 is not down", another copy with the same key ret
 unless it has one (`TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy`; a new field of the registry's commands). Keys that were used again for other requests, and after the grid had changed, held.
 
 **Attacked again.** A check that was cut short was kept as a refusal too. That is [P17](P17-a-check-cut-short-refuses.md).
+A later reading of the last mend, with no run, found nothing.

@@ -13,3 +13,5 @@ for a success if it has filled the service itself, and the answer is to a resend
 **The test.** `TestAnImportWhoseServiceTakesCallsWhileItWaitsSucceeds`, in `internal/e2e`.
 
 **What it costs.** Nothing. One rejection has a new text (`entryFormat`).
+
+**Attacked.** It was only read, and nothing was found.

@@ -10,3 +10,5 @@ Since [L20](L20-resent-command-is-done-again.md) such a refusal is kept under th
 **The test.** `TestACheckThatIsCutShortRefusesNothing`, in `internal/admin`.
 
 **What it costs.** Nothing.
+
+**Attacked.** It was only read, and nothing was found.

@@ -13,3 +13,4 @@
 **Attacked.** The test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) found a deadlock. Many subjects together may put off three times as many replies as one, and those promises alone
 then left no room for any large reply. Such replies are tried again, and their tickets wait for that, so nothing ever made room. Promises now count for 128 MiB at most
 (`TestRepliesThatArePutOffDoNotKeepEachOtherFromBeingGiven`). With that many, large replies can take the total to 512 MiB.
+A later reading of the last mend, with no run, found nothing.

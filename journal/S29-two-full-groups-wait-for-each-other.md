@@ -14,3 +14,5 @@ will be rejected out of the log, or the streams out of all checkpoints but the f
 **Tests.** `sim`: `TestTwoFullGroupsTakeWhatEachHasForTheOther`. `TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn` is expected to fail.
 
 **What it costs.** Nothing: the leader alone decides this, and no format changes.
+
+**Attacked.** It was only read, and nothing was found.

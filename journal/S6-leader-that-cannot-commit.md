@@ -20,3 +20,4 @@ replicas are simply dead without a leader from which a restarted one could catch
 **Attacked.** Broken, and mended. With two of five dead and a third whose flushes took up to 4 s, the leader gave way though it was about to commit. The slow vote then came too late for
 every election, so a group that had served slowly served nothing. A leader whose answering voters are a majority now waits 20 s (`SlowCommit`), and not 3
 (`TestALeaderWhoseCommitsAreOnlySlowStays`). So the case of the follower with a full log takes 20 s.
+A later reading of the last mend, with no run, found nothing.
