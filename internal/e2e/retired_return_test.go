@@ -55,7 +55,7 @@ func TestARestartedGatewayRemembersThatAGroupIsRetired(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.retireOwnerOfVisits()
-	u.expectNoStaleReply(0, "5s")
+	u.expectNoStaleReply(0, "10s")
 }
 
 func TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup(t *testing.T) {
