@@ -44,14 +44,17 @@ func (s *simulation) leaveLoneHolder(inOneEntry bool) (resident *service) {
 func TestALoneHolderThatHasDivergedIsNotCopied(t *testing.T) {
 	for _, replicas := range []int{3, 7} {
 		for _, inOneEntry := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%d replicas, in one entry %t", replicas, inOneEntry), func(t *testing.T) {
-				story(t, calm(3, replicas), func(s *simulation) {
-					resident := s.leaveLoneHolder(inOneEntry)
-					// For a while no other replica can get past both.
-					s.After(20*time.Second, s.sever(func(from, to grid.NodeID) bool { return from.Group == 1 && (to.Group == 0 || to.Group == 2) }))
-					s.expectDivergenceUndone(s.groups[1].leader(), resident)
+			for _, cut := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%d replicas, in one entry %t, cut %t", replicas, inOneEntry, cut), func(t *testing.T) {
+					story(t, calm(3, replicas), func(s *simulation) {
+						resident := s.leaveLoneHolder(inOneEntry)
+						if cut { // for a while no other replica can get past both
+							s.After(20*time.Second, s.sever(func(from, to grid.NodeID) bool { return from.Group == 1 && (to.Group == 0 || to.Group == 2) }))
+						}
+						s.expectDivergenceUndone(s.groups[1].leader(), resident)
+					})
 				})
-			})
+			}
 		}
 	}
 }
