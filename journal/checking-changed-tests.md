@@ -125,3 +125,27 @@ Someone who wrote none of the code read these changes, and did not run them agai
 |---|---|
 | `0267c34`: the tightenings of the fifth reading | Yes, or stricter. The three stories keep their setups and demands beside their twins, the allowance for full disks can only end sooner, and the cache's bounds count more bytes. The store's model reverts in one operation of 12, where it was one of 11, and now also reverts removals. |
 | `4117dfe`, `85ff6b5`, `dd5a962`: three new tests | They change no existing test, fault injector or checker. Two are narrower than their bugs: one demands that the lead stays put, but not that the move is then aborted; the other, that a low disk drops a released copy, but not that the space returns before a call is rejected. |
+
+## A seventh reading
+
+Someone who wrote none of the code read the changes to the check from outside since `f65167d`, and those that were made to existing tests while the fixes were attacked,
+up to `39e7113`. Five had become less strict, and are tightened. What a row doesn't say was run was only read. Nothing was run against mutants.
+
+| change | is it as strict as before? |
+|---|---|
+| `7964382`, `8f3951d`: the flood test times its handler's steps itself, and unrolls them ([P30](P30-a-flood-that-was-measured-too-early.md)) | Yes. The rate, the duration, the timeout and the demands are the same, and the service can't beat 185 calls a second, as it could before. It was run once. The sizing gave 5.0 to 5.2 million steps, and a search found that 9.4 million fit the fuel. So **a processor 1.8 times as fast would run out**, at under 0.58 ns a step. The test would then fail, and not pass for no reason. |
+| `f042c00`: replies to a full group are awaited until no call is unanswered | The old test was wrong: two runs kept 398 and 400. **But the new one also passed if none was kept, or status said nothing.** It now demands hundreds in status as well. The case of large replies passed three runs of three. |
+| `2798a8d`: `holders-cut` commits its move before the cuts | It now reaches its last part, and fails if it doesn't. **But holders no longer fell behind before the freeze,** in the order that once found a bug. Only a story did that. The old order is back as `holders-cut-early`, which adds one idle mover to each run. It passed with 2 groups of 3 and the tight tuning. A run with the default tuning, on one core, was stopped unfinished after four minutes. |
+| `2798a8d`, `1692fb8`: `restart-arriving` slows its copy, and aims twice | Stricter. It fails if it misses the copy, where it used to pass. The fault is dealt once, so the second aim repeats no verdict. The copy no longer runs at full speed. |
+| `54e75c8`: status's lines about `limp` are left out | Stricter. Status then counts as healthy more often, and the judge only ever holds that against it. |
+| `54e75c8`: the judge excuses rejects and lost outcomes for a retirement, and `spin` for its fuel | Yes. Only the new `retire-dead` and `long-handlers` can bring those about. The excuse for a reject is wider than it need be: it asks for the reason and the time, and not, as that for a lost outcome does, whether either service was ever on that group. |
+| `54e75c8`: no lost reply is excused, and the nodes' alarms are read | Stricter. A panic is excused on a node whose disk was ever damaged, but no log was read before. New faults and services shift a seed's draws. |
+| `9c8f31c`: the two tests of foreign disks give `--old-disks 1` | Yes. That was the default when they were written, and only their marks have changed besides. But they don't cover today's default. `TestTheDiskOfAnotherGroupDoesNotOverwriteAGroup` was run once with it: after the power cut the six waited, and after `trust-disks` they gave the right total. |
+| `0c77885`: a restarted gateway remembers a retirement | Stricter in that it asks for no status first. **But it watched for a stale reply for 5 s, where it was 10.** It is 10 again, and was run. |
+| `7e189b9`: the story of a diverged lone holder cuts its group off for 20 s | **The story without that cut was gone.** Both are there now, and were run. |
+| `f99c3d8`: the test of small calls to a dead group waits a millisecond | It has a new demand. **But the old bound on records came after the wait.** It comes before it again, and was run. |
+| `e41b768`, `5d7305e`: three tests of connections that are pushed out wait for the closing | Yes. The counts are as exact as before. That the listener doesn't wait for a closing is the fix. |
+| `64d1a3b`: the tests of scans and of deep recursion | Stricter. Each has one more demand. |
+| `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
+
+None of them hid a bug in the system.
