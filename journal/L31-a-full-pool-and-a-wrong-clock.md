@@ -8,14 +8,20 @@ and that share is 0 once neighbours have filled it, though the service still has
 
 **The fix.** It is short when its sessions take half of what it may really have (`shortOfSessions`, in `host/sweep.go`).
 
-**Open: a service that is truly short.** With a full pool that is from 4,097 sessions in a group of up to 64 services, and from a few dozen in one of thousands. It must forget or refuse.
-Never trusting the wall time would make it refuse new sessions for up to a day after a plain outage, which looks like a jump, and takes no wrong clock.
-No call runs twice either way. What is left to try is in [P11](P11-where-the-documents-promised-less.md), under W13.
+**A service that is truly short** must forget or refuse, and after 12 hours any service takes a wrong time for the true one (P11's W13). What shut out fresh calls was that forgetting a session raised
+one watermark for all. Now a forgotten session leaves a *mark* in the service's space: its name and its newest stamp, 51 bytes on disk and none in memory ([`host/shelf.go`](../internal/host/shelf.go)). A mark
+stops only its own session. A call that is told `expired` for its age leaves one too. The watermark rises only when a mark has to go for its room, lowest stamp first, or when the service is deleted.
 
-**The tests.** In `internal/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side.
-`TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain` is expected to fail.
+**Open: more sessions than there is room for marks.** That is 16 MiB, or over 300,000 sessions that ended while the time was wrong; on nearly full disks it is 16 KiB. Some bound has to stay. A service with finite
+space has fewer states than there are sets of sessions, so two sets leave the same state, and a call that is a resend after one is fresh after the other. It must refuse that call.
+It could refuse fewer, by keeping intervals of stamps in place of the watermark. That was not built: the refusals would only come later, and one session that spans the jump closes the gap.
 
-**What it costs.** After a jump, services keep up to half of their allowance of sessions for longer. It changes what an entry does (`entryFormat`).
+**The tests.** In `internal/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side;
+`TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain`, `TestFreshCallsAreServedOnceClocksAreRightAgain` and `TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain`. In `host`:
+`TestStampsFromTheFutureStopOnlyTheirOwnSessions` and `TestNoCallRunsAgainOnceItsMarkHasGone`. `TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain` is expected to fail.
+
+**What it costs.** After a jump, services keep up to half of their allowance of sessions for longer. Marks take up to 16 MiB of each service's disk, and move with it. While there are marks from the future, a new call
+looks for one in the store. It changes what an entry does (`entryFormat`), and a service's head (`savedFormat`).
 
 **Attacked.** Broken, and mended. A service's timers and calls take from the same allowance as its sessions, but were left out. One whose timers had used that up was refused its 129th session and still wasn't short,
 so after an outage it would have told new clients `busy` for up to a day. They count now (`host`: `TestAServiceWhoseOtherRecordsLeaveNoRoomForgetsItsSessionsAfterAnOutage`). Such a service is truly short from 65 sessions on.

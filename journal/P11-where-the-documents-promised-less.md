@@ -1,16 +1,16 @@
 # P11: where the documents promised less than the design asked
 
 **How it showed.** A list of all promises found 15 places, W1 to W15, in which a document gave as a limit what is really a broken promise. Most became bugs with pages of their own.
-These are the rest. The tests that are called open are in `internal/sim/weakened_test.go`, and are expected to fail. None of the fixes that are left has been tried.
+These are the rest. The tests that are called open are in `internal/sim/weakened_test.go`, and are expected to fail.
 
 | | the limit | verdict |
 |---|---|---|
 | W1 | a third outcome, "ran, gave no reply" | faults no longer cause it; for the rest no fix is possible |
-| W5 | an outcome is kept for 5 minutes | open; it can be narrowed, but not closed |
+| W5 | an outcome is kept for 5 minutes | now until its room is needed; for the rest no fix is possible |
 | W6 | a fourth outcome, `Lost` | the false reject is mended; the rest is open |
 | W10 | a live majority can wait for an operator | no fix is possible |
 | W11 | a frozen service waits for the registry | open |
-| W13 | `expired` for fresh calls after clocks were ahead | open |
+| W13 | `expired` for fresh calls after clocks were ahead | mended, unless its marks overflow |
 | W15 | a move is aborted for want of room | no fix is possible |
 | | a replica votes before its state has caught up | the other rule was tried, and stopped groups |
 
@@ -19,8 +19,11 @@ off and never gives it, or is deleted first. Its handler's writes and calls are 
 Only taking deferred replies out of the API would end it.
 
 **W5.** A client that is cut off looks like one that has gone for good, and a client need never say that it has its outcome. On finite disks a service must in the end forget such outcomes, or refuse all new calls.
-So some bound stays, and `expired` is true: the call doesn't run again, and its effects stay. But the bound could be one of space, so that an outcome is dropped only when its room is needed.
-Open: `TestAClientThatWasCutOffForLongStillGetsItsOutcome`.
+So some bound stays, and `expired` is true: the call doesn't run again, and its effects stay. But the bound is now one of space. After its 5 minutes an outcome goes to a shelf on disk
+([`host/shelf.go`](../internal/host/shelf.go)), under its call's stamp, session and number. It no longer counts against new calls there, and outlasts its session. The oldest go when a service has 16 MiB of them, and
+nearly all when the disks are low or the service is deleted. An outcome now names its call's stamp, so a late resend is never given that of a later session with the same name.
+Tests: `TestAClientThatWasCutOffForLongStillGetsItsOutcome`, `TestAShelvedOutcomeMovesWithItsService`, and in `host` `TestAnUnacknowledgedOutcomeStaysUntilItsRoomIsNeeded` and
+`TestALateResendIsNotTakenForACallOfTheNextSessionWithItsName`. It costs 9 bytes for each outcome, a second write of one that is never acknowledged, and up to 16 MiB more to store and to move (`entryFormat`, `savedFormat`).
 
 **W6.** A resend to a deleted service of a dead group is now told `expired`, not "deleted" ([L22](L22-resend-to-a-lost-service.md)), and an outcome that still exists is waited for ([L15](L15-real-outcomes-became-lost.md)).
 `Lost` now takes the destruction of a whole group. If that owned the callee, nothing is left that knows the outcome, and no fix is possible. If it was only passing the outcome on, the callee could have kept it until
@@ -35,8 +38,7 @@ The source could decide instead, in its own log, and the registry only record th
 a cancel, a delete and a dead source would all need new rules. Open: `TestAFrozenServiceDoesNotWaitForARegistryThatIsDown`.
 
 **W13.** A service that has forgotten a call with a stamp from the future can't tell its resend from a fresh call, and must refuse both. Its watermark refuses far more than those: every earlier stamp too.
-Two things are left to try. It could remember the forgotten stamps as intervals, so that it refuses calls only while the true time passes through one. Or it could keep a small mark on disk for each session that it
-forgets while the wall time is in doubt, though after 12 hours nothing says that it is. Open: `TestFreshCallsAreServedOnceClocksAreRightAgain`, and see [L31](L31-a-full-pool-and-a-wrong-clock.md).
+Now it keeps a small mark on disk for each session that it forgets, and the watermark rises only when those have no room. [L31](L31-a-full-pool-and-a-wrong-clock.md) has the fix, and what is left.
 
 **W15.** Both are moves that can't finish, which must abort, and both leave the service running. A destination that has no memory for a service's records can't take it, any more than one with full disks
 (`host`: `TestAMoveIsRefusedIfItsRecordsWouldOverfillTheDestination`). All the records of one group fit in an empty one, so the service can still move elsewhere. A writer that is faster than its copy is slowed until it

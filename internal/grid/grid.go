@@ -106,7 +106,7 @@ const (
 	MaxBodyBytes    = 1 << 20  // of a call or a reply
 	MaxFrameBytes   = 40 << 20 // between two nodes: room for a module behind a full batch
 
-	// OutcomeLife is how long a service keeps the outcome of a client's call, and how old a call's stamp
+	// OutcomeLife is the least time for which a service keeps the outcome of a client's call, and how old a call's stamp
 	// may be for the call to run.
 	OutcomeLife = 5 * time.Minute
 	// SessionLife is the least time for which a service remembers a session that has sent it nothing.

@@ -27,6 +27,7 @@ func (h *Host) bury(s *service) {
 	h.env.Note("deleted")
 	s.deleted = true
 	s.updateTimes()
+	s.clearShelves()
 	s.beginBurial()
 	s.enlistIn(&s.crew.turns.busy)
 }

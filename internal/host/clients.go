@@ -14,25 +14,28 @@ import (
 )
 
 // Clients resend, so a service keeps the outcome of each client's call until the client says that it has
-// it, or for grid.OutcomeLife.
+// it. After grid.OutcomeLife it keeps it only until its room is needed (shelf.go).
 //
 // No call runs twice, whatever any clock shows. Every attempt at a call has the same session, number and stamp.
-// Once the call has run, one of these two holds for ever, and each keeps an attempt from running:
+// Once the call has run, one of these three holds for ever, and each keeps an attempt from running:
 //
 //  1. The service has the session's record, whose count of calls that ran includes this one.
-//  2. The call's stamp is no later than head.forgotten. A record is only removed by forgetSession, which raises
-//     forgotten to the newest stamp that the session ran. It is never lowered, and it moves with the service.
+//  2. The call's stamp is no later than the session's mark. A record is only removed by forgetSession, which leaves
+//     a mark with the newest stamp that the session ran.
+//  3. The call's stamp is no later than head.forgotten, which is raised to the stamp of any mark that has no room.
+//     It is never lowered. All three move with the service.
 //
 // Clocks only decide when to forget, and so whether new calls are served: those need stamps above forgotten.
-// That is why it is only raised to stamps that are old by the settled wall time, which leaves out recent forward
-// jumps. A stamp that is merely out of step with the wall time is refused with no record, so that the call can be
+// That is why it is raised as late as can be, and records only give way to marks when their stamps are old by the settled
+// wall time, which leaves out recent forward jumps. A stamp that is merely out of step with the wall time is refused with no record, so that the call can be
 // sent again when the clocks agree.
 
-// An outcome is saved as its status, the route at which the call ran, its expiry, and its body.
+// An outcome is saved as its status, the route at which the call ran, its expiry, the call's stamp, and its body.
 type outcome struct {
 	status  grid.Status
 	route   grid.Route
 	expires grid.Time
+	stamp   grid.Time
 	body    []byte // while deferred, the ticket
 }
 
@@ -75,8 +78,14 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	}
 	id, lifetimes := clientCallID{sessionID(c.Session), c.Number}, &w.env.Limits.Client
 	known, exists := s.sessions.get(id.session)
-	if lifetimes.OutcomeLife.Exceeded(w.env.SettledWall().Sub(c.FirstSent)) {
-		s.forgotten = max(s.forgotten, c.FirstSent) // so that Expired stays true if the wall time goes back
+	if o, ok := s.shelvedOutcome(id, c.FirstSent); ok {
+		w.env.Note("resend answered from the shelf")
+		w.answer(s, c.Gateway, id, o)
+		return 0
+	}
+	recorded := c.Number <= known.ran && c.FirstSent <= known.newestStamp
+	if !recorded && lifetimes.OutcomeLife.Exceeded(w.env.SettledWall().Sub(c.FirstSent)) {
+		s.forget(id.session, c.FirstSent) // so that Expired stays true if the wall time goes back
 	}
 	if exists && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no stamp, it is answered below and never runs
 		w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
@@ -87,7 +96,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
 		w.answerAgain(s, id, &c, message)
-	case c.FirstSent <= s.forgotten:
+	case s.forgot(id.session, c.FirstSent):
 		w.env.Note("expired resend")
 		w.refuse(message, grid.Expired)
 	case lifetimes.OutcomeLife.Exceeded(wall.Sub(c.FirstSent)) || lifetimes.MaxStampLead.Exceeded(c.FirstSent.Sub(wall)):
@@ -140,7 +149,7 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: c.Method, Body: c.Body}
 	ticket := ticketID(s.lastTicket + 1) // that it gets if it puts off its reply
-	used := w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number}, c.Deadline)
+	used := w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number, stamp: c.FirstSent}, c.Deadline)
 	if _, deferred := s.tickets.get(ticket); deferred {
 		w.taken(s, c)
 	}
@@ -208,6 +217,10 @@ func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, mess
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
 	w.charge(outcomeWork, len(o.body)*writeByteWork)
+	if o.stamp != c.FirstSent && c.FirstSent != 0 && s.forgot(id.session, c.FirstSent) { // of an earlier session with this name
+		w.refuse(message, grid.Expired)
+		return
+	}
 	if o.status != deferred {
 		w.answer(s, c.Gateway, id, o)
 		return
@@ -230,7 +243,7 @@ func (w *crew) answer(s *service, gateway uint16, id clientCallID, o outcome) {
 // concludeClient saves a call's outcome and answers it, or saves that it is deferred.
 func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []byte) {
 	id := clientCallID{to.session, to.number}
-	o := outcome{status: status, route: w.host.rows[s.id].Route, body: body}
+	o := outcome{status: status, route: w.host.rows[s.id].Route, stamp: to.stamp, body: body}
 	if known, ok := s.sessions.get(id.session); ok && id.number > known.dropped {
 		o.expires = s.clock.Add(w.env.Limits.Client.OutcomeLife.Get())
 		s.saveOutcome(id, o)
@@ -242,7 +255,7 @@ func (w *crew) concludeClient(s *service, to *asker, status grid.Status, body []
 	}
 }
 
-// dropOutcomes drops a session's outcomes up to a number, stopping at one that expires after a time. It drops at least
+// dropOutcomes drops a session's outcomes up to a number. Given a time, it shelves those that expire by then instead. It drops at least
 // one, and leaves what is too much for one step to the session's next call, or to a sweep.
 func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint64, expiredBy grid.Time) {
 	for known.dropped < upTo {
@@ -256,6 +269,9 @@ func (w *crew) dropOutcomes(s *service, id sessionID, known *session, upTo uint6
 			if known.checkAt = o.expires; known.checkAt > expiredBy {
 				w.charge(outcomeWork, len(value)*readByteWork)
 				return
+			}
+			if value != nil {
+				s.shelveOutcome(next, o)
 			}
 		}
 		s.dropOutcome(next, known)
@@ -272,13 +288,13 @@ func (s *service) keptFullBy(known *session) bool {
 }
 
 func (o outcome) encode() []byte {
-	value := wire.Uint(wire.Uint(make([]byte, 0, 20+len(o.body)), o.status), o.route.Owner)
-	return append(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.body...)
+	value := wire.Uint(wire.Uint(make([]byte, 0, 30+len(o.body)), o.status), o.route.Owner)
+	return append(wire.Uint(wire.Uint(wire.Uint(value, o.route.Epoch), o.expires), o.stamp), o.body...)
 }
 
 func readOutcome(value []byte) outcome {
 	r := wire.Read(value)
-	return outcome{grid.Status(r.Uint()), grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, grid.Time(r.Uint()), r.Rest()}
+	return outcome{grid.Status(r.Uint()), grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, grid.Time(r.Uint()), grid.Time(r.Uint()), r.Rest()}
 }
 
 func (s *service) savedOutcome(id clientCallID) []byte {

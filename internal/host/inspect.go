@@ -205,7 +205,11 @@ func Export(image *store.Snapshot, space store.SpaceID, from []byte, maxBytes in
 	case head.importing:
 		return &control.ExportPage{Importing: true}, nil
 	}
-	page, err := image.ReadSpace(space, from, maxBytes)
+	start := from
+	if len(from) == 0 {
+		start = []byte{tagData}
+	}
+	page, err := image.ReadSpace(space, start, maxBytes)
 	if err != nil {
 		return nil, err
 	}

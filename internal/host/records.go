@@ -12,16 +12,19 @@ import (
 
 // The first byte of a key in a service's space. Those from tagCallee on are resident.
 const (
-	tagData    = 'd' // the service's own keys
-	tagOutcome = 'e' // of a client's call; or the body of a kept one
-	tagCallee  = 'f'
-	tagHead    = 'h'
-	tagCaller  = 'l'
-	tagPending = 'p'
-	tagSession = 's'
-	tagTimer   = 't'
-	tagKept    = 'u'
-	tagTicket  = 'w'
+	tagOverdue   = 'a' // an outcome on its shelf: see shelf.go
+	tagMark      = 'b'
+	tagMarkOrder = 'c'
+	tagData      = 'd' // the service's own keys
+	tagOutcome   = 'e' // of a client's call; or the body of a kept one
+	tagCallee    = 'f'
+	tagHead      = 'h'
+	tagCaller    = 'l'
+	tagPending   = 'p'
+	tagSession   = 's'
+	tagTimer     = 't'
+	tagKept      = 'u'
+	tagTicket    = 'w'
 )
 
 // records is a table that lives in memory and is written back to its service's space.
@@ -194,6 +197,7 @@ type asker struct {
 	gateway uint16
 	session sessionID
 	number  uint64
+	stamp   grid.Time // of a client's call
 }
 
 // A ticket is a reply that has been put off.
@@ -209,11 +213,11 @@ func (id ticketID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagTi
 
 func (t ticket) appendValue(b []byte) []byte {
 	b = t.session.append(wire.Uint(wire.Uint(b, t.service), t.gateway))
-	return wire.Uint(wire.Uint(b, t.number), t.deadline)
+	return wire.Uint(wire.Uint(wire.Uint(b, t.number), t.stamp), t.deadline)
 }
 
 func readTicket(r *wire.Reader) ticket {
-	return ticket{asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint()}, grid.Time(r.Uint())}
+	return ticket{asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint(), grid.Time(r.Uint())}, grid.Time(r.Uint())}
 }
 
 // A session is one client's numbered calls. Those above dropped and up to ran have a saved outcome.

@@ -92,6 +92,8 @@ type head struct {
 	deleted    bool
 	buried     bool // it is deleted, and its data has been freed
 	standIn    bool // it is deleted, and its records were lost with a dead group
+
+	marks, overdueOutcomes shelf
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -107,7 +109,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
-	b = wire.Bool(b, d.standIn)
+	b = d.overdueOutcomes.append(d.marks.append(wire.Bool(b, d.standIn)))
 	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
@@ -117,6 +119,7 @@ func readHead(r *wire.Reader) head {
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
+		marks: readShelf(r), overdueOutcomes: readShelf(r),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }
@@ -172,7 +175,7 @@ func (s *service) insert(key, value []byte) {
 }
 
 func (s *service) erase(key []byte, old store.Sum) {
-	if key[0] == tagOutcome && old.Keys > 0 { // they can be many and large, and a burial scans them
+	if key[0] <= tagOutcome && old.Keys > 0 { // they can be many and large, and scans cross them
 		s.crew.store.Remove(s.space, key, int(old.Bytes))
 	} else {
 		s.crew.store.Unset(s.space, key)

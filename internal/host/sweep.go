@@ -21,7 +21,8 @@ func (s *service) sweepBy(at grid.Time) {
 func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
 	w.countStandstill(s)
-	idle := w.expireSessions(s)
+	w.trimShelves(s)
+	idle := min(w.expireSessions(s), w.nextTrim(s, &s.marks), w.nextTrim(s, &s.overdueOutcomes))
 	awaited := min(w.expireTickets(s), w.expireHolds(s))
 	next := min(idle, awaited, w.askToForget(s), w.retryBurial(s))
 	s.sweepAt = grid.Never
@@ -118,7 +119,7 @@ func (w *crew) expireSessions(s *service) grid.Time {
 	return next
 }
 
-// forgetSession removes an idle session's record, unless its stamps are so new that fresh calls might have the same.
+// forgetSession leaves a mark for an idle session's record, unless its stamps are so new that fresh calls might have the same.
 // A service that is short of room for sessions takes the wall time at its word: after an outage the settled time is
 // behind for up to a day, and new sessions would be refused that long.
 func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
@@ -131,7 +132,7 @@ func (w *crew) forgetSession(s *service, id sessionID, known session) bool {
 		return false
 	}
 	w.env.Note("session expired")
-	s.forgotten = max(s.forgotten, known.newestStamp)
+	s.forget(id, known.newestStamp)
 	s.subjects.add(id, -1, -known.saved)
 	s.sessions.remove(s, id)
 	return true

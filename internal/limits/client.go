@@ -3,7 +3,7 @@ package limits
 // Client holds the lifetimes that clients rely on. Package grid documents them, and has their defaults as constants
 // for the code outside the simulation.
 type Client struct {
-	// OutcomeLife is how long an outcome is kept for resends, and so how old a resend may be.
+	// OutcomeLife is how long an outcome is kept for resends whatever room it takes, and how old a call may be to run.
 	OutcomeLife Duration `default:"5m" draw:"2s.."`
 	// SessionLife is how long an idle session is remembered.
 	SessionLife Duration `default:"10m" draw:"2s.."`

@@ -7,6 +7,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/limits"
 	code "meridian/internal/outcome"
 	"meridian/internal/router"
 	"meridian/internal/sim/simworld"
@@ -291,7 +292,15 @@ func TestOneWrongClockIsOutvotedWithThreeReplicasDown(t *testing.T) {
 }
 
 func TestAForgottenCallDoesNotRunAgainWhenAllClocksGoBack(t *testing.T) {
-	story(t, calm(2, 3), func(s *simulation) {
+	resendAfterClocksWentBack(t, withShelves(1, calm(2, 3)), code.Expired)
+}
+
+func TestAShelvedOutcomeMovesWithItsService(t *testing.T) {
+	resendAfterClocksWentBack(t, calm(2, 3), code.Replied)
+}
+
+func resendAfterClocksWentBack(t *testing.T, shape setup, want code.Code) {
+	story(t, shape, func(s *simulation) {
 		s.deploy(1)
 		first := s.ask(s.services[0], witness.Task{})
 		s.outcomeOf(first)
@@ -300,14 +309,20 @@ func TestAForgottenCallDoesNotRunAgainWhenAllClocksGoBack(t *testing.T) {
 		s.move(s.services[0], 1)
 		s.setClocks(-time.Hour, s.firstClocks(3)...)
 		s.pass(believed)
-		s.expect(s.resend(first) == code.Expired, "a resend was not told that its outcome is gone")
+		said := s.resend(first)
+		s.expect(said == want, "a resend was told %v, and not %v", said, want)
 	})
+}
+
+func withShelves(bytes int64, shape setup) setup {
+	shape.limits = func(l *limits.Set) { l.Host.ShelfBytes.Set(bytes) }
+	return shape
 }
 
 // If the client's clock is as wrong as the group's, the call runs with a stamp from the future. Forgetting its
 // session would shut out all fresh calls until that time has come.
 func TestAStampFromTheFutureIsKeptUntilItIsTrulyOld(t *testing.T) {
-	story(t, calm(1, 3), func(s *simulation) {
+	story(t, withShelves(1, calm(1, 3)), func(s *simulation) {
 		s.deploy(1)
 		c := s.services[0]
 		s.setClocks(2*time.Hour, s.firstClocks(3)...)

@@ -13,9 +13,6 @@ import (
 
 // The service has one outcome to keep, and all the room that it could want.
 func TestAClientThatWasCutOffForLongStillGetsItsOutcome(t *testing.T) {
-	if knownbug.Open(t, "P11", `a resend after 7 minutes is told expired`) {
-		return
-	}
 	story(t, calm(1, 3), func(s *simulation) {
 		first := s.ask(s.deployOn(0)[0], witness.Task{})
 		s.outcomeOf(first)
@@ -110,9 +107,6 @@ func TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage(t *testing.T) 
 }
 
 func TestFreshCallsAreServedOnceClocksAreRightAgain(t *testing.T) {
-	if knownbug.Open(t, "P11", `a fresh call is told expired, though all clocks are right again`) {
-		return
-	}
 	story(t, calm(1, 3), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.runAhead(c, 1, 36*time.Hour)
@@ -121,12 +115,30 @@ func TestFreshCallsAreServedOnceClocksAreRightAgain(t *testing.T) {
 }
 
 func TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain(t *testing.T) {
-	if knownbug.Open(t, "L31", `a fresh call is told expired, though all clocks are right again`) {
-		return
-	}
 	story(t, noMemoryForRecords(), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.runAhead(c, 100, time.Hour)
+		s.expectFreshCallServed(c)
+	})
+}
+
+func TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 20, 36*time.Hour)
+		s.move(c, 1)
+		s.expectFreshCallServed(c)
+	})
+}
+
+// The marks of 20 sessions fit.
+func TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain(t *testing.T) {
+	if knownbug.Open(t, "L31", `a fresh call is told expired, though all clocks are right again`) {
+		return
+	}
+	story(t, withShelves(1<<10, calm(1, 3)), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 100, 36*time.Hour)
 		s.expectFreshCallServed(c)
 	})
 }
