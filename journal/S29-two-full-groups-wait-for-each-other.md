@@ -7,12 +7,13 @@ of both, and the link came back. Neither took anything from the other again, so 
 
 **The fix.** A group's own streams only have to fit its next checkpoint (`leader.hasSpaceFor`). The same case on real processes now drains.
 
-**What is open.** With more than about half a reserve waiting on each side, no further checkpoint fits on either. To take a slice costs as much log as it frees at the peer, so no order
-of taking them ends that. The groups go on until their logs have taken half of the reserve, and then stop until one is given space. Nothing is lost. A cure has to keep the bodies of calls that
-will be rejected out of the log, or the streams out of all checkpoints but the first. Either changes a format, and neither was built.
+**With more than half a reserve on each side,** no further checkpoint fitted on either, and to take a slice cost as much log as it freed at the peer. Three things mend that:
 
-**Tests.** `sim`: `TestTwoFullGroupsTakeWhatEachHasForTheOther`. `TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn` is expected to fail.
+- A long stream is written once ([S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)), and then takes nothing from the reserve.
+- If the disks fill before it is written, the leader takes the peer's calls without their bodies (`courier.fitted`), and they are rejected as a full mailbox would reject them. That frees far more than it costs.
+- A leader took slices by figures that were up to a measurement old, so a long backlog could overrun a small reserve and stop a replica. It now counts those that it has taken since.
 
-**What it costs.** Nothing: the leader alone decides this, and no format changes.
+**Tests.** `sim`: `TestTwoFullGroupsTakeWhatEachHasForTheOther` and `TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn`. On real processes two groups with no free byte and a cut link
+went on and drained. But disks small enough for a test never let over half a reserve wait, so they did before, too.
 
-**Attacked.** It was only read, and nothing was found.
+**What it costs.** In the second case, calls are rejected that would have waited for the operator. A nearly full group takes slices a little more slowly. The leader alone decides both.

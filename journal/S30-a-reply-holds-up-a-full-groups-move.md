@@ -5,7 +5,9 @@ Without the outcome the same move is done. Nothing is lost, and deletes and move
 
 **The cause.** S4's fix leaves a slice with an outcome in its stream, since an outcome may never be dropped. All that the destination says of the move is behind it.
 
-**Open.** A lower rank for outcomes only moves the point at which this happens, toward the one where reads stop. A cure needs a stream of its own for the steps of moves, but some of
-those must follow the messages before them. That was not built.
+**The fix.** A lower rank for outcomes would only move the point at which this happens. But all that a source needs from its destination is `Ready`, which depends on no other message and may come twice. So a leader whose
+acknowledgement is overdue repeats its unacknowledged `Ready`s in each poll, and a leader that has refused a slice for lack of space logs them ([`replica/ahead.go`](../internal/replica/ahead.go)). The outcome waits as before.
 
-**The test.** `TestAFullGroupGivesAServiceToAGroupThatOwesItAReply` (`sim`) is expected to fail.
+**The tests.** `TestAFullGroupGivesAServiceToAGroupThatOwesItAReply` and `TestAFullGroupGivesServicesToAGroupThatHasMuchWaitingForIt` (`sim`).
+
+**What it costs.** A byte in each frame of slices, and one reading of the slices that are overdue. Each step of such a move waits for a poll. It changes the protocol's version and `entryFormat`.

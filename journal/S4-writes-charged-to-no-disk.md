@@ -35,12 +35,11 @@ the cut while only they keep it from fitting (`applier.crowded`), and goes on wi
 `TestWhatWaitsForAModuleFailsIfItsGroupRefusesThat`.
 
 **What it costs.** With under 768 MiB to grow by, fewer calls may wait, so accepted calls are shed sooner, with a reason that names the disks. A group
-that may not grow can't be given new code. A stream that waits holds up all that is behind it, so a move toward that one group can't get on.
+that may not grow can't be given new code. A stream that waits holds up all that is behind it, but for what a move away needs.
 It changes what entries do (`entryFormat`), and adds two control messages (the protocol).
 
-**What is left.** If more than about half of the reserve waits for groups that are down when another program takes every free byte, no checkpoint fits until they are back.
-The group goes on until its log has taken half of the reserve.
+**What is left.** See [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md).
 
-**Attacked.** Broken in three ways. [S29](S29-two-full-groups-wait-for-each-other.md) is mended in part. [S30](S30-a-reply-holds-up-a-full-groups-move.md) and [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)
-are open. On real processes a group with no free byte, and a third of its reserve waiting behind a cut link, answered 4,700 reads in 40 s, took a delete, and restarted. The simulation's disks get nothing
+**Attacked.** Broken in three ways. [S29](S29-two-full-groups-wait-for-each-other.md) and [S30](S30-a-reply-holds-up-a-full-groups-move.md) are mended, and [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)
+nearly. On real processes a group with no free byte, and a third of its reserve waiting behind a cut link, answered 4,700 reads in 40 s, took a delete, and restarted. The simulation's disks get nothing
 back from compactions, so it can't say how long a full group lasts.

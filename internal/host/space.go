@@ -114,6 +114,20 @@ func RankOf(slice []byte) (rank diskspace.Rank) {
 	return rank
 }
 
+// Shed returns a slice whose calls have lost their bodies for lack of disk space, as in Host.fit.
+func Shed(slice []byte) (less []byte) {
+	for r := wire.Read(slice); r.More(); {
+		var m grid.Message
+		message := r.Bytes()
+		if len(message) > 0 && grid.Kind(message[0]) == grid.KindCall && m.Decode(message) == nil {
+			m.Method, m.Body, m.Deadline = nil, nil, shedForDisks
+			message = m.Append(nil)
+		}
+		less = wire.Bytes(less, message)
+	}
+	return less
+}
+
 // streamPool divides the disks' room for the streams among the groups that they lead to.
 func (h *Host) streamPool() admission.Pool {
 	return admission.Pool{Size: int(h.disk.usage().Room()), Holders: 1, Used: h.env.Streams.Bytes()}

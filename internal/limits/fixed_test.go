@@ -17,12 +17,12 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 // why no seed needs to change them.
 var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
-		host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
+		host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
 		host.shed host.shedForDisks replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond replica.leastStolen router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.keptBufferBytes host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead`,
+	"the size of a buffer":               `host.keptBufferBytes host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead replica.maxStepsAhead`,
 	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,

@@ -9,6 +9,8 @@ type Machine struct {
 	SliceBytes Bytes `default:"256KiB" draw:"1B.."`
 	// LongStreamBytes is the length of a stream from which its senders take turns.
 	LongStreamBytes Bytes `default:"2MiB" draw:"1B.."`
+	// PiecesAboveBytes is the length of a stream beyond which it is written to the disk once, and not in each checkpoint.
+	PiecesAboveBytes Bytes `default:"256KiB" draw:"1B.."`
 	// AnswerFrameBytes is the size at which a frame of answers for a gateway is closed.
 	AnswerFrameBytes Bytes `default:"1MiB" draw:"1B.."`
 	// AuditEntries is the distance between the indices at which replicas compare their traces.

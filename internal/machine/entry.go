@@ -20,6 +20,7 @@ const (
 	inputAck
 	inputCalls
 	inputRequest
+	inputAhead
 )
 
 // Inputs is part of an entry that is being put together.
@@ -28,6 +29,27 @@ type Inputs []byte
 // Slice adds a slice of the stream from a group.
 func (in Inputs) Slice(from grid.GroupID, number uint64, data []byte) Inputs {
 	return wire.Bytes(wire.Uint(wire.Uint(append(in, inputSlice), from), number), data)
+}
+
+// Ahead adds messages from a group that have passed the slices before them. They will come again in their places.
+func (in Inputs) Ahead(from grid.GroupID, messages []byte) Inputs {
+	return wire.Bytes(wire.Uint(append(in, inputAhead), from), messages)
+}
+
+// EachAhead yields those of a slice's messages that may go ahead: a destination's word on how far its copy is, which
+// depends on no other message, and does no harm if it comes twice.
+func EachAhead(slice []byte) iter.Seq2[[]byte, *control.Message] {
+	return func(yield func([]byte, *control.Message) bool) {
+		for r := wire.Read(slice); r.More(); {
+			message := r.Bytes()
+			if len(message) == 0 || grid.Kind(message[0]) != grid.KindControl {
+				continue
+			}
+			if m, err := control.Decode(message); err == nil && m.GetReady() != nil && !yield(message, m) {
+				return
+			}
+		}
+	}
 }
 
 // Ack adds that a group has taken our slices up to number.
@@ -78,6 +100,8 @@ func (e Opened) eachInput(yield func(input) bool) {
 			from, in.number, in.data = r.Uint(), r.Uint(), r.Bytes()
 		case inputAck:
 			from, in.number = r.Uint(), r.Uint()
+		case inputAhead:
+			from, in.data = r.Uint(), r.Bytes()
 		case inputCalls:
 			in.data = r.Bytes()
 		case inputRequest:

@@ -40,6 +40,8 @@ type checkpoints struct {
 	writingBytes int64 // about
 	starved      bool  // the one being written was refused disk space
 
+	streamsShortAt time.Duration // when they last had little that was unwritten
+
 	imageDue bool // the last entry has asked for a shared image, which is not cut yet
 	sharing  bool // the one being written is such an image
 
@@ -123,6 +125,7 @@ func (a *applier) maybeCheckpoint() {
 		a.needed = min(a.needed, index)
 		return
 	}
+	a.reviewStreams()
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case a.imageDue || dirty > a.dirtyLimit()*3/2:
 		a.cut()
@@ -131,6 +134,20 @@ func (a *applier) maybeCheckpoint() {
 	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.hasTurn || a.r.world.Elapsed() >= a.dueAt) && !a.crowded():
 		a.tidying = true
 		a.tidy()
+	}
+}
+
+// reviewStreams asks for a checkpoint when the streams have gathered much, so that it is written while there is space.
+//
+// A checkpoint that is cut can never shrink. So one that the reserve alone couldn't hold waits a little, for the streams may yet
+// drain. So does the registry, whose streams are long for a moment with every module.
+func (a *applier) reviewStreams() {
+	_, once := a.machine.UnsavedStreams()
+	now := a.r.world.Elapsed()
+	if once <= 2*a.dirtyLimit() || !a.r.space.Usage().Allows(diskspace.Growth) {
+		a.streamsShortAt = now
+	} else if a.host != nil && int64(once) <= a.r.space.Usage().Reserve/2 || a.r.cfg.Limits.Host.Stalled.Reached(now-a.streamsShortAt) {
+		a.needed = max(a.needed, a.machine.Index())
 	}
 }
 
@@ -148,7 +165,8 @@ func (a *applier) tidy() {
 
 func (a *applier) cut() {
 	m, index := a.machine, a.machine.Index()
-	a.writingBytes = int64(a.r.store.Dirty())
+	_, pieces := m.UnsavedStreams()
+	a.writingBytes = int64(a.r.store.Dirty() + pieces)
 	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()

@@ -56,13 +56,16 @@ type link struct {
 	freed    int           // bytes whose acknowledgement isn't in the log yet
 	pass     uint64        // counts the times that we have gone back to send slices again
 
-	queued   uint64 // the peer's slices that are in our log, or about to be
-	received uint64 // and applied
-	told     uint64 // what we last acknowledged
-	untold   int    // bytes that have been queued since we last acknowledged all that was
-	peerPass uint64 // of its last frame
-	missed   bool   // some of its slices were lost or had no room, and we have yet to ask for them
-	refused  need   // of its next slice, if the disks had no space for that
+	queued      uint64 // the peer's slices that are in our log, or about to be
+	received    uint64 // and applied
+	told        uint64 // what we last acknowledged
+	untold      int    // bytes that have been queued since we last acknowledged all that was
+	peerPass    uint64 // of its last frame
+	missed      bool   // some of its slices were lost or had no room, and we have yet to ask for them
+	refused     need   // of its next slice, if the disks had no space for that
+	triedFitted bool   // nor for it without its calls' bodies
+
+	ahead
 
 	dirty, unlogged, urgent bool
 }
@@ -260,9 +263,10 @@ func (c *courier) onSlices(from grid.NodeID, content []byte) {
 	}
 	repeated := h.First <= k.received && r.More() // the sender lacks our acknowledgement
 	c.takeSlices(k, h, &r)
+	c.takeAhead(k, h.Ahead)
 	// A poll is answered with a request if there is any room, so that busier links can't starve this one.
 	switch full := c.r.limits.MaxQueuedBytes.Reached(c.l.queuedBytes); {
-	case k.missed && c.l.hasSpaceFor(k.refused) && c.l.caughtUp() && (c.l.hasSpareRoom() || h.Poll && !full):
+	case k.missed && c.mayTake(k) && c.l.caughtUp() && (c.l.hasSpareRoom() || h.Poll && !full):
 		c.askAgain(k)
 	case h.Poll || repeated || newLeader:
 		c.sendWith(k, stream.Header{})
@@ -291,12 +295,16 @@ func (c *courier) takeAck(k *link, acked uint64) {
 // takeSlices queues for the log those of a frame's slices that come next.
 func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 	for number := h.First; r.More() && number <= k.queued+1; number++ {
-		switch data := r.Bytes(); {
-		case r.Err() != nil || number <= k.queued:
-		case c.refuses(k, data):
+		data := r.Bytes()
+		if r.Err() != nil || number <= k.queued {
+			continue
+		}
+		switch data, shed := c.fitted(k, data); {
+		case !shed && c.refuses(k, data):
 			c.r.cfg.Event("no disk space for a slice")
 		case c.l.add(len(data), func(in machine.Inputs) machine.Inputs { return in.Slice(k.group, number, data) }):
 			k.queued, k.missed, k.untold = number, false, k.untold+len(data)
+			c.r.disk.taken[0] += int64(len(data))
 			c.recordSlices(timeline.Received, k, number)
 			c.l.urgent = c.l.urgent || h.Urgent
 		default:
@@ -306,6 +314,27 @@ func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 	}
 }
 
+// crowded reports whether our own streams keep a checkpoint from fitting.
+func (c *courier) crowded() bool { return c.r.disk.starved && 2*c.r.disk.streams > c.r.disk.waiting }
+
+// mayTake reports whether the slice that was last refused, if any, is worth asking for again.
+func (c *courier) mayTake(k *link) bool {
+	return c.l.hasSpaceFor(k.refused) || c.crowded() && !k.triedFitted
+}
+
+// fitted returns a slice without its calls' bodies, if those are nearly all of it and our own streams keep it out. Otherwise
+// two groups whose disks filled before their streams were written would wait for each other. The calls are rejected.
+func (c *courier) fitted(k *link, slice []byte) (data []byte, shed bool) {
+	if !c.crowded() || c.l.hasSpaceFor(need{diskspace.Message, len(slice)}) {
+		return slice, false
+	}
+	if less := host.Shed(slice); len(less) < len(slice)/8 && c.l.hasSpaceBeside(need{host.RankOf(less), len(less)}, 0) {
+		k.refused = need{}
+		return less, true
+	}
+	return slice, false
+}
+
 // refuses reports whether a slice must stay in its stream, which is the last thing that a group with full disks does before
 // it would stop. All that is behind the slice waits too. It is asked for again at one of the peer's polls.
 func (c *courier) refuses(k *link, slice []byte) bool {
@@ -313,7 +342,7 @@ func (c *courier) refuses(k *link, slice []byte) bool {
 		return false
 	}
 	if n := (need{host.RankOf(slice), len(slice)}); !c.l.hasSpaceFor(n) {
-		k.refused = n
+		k.refused, k.triedFitted = n, c.crowded()
 	}
 	return k.refused != need{}
 }
@@ -325,7 +354,7 @@ func (c *courier) askForMissed() {
 	}
 	c.missing = false
 	for _, k := range c.all {
-		if k.missed && c.l.hasSpaceFor(k.refused) {
+		if k.missed && c.mayTake(k) {
 			c.askAgain(k)
 		}
 	}
@@ -379,7 +408,7 @@ func (c *courier) tick() {
 			c.doubtSelf(k)
 		}
 		if overdue {
-			c.sendWith(k, stream.Header{Poll: true})
+			c.sendWith(k, stream.Header{Poll: true, Ahead: k.gatherAhead()})
 		} else if !k.dirty && len(c.unsent(k)) > 0 {
 			c.send(k) // an acknowledgement that an earlier leader logged has made room for them
 		}

@@ -92,12 +92,14 @@ type need struct {
 // hasSpaceFor reports whether a majority's disks could take an input, those ahead of it, and all that waits already.
 // Each is there twice while a checkpoint is written.
 //
-// Our own streams only have to fit that checkpoint. They drain when a peer takes them, and that peer may be as full,
+// What our own streams have yet to write only has to fit that checkpoint. They drain when a peer takes them, and that peer may be as full,
 // and be waiting for us to take its own.
-func (l *leader) hasSpaceFor(n need) bool {
-	usage := diskspace.Usage{Available: l.facts.available, Reserve: l.facts.credit.GetReserve()}
-	d := &l.r.disk
+func (l *leader) hasSpaceFor(n need) bool { return l.hasSpaceBeside(n, l.r.disk.streams) }
+
+func (l *leader) hasSpaceBeside(n need, streams int64) bool {
+	d := &l.r.disk // the replicas' figures may not show the slices that were taken lately
+	usage := diskspace.Usage{Available: l.facts.available - d.taken[0] - d.taken[1], Reserve: l.facts.credit.GetReserve()}
 	bytes := 2 * (d.waiting - d.streams + int64(l.queuedBytes+n.bytes))
 	return n.rank == diskspace.Essential || l.facts.credit == nil ||
-		usage.Spare(n.rank) >= bytes && usage.Spare(diskspace.Message) >= bytes+d.streams
+		usage.Spare(n.rank) >= bytes && usage.Spare(diskspace.Message) >= bytes+streams
 }

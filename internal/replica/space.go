@@ -19,6 +19,7 @@ type diskState struct {
 	storedBytes int64               // by the group's services
 	waiting     int64               // see applier.waitingBytes
 	streams     int64               // of those, in the streams to other groups
+	taken       [2]int64            // of slices, as the leader: since the last measurement, and in the time before
 	starved     bool                // a checkpoint is waiting for space
 	erasure
 }
@@ -35,7 +36,8 @@ func (r *Replica) measureDisk() {
 		written, unsaved, known := a.countWrites()
 		starved, waiting, streams, stored := a.starved || a.crowded(), a.waitingBytes(), int64(0), int64(0)
 		if a.machine != nil {
-			streams = int64(a.machine.StreamBytes())
+			bytes, _ := a.machine.UnsavedStreams()
+			streams = int64(bytes)
 		}
 		if a.host != nil {
 			stored = a.host.StoredBytes()
@@ -54,7 +56,7 @@ func (r *Replica) measureDisk() {
 			}
 			r.control.Do(func() {
 				r.disk.measuring, r.disk.credit, r.disk.starved, r.disk.storedBytes = false, credit, starved, stored
-				r.disk.waiting, r.disk.streams = waiting, streams
+				r.disk.waiting, r.disk.streams, r.disk.taken = waiting, streams, [2]int64{0, r.disk.taken[0]}
 				r.onDiskMeasured(usage)
 			})
 		})
@@ -73,17 +75,23 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 			a.maybeCheckpoint()
 		}
 	}
+	if _, once := a.machine.UnsavedStreams(); once > 0 {
+		a.maybeCheckpoint() // an idle group has no entry that would
+	} else {
+		a.streamsShortAt = a.r.world.Elapsed()
+	}
 	return a.totalWritten(), int64(a.r.store.Dirty()) + a.writingBytes, true
 }
 
-// waitingBytes returns the size of the messages that wait, which every checkpoint writes again beside their last copy.
+// waitingBytes returns the size of the messages that wait, and that the next checkpoint has to write beside any last copy.
 func (a *applier) waitingBytes() (bytes int64) {
 	if a.machine == nil {
 		return 0
 	} else if a.host != nil {
 		bytes = a.host.WaitingBytes()
 	}
-	return bytes + int64(a.machine.StreamBytes())
+	streams, _ := a.machine.UnsavedStreams()
+	return bytes + int64(streams)
 }
 
 // crowded reports whether those messages alone keep a checkpoint from fitting, as when they were there before the disk

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/knownbug"
+	"meridian/internal/limits"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -79,17 +81,11 @@ func TestTwoFullGroupsTakeWhatEachHasForTheOther(t *testing.T) { fillBetween(t, 
 
 // What waits is twice the reserve. Neither can write a checkpoint until the other has taken most of it into its log.
 func TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn(t *testing.T) {
-	if knownbug.Open(t, "S29", `the two groups wait for each other`) {
-		return
-	}
 	fillBetween(t, 200)
 }
 
 // More than half of the reserve is gone. The reply to one call then stays in its stream, ahead of all that the destination says of the move.
 func TestAFullGroupGivesAServiceToAGroupThatOwesItAReply(t *testing.T) {
-	if knownbug.Open(t, "S30", `move \d+ was aborted`) {
-		return
-	}
 	story(t, cramped(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 0, 1)
 		mover, caller, callee := services[0], services[1], services[2]
@@ -107,7 +103,7 @@ func TestAFullGroupGivesAServiceToAGroupThatOwesItAReply(t *testing.T) {
 	})
 }
 
-// Twice the reserve waits for a group that stays down, and then the disks fill. Calls go on until they have filled the log.
+// Twice the reserve waits for a group that stays down, and the disks fill before any of it could be written. Calls go on until they have filled the log.
 func TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn(t *testing.T) {
 	if knownbug.Open(t, "S31", `the group can't delete a service`) {
 		return
@@ -124,5 +120,97 @@ func TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn(t *testing.T) {
 		s.pass(30 * time.Second)
 		stop()
 		s.expectToCheckpointAndRead(doomed, read, s.groups[0])
+	})
+}
+
+// backUp has so many steps of ten calls of 10 KiB wait for a callee.
+func (s *simulation) backUp(caller, callee *service, steps int) {
+	for range steps {
+		o := s.outcomeOf(s.ask(caller, witness.Task{Path: []string{callee.address, strings.Repeat("x", 10<<10)}, Fan: 10}))
+		s.expect(o.status == grid.Replied, "%v has status %d", o, o.status)
+		s.pass(50 * time.Millisecond)
+	}
+}
+
+// Much waits for a group that stays down. The disks fill, and all replicas restart.
+func fillBehind(t *testing.T, gather func(s *simulation, caller, callee *service)) {
+	story(t, cramped(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 0, 0, 1)
+		caller, doomed, read, callee := services[0], services[1], services[2], services[3]
+		mend := s.cutLinks(0, 1)
+		gather(s, caller, callee)
+		for _, m := range s.groups[0].members {
+			m.fill(0, 32)
+		}
+		stop := s.keepCalling(read, 100*time.Millisecond, witness.Task{Path: []string{strings.Repeat("x", 4<<10)}})
+		s.pass(30 * time.Second)
+		stop()
+		s.cutPower(s.groups[0].members)()
+		s.expectToCheckpointAndRead(doomed, read, s.groups[0])
+		mend()
+	})
+}
+
+// Four times the reserve waits, half of it in its sender's queue.
+func TestABacklogForADeadGroupIsWrittenOnce(t *testing.T) {
+	fillBehind(t, func(s *simulation, caller, callee *service) { s.backUp(caller, callee, 40) })
+}
+
+func TestABurstForADeadGroupIsSoonWritten(t *testing.T) {
+	fillBehind(t, func(s *simulation, caller, callee *service) {
+		s.outcomeOf(s.ask(caller, witness.Task{Path: []string{callee.address, strings.Repeat("x", 10<<10)}, Fan: 200}))
+		s.pass(3 * time.Second)
+	})
+}
+
+// Each replica in turn loses its disk, so whichever sends the slices has them from a peer's checkpoint.
+func TestAReplicaThatWasRestoredSendsAWrittenBacklog(t *testing.T) {
+	story(t, cramped(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		mend := s.cutLinks(0, 1)
+		s.backUp(services[0], services[1], 30)
+		for _, m := range s.groups[0].members {
+			m.kill()
+			m.disk.Wipe()
+			m.spoiled = true
+			m.start()
+			s.await(patience, s.unreadyReplicas)
+			s.backUp(services[0], services[1], 1)
+		}
+		mend()
+		s.await(patience, s.undrainedStreams)
+	})
+}
+
+// The destination's word is behind more than a stream has in flight, and both groups change leaders. Every reply still comes.
+func TestAFullGroupGivesServicesToAGroupThatHasMuchWaitingForIt(t *testing.T) {
+	shape := calm(2, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Replica.ReserveBytes.Set(1 << 20)
+		l.Replica.FlightBytes.Set(16 << 10)
+		l.Move.RoundsAboveBytes.Set(8 << 10)
+	}
+	story(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 0, 1)
+		mover, caller, callee := services[0], services[1], services[2]
+		s.hoard(mover, 2)
+		mend := s.cutLinks(1, 0)
+		s.outcomeOf(s.ask(caller, relay(callee, 5)))
+		s.pass(time.Second)
+		s.backUp(callee, mover, 3)
+		s.pass(time.Minute)
+		for _, m := range s.groups[0].members {
+			m.fill(0, 15)
+		}
+		s.pass(3 * time.Second)
+		mend()
+		s.move(mover, 1)
+		for _, g := range s.groups {
+			s.cutPower(g.members)()
+		}
+		s.move(caller, 1)
+		for _, m := range s.groups[0].members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
 	})
 }

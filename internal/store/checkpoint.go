@@ -29,6 +29,7 @@ type Checkpoint struct {
 	started map[SpaceID]uint64
 	tracked []Tracked
 	parts   []frozenPart
+	piles   []Pile
 	written bool
 
 	items []sortItem // scratch
@@ -131,6 +132,10 @@ func (c *Checkpoint) write() error {
 			c.writeChanges(shared, sp)
 		}
 	}
+	for _, p := range c.piles { // each has its own table, which goes when its pieces have
+		tables = append(tables, s.newTable(CategoryCheckpoint))
+		p.write(tables[len(tables)-1])
+	}
 	for _, t := range tables { // before any has a second name, which would outlast a lack of space
 		if err := t.finish(); err != nil {
 			return err
@@ -144,7 +149,7 @@ func (c *Checkpoint) write() error {
 		return err
 	}
 	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
-	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped))
+	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped), s.reclaimPieces(c.piles))
 }
 
 // spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.

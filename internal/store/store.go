@@ -60,7 +60,7 @@ var formatName = fmt.Sprint(formatPrefix, formatVersion)
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{formatVersion}
 
-// A SpaceID names an ordered set of keys. Every value is valid.
+// A SpaceID names an ordered set of keys. Those from 0xff<<56 on are for piles.
 type SpaceID uint64
 
 // Options tune a store. They may differ from one Open to the next, and zero picks a default.

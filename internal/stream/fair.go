@@ -30,8 +30,14 @@ type senders struct {
 // A queue is one sender's waiting messages. It is never empty.
 type queue struct {
 	sender grid.ServiceID
-	runs   [][]byte // each is for one turn, and is encoded like a slice; bytes are only ever appended to them
+	runs   []run
 	bytes  int
+}
+
+// A run is for one turn, and is encoded like a slice. Bytes are only ever appended to it.
+type run struct {
+	id   uint64
+	data []byte
 }
 
 // spareSenders is how many more senders a round leaves room for than it has seen.
@@ -48,14 +54,14 @@ func (s *Set) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) {
 		s.Send(to, message)
 	default:
 		q := s.queueOf(e, sender)
-		if n := len(q.runs); n == 0 || s.limits.SliceBytes.Reached(max(len(q.runs[n-1]), len(message))) {
+		if n := len(q.runs); n == 0 || s.limits.SliceBytes.Reached(max(len(q.runs[n-1].data), len(message))) {
 			// A sender that has filled a run may have a whole mailbox to forward, and growing each run would copy that again.
-			q.runs = append(q.runs, make([]byte, 0, min(q.bytes, s.limits.SliceBytes.Get())+len(message)+binary.MaxVarintLen32))
+			q.runs = append(q.runs, run{e.newID(), make([]byte, 0, min(q.bytes, s.limits.SliceBytes.Get())+len(message)+binary.MaxVarintLen32)})
 		}
-		run := &q.runs[len(q.runs)-1]
-		before := len(*run)
-		*run = wire.Bytes(*run, message)
-		w.count(q, len(*run)-before)
+		last := &q.runs[len(q.runs)-1]
+		before := len(last.data)
+		last.data = wire.Bytes(last.data, message)
+		w.count(q, len(last.data)-before)
 	}
 }
 
@@ -99,23 +105,24 @@ func (s *Set) refill(e *ends) {
 func (s *Set) serveNext(e *ends) {
 	w := &e.senders
 	q := w.turns[0]
-	run := q.runs[0]
-	w.turns[0], w.turns, q.runs[0], q.runs = nil, w.turns[1:], nil, q.runs[1:]
-	w.count(q, -len(run))
-	if w.served += len(run); len(q.runs) > 0 {
+	id, data := q.runs[0].id, q.runs[0].data
+	w.turns[0], w.turns, q.runs[0], q.runs = nil, w.turns[1:], run{}, q.runs[1:]
+	w.count(q, -len(data))
+	if w.served += len(data); len(q.runs) > 0 {
 		w.turns = append(w.turns, q)
 	} else if delete(w.queues, q.sender); len(w.turns) == 0 {
 		w.queues, s.long = nil, slices.DeleteFunc(s.long, func(other *ends) bool { return other == e })
 	}
-	if s.limits.SliceBytes.Reached(max(len(e.open), len(run))) {
+	if s.limits.SliceBytes.Reached(max(len(e.open), len(data))) {
 		s.closeSlice(e)
 	}
-	if s.limits.SliceBytes.Reached(len(run)) {
-		s.addSlice(e, run)
+	if s.limits.SliceBytes.Reached(len(data)) {
+		s.addSlice(e, id, data)
 	} else {
-		e.open = append(e.open, run...)
+		e.open = append(e.open, data...)
+		e.disk.release(id)
 	}
-	e.bytes += len(run)
+	e.bytes += len(data)
 }
 
 // Waiting returns the bytes of a sender's messages that wait for their place on the stream to a group.
@@ -135,22 +142,21 @@ func (s *Set) Long(yield func(grid.GroupID) bool) {
 	}
 }
 
-func (w *senders) save(parts [][]byte) [][]byte {
+func (w *senders) save(v *saver) {
 	b := wire.Uint(wire.Uint(wire.Uint(nil, w.roundEnd), w.served), len(w.passed))
 	for _, sender := range slices.Sorted(maps.Keys(w.passed)) {
 		b = wire.Uint(wire.Uint(b, sender), w.passed[sender])
 	}
-	parts = append(parts, wire.Uint(b, len(w.turns)))
+	v.add(wire.Uint(b, len(w.turns)))
 	for _, q := range w.turns {
-		parts = append(parts, wire.Uint(wire.Uint(nil, q.sender), len(q.runs)))
+		v.add(wire.Uint(wire.Uint(nil, q.sender), len(q.runs)))
 		for _, run := range q.runs {
-			parts = append(parts, wire.Uint(nil, len(run)), slices.Clip(run))
+			v.piece(nil, run.id, run.data)
 		}
 	}
-	return parts
 }
 
-func (s *Set) loadSenders(e *ends, r *wire.Reader) {
+func (s *Set) loadSenders(e *ends, r loader) {
 	w := &e.senders
 	w.roundEnd, w.served = r.Uint(), int(r.Uint())
 	for range r.Count() {
@@ -159,9 +165,10 @@ func (s *Set) loadSenders(e *ends, r *wire.Reader) {
 	for range r.Count() {
 		sender := grid.ServiceID(r.Uint())
 		for range r.Count() {
-			q, run := s.queueOf(e, sender), slices.Clone(r.Bytes())
-			q.runs = append(q.runs, run)
-			w.count(q, len(run))
+			q := s.queueOf(e, sender)
+			id, data := r.piece()
+			q.runs = append(q.runs, run{id, data})
+			w.count(q, len(data))
 		}
 	}
 }

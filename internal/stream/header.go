@@ -12,6 +12,9 @@ type Header struct {
 	Pass   uint64 // changes whenever the sender goes back to send slices again
 	Urgent bool   // the slices should enter the receiver's log at once
 	Poll   bool   // the sender's acknowledgement is overdue, and it wants an answer
+	// Ahead repeats, in a poll, those of its messages that need not wait for the others, in case the receiver has no space for those.
+	// It is encoded like a slice.
+	Ahead []byte
 
 	// Of the stream to the sender:
 	Acked    uint64 // it has applied this many slices
@@ -22,10 +25,10 @@ type Header struct {
 // Append encodes h.
 func (h *Header) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, h.Term), h.First), h.Pass), h.Urgent), h.Poll)
-	return wire.Uint(wire.Uint(wire.Uint(b, h.Acked), h.Want), h.WantPass)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, h.Ahead), h.Acked), h.Want), h.WantPass)
 }
 
 // ReadHeader is the inverse of Header.Append.
 func ReadHeader(r *wire.Reader) Header {
-	return Header{r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Uint(), r.Uint(), r.Uint()}
+	return Header{r.Uint(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bytes(), r.Uint(), r.Uint(), r.Uint()}
 }

@@ -23,6 +23,7 @@ import (
 type Slice struct {
 	Data []byte
 	At   grid.Time // when it was made
+	id   uint64    // see save.go
 }
 
 // An Update is what one entry did to the two streams shared with one group.
@@ -49,7 +50,11 @@ type ends struct {
 	closed   bool
 	touched  bool
 	urgent   bool
+	lastID   uint64 // of its slices and runs
+	disk     onDisk
 }
+
+func (e *ends) backlog() int { return e.bytes + e.senders.bytes }
 
 // A Set is all the streams of one group.
 type Set struct {
@@ -103,12 +108,12 @@ func (s *Set) sendAlone(e *ends, message []byte) {
 	if last := wire.Read(s.alone); !bytes.Equal(last.Bytes(), message) {
 		s.alone = wire.Bytes(make([]byte, 0, 8+len(message)), message)
 	}
-	s.addSlice(e, s.alone)
+	s.addSlice(e, e.newID(), s.alone)
 	e.bytes += len(s.alone)
 }
 
-func (s *Set) addSlice(e *ends, data []byte) {
-	e.unacked = append(e.unacked, Slice{Data: data, At: s.now})
+func (s *Set) addSlice(e *ends, id uint64, data []byte) {
+	e.unacked = append(e.unacked, Slice{Data: data, At: s.now, id: id})
 	e.fresh++
 }
 
@@ -119,7 +124,7 @@ func (s *Set) closeSlice(e *ends) {
 	if len(e.open) == 0 {
 		return
 	}
-	s.addSlice(e, slices.Clone(e.open))
+	s.addSlice(e, e.newID(), slices.Clone(e.open))
 	if e.open = e.open[:0]; cap(e.open) > 2*s.limits.SliceBytes.Get() {
 		e.open = nil
 	}
@@ -140,6 +145,7 @@ func (s *Set) Ack(from grid.GroupID, number uint64) {
 	e := s.touch(from)
 	for e.acked < number && len(e.unacked) > e.fresh {
 		e.bytes -= len(e.unacked[0].Data)
+		e.disk.release(e.unacked[0].id)
 		e.unacked[0] = Slice{}
 		e.unacked = e.unacked[1:]
 		e.acked, e.ackedAt = e.acked+1, s.now
@@ -156,7 +162,8 @@ func (s *Set) Close(peer grid.GroupID) []Slice {
 	}
 	s.closeSlice(e)
 	unacked := e.unacked
-	*e = ends{peer: peer, acked: e.acked + uint64(len(unacked)), received: e.received, closed: true, touched: true}
+	e.disk.releaseAll()
+	*e = ends{peer: peer, acked: e.acked + uint64(len(unacked)), received: e.received, closed: true, touched: true, disk: e.disk}
 	return unacked
 }
 
@@ -211,7 +218,7 @@ func (s *Set) All() []Update {
 // Backlog returns the bytes that a group has yet to acknowledge, with those that wait for their place.
 func (s *Set) Backlog(to grid.GroupID) int {
 	if e := s.peers[to]; e != nil {
-		return e.bytes + e.senders.bytes
+		return e.backlog()
 	}
 	return 0
 }
@@ -220,7 +227,7 @@ func (s *Set) Backlog(to grid.GroupID) int {
 func (s *Set) Bytes() (bytes int) {
 	for _, e := range &s.peers {
 		if e != nil {
-			bytes += e.bytes + e.senders.bytes
+			bytes += e.backlog()
 		}
 	}
 	return bytes
@@ -249,39 +256,4 @@ func (s *Set) Acked(by grid.GroupID) uint64 {
 		return e.acked
 	}
 	return 0
-}
-
-// Save encodes the set between entries. The slices are shared, not copied, so a long backlog doesn't
-// lengthen the pause for a checkpoint.
-func (s *Set) Save() (parts [][]byte) {
-	all := s.All()
-	parts = append(parts, wire.Uint(nil, len(all)))
-	for _, u := range all {
-		head := wire.Uint(wire.Uint(wire.Uint(nil, u.Peer), u.Acked), s.peers[u.Peer].ackedAt)
-		parts = append(parts, wire.Uint(wire.Bool(wire.Uint(head, u.Received), u.Closed), len(u.Slices)))
-		for _, slice := range u.Slices {
-			parts = append(parts, wire.Uint(wire.Uint(nil, slice.At), len(slice.Data)), slice.Data)
-		}
-		parts = s.peers[u.Peer].senders.save(parts)
-	}
-	return parts
-}
-
-// Load fills an empty set from the joined parts of Save.
-func (s *Set) Load(r *wire.Reader) {
-	for range r.Count() {
-		peer := r.Uint()
-		if peer > uint64(grid.Registry) {
-			r.Fail()
-			return
-		}
-		e := &ends{peer: grid.GroupID(peer), acked: r.Uint(), ackedAt: grid.Time(r.Uint()), received: r.Uint(), closed: r.Bool()}
-		for range r.Count() {
-			slice := Slice{At: grid.Time(r.Uint()), Data: slices.Clone(r.Bytes())}
-			e.unacked = append(e.unacked, slice)
-			e.bytes += len(slice.Data)
-		}
-		s.loadSenders(e, r)
-		s.peers[peer] = e
-	}
 }

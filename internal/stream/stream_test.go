@@ -49,7 +49,7 @@ func TestEveryMessageArrivesOnceAndInOrder(t *testing.T) {
 					sender.End()
 				}
 			},
-			"restart": func(*rapid.T) { sender, receiver = reload(sender), reload(receiver) },
+			"restart": func(*rapid.T) { sender, receiver = disk{}.reload(sender), disk{}.reload(receiver) },
 		})
 		for _, u := range sender.All() { // what the sender still has is enough to finish
 			for i := range u.Slices {
@@ -67,7 +67,9 @@ func TestEachSendersMessagesArriveOnceAndInOrder(t *testing.T) {
 	small := limits.Default()
 	small.Machine.LongStreamBytes.Set(200)
 	small.Machine.SliceBytes.Set(50)
+	small.Machine.PiecesAboveBytes.Set(150)
 	rapid.Check(t, func(t *rapid.T) {
+		own, twins := disk{}, disk{}
 		s, twin := new(NewSet(&small.Machine)), new(NewSet(&small.Machine)) // only the twin restarts
 		var sent, got [4][]string
 		made := uint64(0)
@@ -103,7 +105,17 @@ func TestEachSendersMessagesArriveOnceAndInOrder(t *testing.T) {
 				number := rapid.Uint64Range(0, made).Draw(t, "ack")
 				entry(func(s *Set) { s.Ack(1, number) })
 			},
-			"restart": func(*rapid.T) { twin = reload(twin) },
+			"restart": func(*rapid.T) { twin = twins.reload(twin) },
+			"save": func(t *rapid.T) {
+				_, once := s.Unsaved()
+				state, written := own.save(s)
+				if twinState, _ := twins.save(twin); written != once || !bytes.Equal(state, twinState) || !reflect.DeepEqual(own, twins) {
+					t.Fatalf("it wrote %d bytes for %d, or not what its twin has", written, once)
+				}
+				if _, again := own.save(s); again > 0 {
+					t.Fatalf("%d bytes were written again", again)
+				}
+			},
 		})
 		for s.Backlog(1) > 0 {
 			entry(func(s *Set) { s.Ack(1, made) })
@@ -150,9 +162,39 @@ func TestClosingAStreamReturnsWhatWaitedForIt(t *testing.T) {
 	}
 }
 
-func reload(s *Set) *Set {
-	loaded, r := new(NewSet(s.limits)), wire.Read(bytes.Join(s.Save(), nil))
-	loaded.Load(&r)
+// A disk has the piles of one set's checkpoints.
+type disk map[uint16]map[uint64][]byte
+
+// save returns the state, and how much it has written beside that.
+func (d disk) save(s *Set) (state []byte, written int) {
+	parts, piles := s.Save()
+	for _, p := range piles {
+		if d[p.Number] == nil {
+			d[p.Number] = map[uint64][]byte{}
+		}
+		for _, piece := range p.Changes {
+			if len(d[p.Number][piece.ID]) != piece.OldBytes || piece.Data != nil && piece.ID < p.Lowest {
+				panic("a change doesn't fit the disk")
+			}
+			if d[p.Number][piece.ID], written = bytes.Clone(piece.Data), written+max(0, len(piece.Data)-piece.OldBytes); piece.Data == nil {
+				delete(d[p.Number], piece.ID)
+			}
+		}
+		if len(d[p.Number]) == 0 {
+			delete(d, p.Number)
+		}
+	}
+	return bytes.Join(parts, nil), written
+}
+
+func (d disk) pile(number uint16) (map[uint64][]byte, error) { return d[number], nil }
+
+func (d disk) reload(s *Set) *Set {
+	state, _ := d.save(s)
+	loaded, r := new(NewSet(s.limits)), wire.Read(state)
+	if loaded.Load(&r, d.pile) != nil || r.Err() != nil {
+		panic("it doesn't load")
+	}
 	return loaded
 }
 
@@ -160,9 +202,10 @@ func FuzzLoad(f *testing.F) {
 	s := new(NewSet(&defaults.Machine))
 	s.Send(3, []byte("message"))
 	s.End()
-	f.Add(bytes.Join(s.Save(), nil))
+	state, _ := disk{}.save(s)
+	f.Add(state)
 	f.Fuzz(func(t *testing.T, saved []byte) {
 		r := wire.Read(saved)
-		new(NewSet(&defaults.Machine)).Load(&r)
+		_ = new(NewSet(&defaults.Machine)).Load(&r, disk{}.pile)
 	})
 }
