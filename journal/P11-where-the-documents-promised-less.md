@@ -7,7 +7,7 @@ These are the rest. The tests that are called open are in `internal/sim/weakened
 |---|---|---|
 | W1 | a third outcome, "ran, gave no reply" | faults no longer cause it; for the rest no fix is possible |
 | W5 | an outcome is kept for 5 minutes | now until its room is needed; for the rest no fix is possible |
-| W6 | a fourth outcome, `Lost` | the false reject is mended; the rest is open |
+| W6 | a fourth outcome, `Lost` | mended, unless the callee has no copy |
 | W10 | a live majority can wait for an operator | no fix is possible |
 | W11 | a frozen service waits for the registry | open |
 | W13 | `expired` for fresh calls after clocks were ahead | mended, unless its marks overflow |
@@ -26,8 +26,14 @@ Tests: `TestAClientThatWasCutOffForLongStillGetsItsOutcome`, `TestAShelvedOutcom
 `TestALateResendIsNotTakenForACallOfTheNextSessionWithItsName`. It costs 9 bytes for each outcome, a second write of one that is never acknowledged, and up to 16 MiB more to store and to move (`entryFormat`, `savedFormat`).
 
 **W6.** A resend to a deleted service of a dead group is now told `expired`, not "deleted" ([L22](L22-resend-to-a-lost-service.md)), and an outcome that still exists is waited for ([L15](L15-real-outcomes-became-lost.md)).
-`Lost` now takes the destruction of a whole group. If that owned the callee, nothing is left that knows the outcome, and no fix is possible. If it was only passing the outcome on, the callee could have kept it until
-its caller confirmed it, at the cost of a record and a write for each call between services. Open: `TestAnOutcomeOutlivesTheGroupThatWasToPassItOn`.
+`Lost` now takes the destruction of a whole group. If that owned the callee, nothing is left that knows the outcome, and no fix is possible. If it was only passing the outcome on, the callee now has a copy, which it sends
+when the caller inquires ([`host/given.go`](../internal/host/given.go)). Each call says up to which number its caller has had all outcomes, so most copies go before they reach the disk.
+Tests: `TestAnOutcomeOutlivesTheGroupThatWasToPassItOn`, and in `host` `TestACalleeKeepsAnOutcomeUntilItsCallerHasIt` and `TestACallSaysWhichOutcomesItsCallerHasHad`.
+With handlers that do nothing, a call between two services took 2.1 to 2.3 µs of CPU in place of 0.8 to 1.3 (three runs each, on a busy machine). Copies move with their service, and go through its mirror. Calls have a new field
+(the protocol's version, `entryFormat`, `savedFormat`).
+
+Open: a callee keeps at most 16 MiB of copies, and 16,384 for one caller, and none on full disks or once it is deleted. To close that it would have to refuse calls, reads too, whenever it has no room for a copy, and keep its space after a delete.
+`TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo` is expected to fail.
 
 **W10.** Three that stayed up and two that restarted get exactly the same messages in two histories. In one, the other two are dead and all disks are current. In the other, the two that restarted have old disks, and
 confirmed a call with the two that are merely cut off. Going on loses that call, with only a minority of bad disks. [The full argument](limits-of-the-guarantees.md#recovery) covers any size.

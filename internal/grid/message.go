@@ -35,6 +35,7 @@ type Message struct {
 	From     ServiceID
 	Number   uint64  // the caller numbers all its calls in one sequence, from 1
 	After    uint64  // of a call: the caller's previous call to To if that had no outcome yet, else 0
+	Received uint64  // of a call: the caller has had the outcomes of all its calls to To up to this number
 	Deadline Time    // of a call: the wall time after which it is rejected instead of begun, or 0
 	Status   Status  // of an outcome
 	Backlog  Backlog // of the sender, in an outcome or a KindBacklog
@@ -104,7 +105,7 @@ func (m *Message) Append(b []byte) []byte {
 		if m.After != 0 {
 			distance = m.Number - m.After
 		}
-		b = wire.Bytes(wire.Uint(wire.Uint(b, distance), m.Deadline), m.Method)
+		b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, distance), m.Number-m.Received), m.Deadline), m.Method)
 	case KindOutcome:
 		b = wire.Uint(b, m.Status)
 	case KindInquiry, KindLost:
@@ -126,6 +127,7 @@ func (m *Message) Decode(b []byte) error {
 		if distance := r.Uint(); distance != 0 {
 			m.After = m.Number - distance
 		}
+		m.Received = m.Number - r.Uint()
 		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())

@@ -84,7 +84,8 @@ func (w *crew) call(s *service, staged *stagedCall) {
 	s.lastCall++
 	w.observeCall(s)
 	c, _ := s.callees.get(calleeID(p.callee))
-	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Deadline: staged.deadline, Method: staged.method, Body: staged.body}
+	w.noteReceived(s, p.callee, &c)
+	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Received: c.received, Deadline: staged.deadline, Method: staged.method, Body: staged.body}
 	c.last = s.lastCall
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
@@ -136,6 +137,11 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 		}
 	case grid.KindForget:
 		if c, ok := s.callers.get(callerID(m.From)); ok && c.lastRun == m.Number {
+			if w.confirmGiven(s, m.From, &c, m.Number); c.first < c.next {
+				s.callers.put(s, callerID(m.From), c)
+				w.send(&grid.Message{Kind: grid.KindMayForget, To: m.From, From: s.id, Number: c.lastRun}) // for the next step
+				break
+			}
 			w.env.Note("forgot a caller")
 			s.callers.remove(s, callerID(m.From))
 		}
@@ -158,6 +164,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	if c.lastRun = m.Number; !c.skippedCalls() {
 		c.askAt = s.clock.Add(s.remembersCallers())
 	}
+	w.confirmGiven(s, m.From, &c, m.Received)
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
@@ -211,6 +218,11 @@ func (w *crew) conclude(s *service, to *asker, status grid.Status, body []byte) 
 		w.concludeClient(s, to, status, body)
 		return
 	}
+	w.keepGiven(s, to, status, body)
+	w.sendOutcome(s, to, status, body)
+}
+
+func (w *crew) sendOutcome(s *service, to *asker, status grid.Status, body []byte) {
 	w.send(&grid.Message{
 		Kind: grid.KindOutcome, To: to.service, From: s.id, Number: to.number, Status: status, Body: body,
 		Backlog: s.backlog(s.nearlyFull(w.host.round.waiting)),

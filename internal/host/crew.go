@@ -50,22 +50,23 @@ type crew struct {
 	wanted  []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
-	handler       handler
-	heldBytes     int       // of outcomes that wait for a checkpoint
-	ownWatch      Stopwatch // or nil
-	watch         Stopwatch // that times the round which it is in
-	overtime      []*control.Overtime
-	loans         []loan
-	transcript    []byte
-	reading       wire.Reader
-	lateKeys      []store.Key
-	late          []lateWrite
-	key, value    []byte // scratch for records
-	posted, steps int64  // messages that are waiting, about; and that the last round took
-	stepFuel      int64  // lately
-	rejects       uint64
-	refused       map[refusal]int // since the last sample
-	observed      observations
+	handler            handler
+	heldBytes          int       // of outcomes that wait for a checkpoint
+	ownWatch           Stopwatch // or nil
+	watch              Stopwatch // that times the round which it is in
+	overtime           []*control.Overtime
+	loans              []loan
+	transcript         []byte
+	reading            wire.Reader
+	lateKeys           []store.Key
+	late               []lateWrite
+	key, value         []byte // scratch for records
+	copyKey, copyValue []byte // scratch for given.go
+	posted, steps      int64  // messages that are waiting, about; and that the last round took
+	stepFuel           int64  // lately
+	rejects            uint64
+	refused            map[refusal]int // since the last sample
+	observed           observations
 }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.

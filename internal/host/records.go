@@ -12,6 +12,7 @@ import (
 
 // The first byte of a key in a service's space. Those from tagCallee on are resident.
 const (
+	tagGiven     = '`' // the copy of an outcome that was sent to a service: see given.go
 	tagOverdue   = 'a' // an outcome on its shelf: see shelf.go
 	tagMark      = 'b'
 	tagMarkOrder = 'c'
@@ -165,7 +166,8 @@ func readPendingCall(r *wire.Reader) pendingCall {
 type (
 	calleeID grid.ServiceID
 	callee   struct {
-		last uint64 // the number of the latest call, which the next one names
+		last     uint64 // the number of the latest call, which the next one names
+		received uint64 // none up to this number is unanswered
 		tally
 	}
 )
@@ -173,10 +175,12 @@ type (
 func (id calleeID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCallee), id) }
 
 func (c callee) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, c.last), c.calls), c.bytes)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.last), c.received), c.calls), c.bytes)
 }
 
-func readCallee(r *wire.Reader) callee { return callee{r.Uint(), tally{int(r.Uint()), int(r.Uint())}} }
+func readCallee(r *wire.Reader) callee {
+	return callee{r.Uint(), r.Uint(), tally{int(r.Uint()), int(r.Uint())}}
+}
 
 // A caller is the ordering record of a service that has called this one.
 type (
@@ -184,12 +188,19 @@ type (
 	caller   struct {
 		lastRun uint64
 		askAt   grid.Time // when to ask whether it may be forgotten; see skippedCalls for Never
+		given
 	}
 )
 
 func (id callerID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCaller), id) }
-func (c caller) appendValue(b []byte) []byte  { return wire.Uint(wire.Uint(b, c.lastRun), c.askAt) }
-func readCaller(r *wire.Reader) caller        { return caller{r.Uint(), grid.Time(r.Uint())} }
+
+func (c caller) appendValue(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.lastRun), c.askAt), c.first), c.next)
+}
+
+func readCaller(r *wire.Reader) caller {
+	return caller{r.Uint(), grid.Time(r.Uint()), given{r.Uint(), r.Uint()}}
+}
 
 // An asker is whoever waits for the outcome of a call: a service, or if that is 0 a client.
 type asker struct {

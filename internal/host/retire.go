@@ -18,7 +18,8 @@ import (
 //
 //	it has not run                  Rejected, and the callee will drop it if it still arrives
 //	it has run, and was deferred    nothing: the reply is still to come
-//	it has run, and was answered    Lost, which the caller believes only if the real outcome is nowhere (doubts.go)
+//	it has run, and was answered    that outcome again (given.go). With no copy, Lost, which the caller believes only if
+//	                                the real outcome is nowhere (doubts.go)
 //
 // An inquiry follows the calls that it names, as a message of the same sender on the same stream. So a call that the dead
 // group never touched is not rejected, unless one of its ends is moving just then.
@@ -101,20 +102,25 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	}
 	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
 	c, _ := s.callers.get(callerID(m.From))
+	unsettled := map[uint64]bool{}
+	for r := wire.Read(m.Body); r.More(); {
+		unsettled[r.Uint()] = true
+	}
+	w.sendGiven(s, m.From, unsettled)
 	for r := wire.Read(m.Body); r.More(); {
 		w.charge(outcomeWork, 0)
 		switch to := (&asker{service: m.From, number: r.Uint()}); {
-		case deferred[to.number]:
+		case deferred[to.number] || !unsettled[to.number]:
 		case to.number > c.lastRun && !s.standIn:
-			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
+			w.sendOutcome(s, to, grid.Rejected, []byte(reasonNeverRan))
 		default:
-			w.conclude(s, to, grid.Lost, []byte(reasonOutcomeLost))
+			w.sendOutcome(s, to, grid.Lost, []byte(reasonOutcomeLost))
 		}
 	}
 	if m.Number <= c.lastRun {
 		return
 	}
-	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: grid.Never})
+	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: grid.Never, given: c.given})
 	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
 	s.releaseEarly(earlyKey{m.From, m.Number})
 }

@@ -36,7 +36,7 @@ func TestACallThatAnInquiryHasRejectedNeverRuns(t *testing.T) {
 	g.stream(1, call(a, 1, 0, "set"), call(a, 2, 1, "defer"), call(a, 4, 3, "set"), call(a, 5, 4, "set"))
 	g.expect(g.outcomes(), "[1:replied]")
 	g.stream(1, inquiry(1, 2, 3, 4))
-	g.expect(g.outcomes(), "[1:lost 3:rejected 4:rejected 5:replied]")
+	g.expect(g.outcomes(), "[1:replied 3:rejected 4:rejected 5:replied]")
 
 	// Call 3 was only held up in another group. It comes long after an ordinary record would have been forgotten.
 	g.restart()

@@ -94,6 +94,7 @@ type head struct {
 	standIn    bool // it is deleted, and its records were lost with a dead group
 
 	marks, overdueOutcomes shelf
+	givenBytes             int64 // see given.go
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -109,7 +110,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
-	b = d.overdueOutcomes.append(d.marks.append(wire.Bool(b, d.standIn)))
+	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(b, d.standIn))), d.givenBytes)
 	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
@@ -119,7 +120,7 @@ func readHead(r *wire.Reader) head {
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
-		marks: readShelf(r), overdueOutcomes: readShelf(r),
+		marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }

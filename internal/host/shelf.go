@@ -199,5 +199,5 @@ func (s *service) clearShelves() {
 	if s.marks.bytes > 0 {
 		s.forgotten = max(s.forgotten, s.marks.newest)
 	}
-	s.marks, s.overdueOutcomes = shelf{}, shelf{}
+	s.marks, s.overdueOutcomes, s.givenBytes = shelf{}, shelf{}, 0
 }

@@ -25,8 +25,13 @@ type Host struct {
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
 	// off may take as much again, and all of it has to be copied when the service moves.
 	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`
-	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, and again of the marks of idle sessions.
+	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, again of the marks of idle sessions, and
+	// again of copies of the outcomes that it has sent to services.
 	ShelfBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	// GivenOutcomes is how many of those copies it keeps for one caller. An inquiry reads them all.
+	GivenOutcomes Count `default:"16384" draw:"1.."`
+	// ReceivedSearch is how many of its earlier calls it looks at, with each new one, to tell the callee which copies may go.
+	ReceivedSearch Count `default:"64" draw:"1.."`
 	// MaxHeldAttempts is how many attempts at one client's call it holds while it waits for a lower number.
 	MaxHeldAttempts Count `default:"8" draw:"1.."`
 	// HeldOutcomeBytes is the size up to which an outcome waits in memory for a checkpoint, which it will usually not

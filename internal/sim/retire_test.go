@@ -7,6 +7,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/limits"
 	"meridian/internal/registry/request"
 	"meridian/internal/sim/witness"
 )
@@ -56,9 +57,19 @@ func (s *simulation) heard(c *service, status grid.Status, reason string) (n int
 	return n
 }
 
-// The source of a move dies with calls to the frozen service, and outcomes for it, in its custody. None has been copied.
+// The source of a move dies with calls to the frozen service, and outcomes for it, in its custody. None has been copied,
+// and the callee had no room to keep them.
 func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
-	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, true)
+	retireSourceOfHeldCalls(t, withNoCopies(), 200*time.Millisecond, true)
+}
+
+func withNoCopies() setup {
+	shape := calm(3, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Move.HeldCopyBytes.Set(1)
+		l.Host.ShelfBytes.Set(1)
+	}
+	return shape
 }
 
 // The freeze lasts until the source holds more than the default bound lets it copy. The outcomes come first, so they

@@ -25,10 +25,14 @@ func TestAClientThatWasCutOffForLongStillGetsItsOutcome(t *testing.T) {
 
 // The groups of the caller and of the callee are sound throughout.
 func TestAnOutcomeOutlivesTheGroupThatWasToPassItOn(t *testing.T) {
+	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, false)
+}
+
+func TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo(t *testing.T) {
 	if knownbug.Open(t, "P11", `[1-9]\d* outcomes were lost`) {
 		return
 	}
-	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, false)
+	retireSourceOfHeldCalls(t, withNoCopies(), 200*time.Millisecond, false)
 }
 
 // The source and the destination are sound, and in touch with each other.
