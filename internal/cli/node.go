@@ -21,7 +21,7 @@ func nodeCommand() *cobra.Command {
 		Short: "Run one replica or gateway, on a real machine",
 		Long: `Node runs the replica or gateway whose folder "meridian provision" has made. Flags
 override the folder's node.json. It logs JSON to standard error. On SIGTERM a leader
-hands over, and the node stops cleanly.
+hands over, and the node stops cleanly. If that takes over 20 s, it ends with an error.
 
 A replica whose disk is empty, old or damaged catches up from its group by itself.`,
 		Example: `  meridian node /etc/meridian/3-0 --init     # once, if its data lies outside its folder

@@ -53,9 +53,34 @@ type life struct {
 	node  world.Node
 }
 
+// stopPatience has room for a gateway's notice and its last requests, and ends before systemd's does.
+const stopPatience = 20 * time.Second
+
 // Run runs the node of a folder until ctx ends, and then stops it cleanly. The configuration is the
 // folder's, with whatever the caller has overridden.
-func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) (err error) {
+//
+// A clean stop waits for the disk, which may never answer. Run then gives up, with the node's locks still
+// held, and the caller must end the process. That is a crash like any other, and loses nothing.
+func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	ended := make(chan error, 1)
+	go func() { ended <- run(ctx, cancel, folder, config, log) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopPatience):
+		return fmt.Errorf("node %v has not stopped cleanly in %v, and ends as in a crash: suspect its disk. It was stopping for this: %w",
+			config.ID(), stopPatience, context.Cause(ctx))
+	}
+}
+
+func run(ctx context.Context, cancel context.CancelCauseFunc, folder topology.Folder, config *topology.Config, log *slog.Logger) (err error) {
 	// Whoever sees the lock may signal at once.
 	cuts := make(chan os.Signal, 1)
 	signal.Notify(cuts, syscall.SIGUSR1)
@@ -86,7 +111,6 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if err := n.connect(cancel); err != nil {
 		return err
