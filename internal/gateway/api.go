@@ -50,6 +50,9 @@ func (g *Gateway) api() (string, http.Handler) {
 			g.strangers.serve(w, r, func() { errorWriter.Write(w, r, apiError(d.ending())) })
 			return
 		}
+		if r.ProtoMajor == 1 {
+			defer b.reserve(w, r)()
+		}
 		defer visitorOf(r).admit()()
 		handler, limit := small, int64(smallRequestBytes)
 		if b.Role.Allows(token.Deploy) {

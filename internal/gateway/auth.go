@@ -180,8 +180,8 @@ func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, 
 		d = &denial{outcome.Unauthenticated, err.Error()}
 	case !b.Role.Allows(needed):
 		d = forbidden(b, needed)
-	case countHeaders(r) > maxHeaders:
-		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers", maxHeaders)}
+	case !headersFit(r):
+		d = &denial{outcome.Malformed, fmt.Sprintf("a request has at most %d headers, of %d bytes", maxHeaders, maxHeaderBytes)}
 	case !paid:
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
 	case b.rate != nil && !b.rate.Allow():

@@ -13,10 +13,18 @@ import (
 )
 
 func TestALargePoolIsToldWhichOfItsConnectionsEnd(t *testing.T) {
+	callOverALargePool(t, "/v1/call/s/add", strings.Repeat("x", mostWeight/2))
+}
+
+func TestALargePoolOfTheAPIIsToldWhichOfItsConnectionsEnd(t *testing.T) {
+	callOverALargePool(t, "/meridian.v1.Grid/Call", `{"address": "s", "method": "add", "body": "`+strings.Repeat("x", mostWeight/2)+`"}`)
+}
+
+func callOverALargePool(t *testing.T, path, body string) {
 	g := newTestGrid(t)
 	gateway := g.open(0, Config{})
-	request := fmt.Sprintf("POST /v1/call/s/add HTTP/1.1\nHost: grid\nAuthorization: Bearer %s\nContent-Length: %d\n\n%s",
-		g.token(token.Claims{Role: token.Call}), mostWeight/2, strings.Repeat("x", mostWeight/2))
+	request := fmt.Sprintf("POST %s HTTP/1.1\nHost: grid\nAuthorization: Bearer %s\nContent-Type: application/json\nContent-Length: %d\n\n%s",
+		path, g.token(token.Claims{Role: token.Call}), len(body), body)
 	call := func(conn net.Conn) (kept bool) {
 		io.WriteString(conn, request)
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)

@@ -226,13 +226,16 @@ func followVisitor(conn net.Conn, state http.ConnState) {
 	}
 }
 
-// countHeaders also counts the trailers that a request announces.
-func countHeaders(r *http.Request) int {
-	count := len(r.Trailer)
-	for _, values := range r.Header {
+// headersFit also counts the trailers that a request announces. The server by itself reads a buffer more than its limit.
+func headersFit(r *http.Request) bool {
+	count, size := len(r.Trailer), 0
+	for name, values := range r.Header {
 		count += len(values)
+		for _, value := range values {
+			size += len(name) + len(value)
+		}
 	}
-	return count
+	return count <= maxHeaders && size <= maxHeaderBytes
 }
 
 // serve answers a request that has not been let in.
