@@ -8,6 +8,7 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -108,6 +109,7 @@ type Server struct {
 	founded    atomic.Bool   // the registry has all of Config.Groups
 	checks     chan struct{} // a place for each module that is being compiled
 	explaining chan struct{} // and for each request that holds timelines
+	lateNotes  chan note
 
 	// seen is the furthest that the registry's log has been seen to reach. Queries are refused by a replica
 	// that is behind it, so through one gateway the registry never seems to go back.
@@ -120,7 +122,7 @@ func New(cfg Config) *Server {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Server{cfg: cfg, checks: make(chan struct{}, 2), explaining: make(chan struct{}, maxExplainers)}
+	s := &Server{cfg: cfg, checks: make(chan struct{}, 2), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
 	var groups []*apiv1.Group
 	for _, g := range cfg.Groups {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})
@@ -129,12 +131,13 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// Run flies the autopilot and records the moves' longest waits, until ctx ends.
+// Run flies the autopilot and records the moves' longest waits and the late notes, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	ctx = watching(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { s.fly(ctx) })
 	running.Go(func() { s.recordLongestWaits(ctx) })
+	running.Go(func() { s.recordLateNotes(ctx) })
 	running.Wait()
 }
 
@@ -326,11 +329,43 @@ func respond[T any](body *T, err error) (*connect.Response[T], error) {
 	return connect.NewResponse(body), nil
 }
 
-// note records in the audit trail something that goes past the registry, if the registry is there.
+// A note is a record for the audit trail, of something that has gone past the registry.
+type note struct {
+	caller              token.Claims
+	key, action, detail string
+}
+
+// maxLateNotes bounds the notes that wait for the registry.
+const maxLateNotes = 1024
+
+// note records one at once if it can. But trust-disks is most needed when the registry is down too.
 func (s *Server) note(ctx context.Context, action, detail string) {
-	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: action, Detail: detail}}}
-	if s.submit(WithKey(ctx, ""), c, nil, 2*time.Second) != nil {
-		s.cfg.Log.Warn("left out of the audit trail, as the registry is down", "action", action, "detail", detail, "subject", c.Subject)
+	n := note{Caller(ctx), rand.Text(), action, detail}
+	if s.record(ctx, n) {
+		return
+	}
+	s.cfg.Log.Warn("not yet in the audit trail, as the registry has not answered", "action", action, "detail", detail, "subject", n.caller.Subject)
+	select {
+	case s.lateNotes <- n:
+	default:
+	}
+}
+
+// record reports whether the registry has decided on a note.
+func (s *Server) record(ctx context.Context, n note) bool {
+	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: n.action, Detail: n.detail}}}
+	return connect.CodeOf(s.submit(WithKey(WithCaller(ctx, n.caller), n.key), c, nil, 2*time.Second)) != connect.CodeUnavailable
+}
+
+func (s *Server) recordLateNotes(ctx context.Context) {
+	for {
+		select {
+		case n := <-s.lateNotes:
+			for !s.record(ctx, n) && process.Sleep(ctx, electionPoll) {
+			}
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

@@ -243,3 +243,23 @@ func TestACheckThatIsCutShortRefusesNothing(t *testing.T) {
 		t.Errorf("the resend: %v", err)
 	}
 }
+
+func TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited(t *testing.T) {
+	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
+	d.kill(t, grid.Registry)
+	eventually(t, "the group has taken the word", func() bool {
+		running, err := d.TrustDisks(t.Context(), connect.NewRequest(&apiv1.TrustDisksRequest{Group: "0"}))
+		if err == nil {
+			_, err = d.TrustDisks(t.Context(), connect.NewRequest(&apiv1.TrustDisksRequest{Group: "0", Lives: running.Msg.Lives}))
+		}
+		return err == nil
+	})
+	if err := g.Group(grid.Registry)[0].Restart(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the audit trail has it", func() bool {
+		trail, err := d.Audit(t.Context(), connect.NewRequest(new(apiv1.AuditRequest)))
+		return err == nil && slices.ContainsFunc(trail.Msg.Records, func(r *apiv1.AuditRecord) bool { return r.Action == "trust-disks" && r.Subject == "operator" })
+	})
+}

@@ -28,7 +28,46 @@ func (s *Server) AddGroup(ctx context.Context, r *connect.Request[apiv1.AddGroup
 	if n := len(r.Msg.Addresses); n != 0 && n != s.cfg.Replicas {
 		return nil, invalid("every group of this grid has %d replicas, not %d", s.cfg.Replicas, n)
 	}
-	return command[apiv1.AddGroupResponse](ctx, s, &request.Command{Kind: &request.Command_AddGroup{AddGroup: r.Msg}})
+	c := &request.Command{Kind: &request.Command_AddGroup{AddGroup: r.Msg}}
+	if r.Msg.Reserve {
+		return command[apiv1.AddGroupResponse](ctx, s, c)
+	}
+	return checked[apiv1.AddGroupResponse](ctx, s, c, s.checkRunning(ctx, r.Msg.Group))
+}
+
+// joinPatience allows for a group that has just been started.
+const joinPatience = 10 * time.Second
+
+// checkRunning refuses a reserved group that doesn't serve: once it has joined, every deploy waits for it. The
+// registry has no address of any other new group, so that is for whoever adds it to check.
+func (s *Server) checkRunning(ctx context.Context, id uint32) error {
+	listed := new(apiv1.DirectoryResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
+		return err
+	}
+	joined := slices.ContainsFunc(listed.Groups, func(g *apiv1.Group) bool { return g.Group == id })
+	if joined || !slices.ContainsFunc(listed.Replicas, func(r *apiv1.Replica) bool { return r.Group == fmt.Sprint(id) }) {
+		return nil
+	}
+	if err := s.learn(listed); err != nil {
+		return err
+	}
+	for began := time.Now(); !s.observe(ctx, &apiv1.Group{Group: id}).HasQuorum(); {
+		if time.Since(began) > joinPatience || !process.Sleep(ctx, electionPoll) {
+			return errorf(connect.CodeFailedPrecondition, "group %d has not joined, since it doesn't serve: start all of its nodes first", id)
+		}
+	}
+	return nil
+}
+
+func (s *Server) learn(listed *apiv1.DirectoryResponse) error {
+	if s.cfg.Learn == nil {
+		return nil
+	}
+	if err := s.cfg.Learn(listed); err != nil {
+		return unavailable("the gateway can't save the registry's directory: %v", err)
+	}
+	return nil
 }
 
 // SetReplica records a replica's new machine, which ends the old one. It refuses if the group can't spare that.
@@ -72,10 +111,8 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 		return nil // a gateway keeps nothing, and of the rest the registry says why
 	}
 	// A machine that has been replaced says that it is ready until it hears of that.
-	if s.cfg.Learn != nil {
-		if err := s.cfg.Learn(listed); err != nil {
-			return unavailable("the gateway can't save the registry's directory: %v", err)
-		}
+	if err := s.learn(listed); err != nil {
+		return err
 	}
 	for began := time.Now(); ; {
 		// A new machine that has taken its place already, without the registry, is not the one that ends.

@@ -51,8 +51,19 @@ func TestAGroupsNumberIsNotTakenTwice(t *testing.T) {
 	u.must(os.CopyFS(filepath.Join(u.home, "copy"), os.DirFS(filepath.Join(u.home, "grid"))))
 	u.mentions("add-group --dir grid --hosts "+drawLoopback(), "--join 1")
 	u.mentions("add-group --dir copy --hosts "+drawLoopback(), "--join 2")
+	u.startNode("grid/nodes/1-0", "--admin", "127.0.0.1:0")
+	u.startNode("copy/nodes/2-0", "--admin", "127.0.0.1:0")
 	u.run("add-group --dir grid --join 1")
 	u.run("add-group --dir copy --join 2")
+}
+
+func TestAGroupThatIsNotRunningDoesNotJoin(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, _ := u.provisionOnLoopback(1)
+	u.run("add-group --dir grid --hosts %s", drawLoopback())
+	u.fails("add-group --dir grid --join 1", "has not joined")
+	u.run("deploy examples/counter --address visits%s", reach)
 }
 
 // The file that permits a founding comes back with a backup of the node's folder.

@@ -1,0 +1,11 @@
+# H41: `trust-disks` was left out of the audit trail while the registry was down
+
+**How it showed.** security.md says that every change through the API is in the audit trail. A word that was given while the registry was down, as after a power cut, never got there. It is the one command that can lose confirmed calls.
+
+**The cause.** The word goes straight to the replicas, and the gateway then tried for 2 s to tell the registry.
+
+**The fix.** The gateway keeps such a record, and one of an export or an import, and sends it under one key until the registry has it.
+
+**The test.** `TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited`, in `internal/admin`.
+
+**What it costs.** The record has the time of its arrival. Up to 1,024 wait, in memory: if the gateway stops before the registry is back, only its log has them. No format changes.
