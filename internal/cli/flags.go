@@ -2,8 +2,11 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,6 +40,35 @@ func gridDir(cmd *cobra.Command) string {
 		return dir
 	}
 	return localgrid.DefaultDir
+}
+
+// namedEndpoints returns the gateways that the command is about, or "" if that is the grid in a folder. A flag beats the environment.
+func namedEndpoints(cmd *cobra.Command) string {
+	if cmd.Flags().Changed("dir") && !cmd.Flags().Changed("endpoint") {
+		return ""
+	}
+	return setting(cmd, "endpoint", "MERIDIAN_ENDPOINT")
+}
+
+// openLocal is for a command that changes a local grid. It refuses if the operator has asked for anything else, with
+// endpoints or with one of the given flags: its success would be taken for that.
+func openLocal(cmd *cobra.Command, endpoints string, remoteFlags ...string) (*localgrid.Grid, error) {
+	g, err := localgrid.Open(gridDir(cmd))
+	if err != nil {
+		return nil, err
+	}
+	for _, flag := range remoteFlags {
+		if cmd.Flags().Changed(flag) {
+			return nil, advise(fmt.Errorf("the grid in %s is on this machine, and takes no --%s", gridDir(cmd), flag), "Leave that out, or name another grid's folder with --dir.")
+		}
+	}
+	for endpoint := range strings.SplitSeq(endpoints, ",") {
+		if endpoint != "" && !slices.Contains(g.Gateways(), strings.TrimSuffix(endpoint, "/")) {
+			return nil, advise(fmt.Errorf("nothing was changed: this command works on the grid in %s, and %s is not a gateway of that", gridDir(cmd), endpoint),
+				"Name the grid's folder with --dir, which beats MERIDIAN_ENDPOINT, and give no --endpoint.")
+		}
+	}
+	return g, nil
 }
 
 // wantsJSON reports whether --json was given.

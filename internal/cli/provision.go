@@ -17,7 +17,6 @@ import (
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/grid"
-	"meridian/internal/localgrid"
 	"meridian/internal/node"
 	"meridian/internal/provision"
 	"meridian/internal/topology"
@@ -196,7 +195,7 @@ func dialPlanned(cmd *cobra.Command, plan *provision.Plan) (c *client.Client, er
 	if config.Token, err = plan.Pass(); err != nil {
 		return nil, err
 	}
-	if endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT"); endpoints != "" && (cmd.Flags().Changed("endpoint") || !cmd.Flags().Changed("dir")) {
+	if endpoints := namedEndpoints(cmd); endpoints != "" {
 		config.Gateways = strings.Split(endpoints, ",")
 	}
 	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
@@ -257,7 +256,7 @@ func reportGroup(cmd *cobra.Command, group grid.GroupID) error {
 }
 
 func addLocalGroup(cmd *cobra.Command) error {
-	g, err := localgrid.Open(gridDir(cmd))
+	g, err := openLocal(cmd, namedEndpoints(cmd), "hosts", "hosts-file")
 	if err != nil {
 		return err
 	}
@@ -280,7 +279,7 @@ func joinGroup(cmd *cobra.Command, plan *provision.Plan, name string) error {
 	}
 	err = changeGrid(cmd, func(ctx context.Context, c hold) error { return c.plan.AnnounceGroup(ctx, c.api, group) })
 	if err != nil {
-		return err
+		return apiError{err}
 	}
 	return reportGroup(cmd, group)
 }
@@ -365,7 +364,7 @@ func (c hold) replace(ctx context.Context, id grid.NodeID, host string) (topolog
 }
 
 func replaceLocal(cmd *cobra.Command, id grid.NodeID) error {
-	g, err := localgrid.Open(gridDir(cmd))
+	g, err := openLocal(cmd, namedEndpoints(cmd), "host")
 	if err != nil {
 		return err
 	}
@@ -415,7 +414,7 @@ machines the old tokens work until you have copied it to each gateway, and resta
 }
 
 func endLocalTokens(cmd *cobra.Command) error {
-	g, err := localgrid.Open(gridDir(cmd))
+	g, err := openLocal(cmd, namedEndpoints(cmd))
 	if err != nil {
 		return err
 	}

@@ -58,8 +58,7 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	r = &remote{cmd: cmd, json: wantsJSON(cmd), out: cmd.OutOrStdout(), errOut: cmd.ErrOrStderr()}
 	r.config.Timeout, _ = cmd.Flags().GetDuration("timeout")
 	r.config.Token = setting(cmd, "token", "MERIDIAN_TOKEN")
-	endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT")
-	if endpoints == "" || cmd.Flags().Changed("dir") && !cmd.Flags().Changed("endpoint") {
+	if endpoints := namedEndpoints(cmd); endpoints == "" {
 		if err := r.findLocal(gridDir(cmd)); err != nil {
 			return nil, err
 		}

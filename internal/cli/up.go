@@ -117,7 +117,7 @@ func reportReady(cmd *cobra.Command, g *localgrid.Grid, detached bool) error {
 		console = consoleURL(manifest.Gateways[0], manifest.Token)
 	}
 	return report(cmd, manifest, "The grid is ready: %s of %d, and a registry.\n  gateway  %s\n  console  %s\n  folder   %s\n%s stops it.",
-		counted(len(manifest.Replicas)/replicas-1, "group"), replicas, manifest.Gateways[0], console, g.Dir(), stop)
+		counted(len(manifest.Replicas)/replicas-1-len(g.Retired()), "group"), replicas, manifest.Gateways[0], console, g.Dir(), stop)
 }
 
 func downCommand() *cobra.Command {
@@ -128,7 +128,8 @@ func downCommand() *cobra.Command {
 		Example: "  meridian down\n  meridian down && rm -r .meridian     # and forget all its data",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			g, err := localgrid.Open(gridDir(cmd))
+			endpoints, _ := cmd.Flags().GetString("endpoint") // it undoes up, which doesn't heed the environment either
+			g, err := openLocal(cmd, endpoints)
 			if err != nil {
 				return err
 			}
@@ -157,7 +158,7 @@ if it resends. For a grid on other machines, see docs/deploy.md.`,
   meridian restart --binary ./meridian --gateways    # an upgrade
   meridian restart 2/4 registry/0`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			g, err := localgrid.Open(gridDir(cmd))
+			g, err := openLocal(cmd, namedEndpoints(cmd))
 			if err != nil {
 				return err
 			}
@@ -184,6 +185,7 @@ if it resends. For a grid on other machines, see docs/deploy.md.`,
 }
 
 func chooseNodes(g *localgrid.Grid, names []string, gateways bool) (nodes []*localgrid.Node, err error) {
+	retired := g.Retired()
 	for _, name := range names {
 		id, err := topology.ParseNode(name)
 		if err != nil {
@@ -192,10 +194,13 @@ func chooseNodes(g *localgrid.Grid, names []string, gateways bool) (nodes []*loc
 		if g.Node(id) == nil {
 			return nil, fmt.Errorf("the grid has no node %v", id)
 		}
+		if retired[id.Group] {
+			return nil, fmt.Errorf("node %v is not started again: its group has been retired", id)
+		}
 		nodes = append(nodes, g.Node(id))
 	}
 	if len(names) == 0 {
-		nodes = slices.DeleteFunc(g.Nodes(), func(n *localgrid.Node) bool { return n.ID.Group == grid.Gateways })
+		nodes = slices.DeleteFunc(g.Nodes(), func(n *localgrid.Node) bool { return n.ID.Group == grid.Gateways || retired[n.ID.Group] })
 	}
 	if gateways {
 		nodes = append(nodes, g.Group(grid.Gateways)...)

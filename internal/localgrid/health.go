@@ -84,6 +84,21 @@ func (n *Node) retired() bool {
 	return err == nil
 }
 
+// Retired returns the groups that any node knows to have left the grid. Their own nodes may be the last to hear.
+func (g *Grid) Retired() map[grid.GroupID]bool {
+	retired := map[grid.GroupID]bool{}
+	for _, n := range g.Nodes() {
+		var groups []grid.GroupID
+		if topology.ReadJSON(n.folder.Path(topology.RetiredGroupsFile), &groups) != nil {
+			continue
+		}
+		for _, group := range groups {
+			retired[group] = true
+		}
+	}
+	return retired
+}
+
 // WaitReady returns when the node is ready or retired, and fails if it ends first.
 func (n *Node) WaitReady(ctx context.Context) error {
 	for {

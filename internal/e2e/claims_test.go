@@ -1,0 +1,31 @@
+//go:build slow
+
+package e2e
+
+import "testing"
+
+func TestACommandForAnotherGridLeavesTheLocalOneAlone(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	before := u.manifest()
+	for _, line := range []string{"token end-all --yes", "add-group", "replace gateway/0", "restart", "down"} {
+		u.fails(line+" --endpoint https://127.0.0.1:1", "nothing was changed")
+	}
+	u.fails("add-group --hosts far", "takes no --hosts")
+	u.fails("replace gateway/0 --host far", "takes no --host")
+	u.run("status --token %s", before.Token)
+	u.mentions("token end-all --yes --endpoint "+before.Gateways[0], "All tokens have ended")
+	u.fails("status --token " + before.Token)
+}
+
+func TestRetiredNodesAreNotReportedAsRestarted(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("drain 1")
+	u.run("retire 1")
+	u.fails("restart 1/0", "retired")
+	u.prints("restart", "Restarted 2 nodes.")
+	u.mentions("up --detach", "1 group of 1")
+}
