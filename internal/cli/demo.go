@@ -17,6 +17,7 @@ import (
 	"meridian/client"
 	"meridian/internal/bench"
 	"meridian/internal/localgrid"
+	"meridian/internal/outcome"
 	"meridian/internal/workload"
 )
 
@@ -24,6 +25,7 @@ import (
 const (
 	demoHot   = 5
 	demoOrder = 10
+	demoEased = 14 // by when the gateway must have stopped refusing calls
 	demoEnd   = 26
 )
 
@@ -64,7 +66,9 @@ func demoCommand() *cobra.Command {
 		Long: `Demo starts a small grid on this machine and gives one group more work than it can
 do. It then moves that group's busiest services while they run, checks every call
 and every stored value, prints the result and cleans up. It takes under a minute.
-The waits fall only if the machine has cores to spare; the verdict says if they didn't.`,
+The gateway refuses some calls during the overload, and the verdict counts them. The
+waits fall only if the machine has cores to spare; the verdict says if they didn't.
+It exits with 0 if every move was done and no promise was broken.`,
 		Example: "  meridian demo\n  meridian demo --stay",
 		Args:    arguments(),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return d.run(cmd) },
@@ -125,6 +129,9 @@ func (d *demo) run(cmd *cobra.Command) error {
 			return err
 		}
 	}
+	if report.Passed() && report.Moves.Done < report.Moves.Ordered {
+		return fmt.Errorf("only %d of %d moves were done", report.Moves.Done, report.Moves.Ordered)
+	}
 	return verdict(report)
 }
 
@@ -179,8 +186,11 @@ func (d *demo) conclude(r *bench.Report) {
 	if r.Moves.Done < r.Moves.Ordered {
 		misses = append(misses, "Some moves were not done.")
 	}
-	if r.Calls.Rejected > 0 {
-		misses = append(misses, "Some calls were rejected. Their callers were told, and they had no effect.")
+	pass := "PASS"
+	if r.Calls.Rejected > 0 && d.explainRejects(r) {
+		pass = fmt.Sprintf("PASS, with %s refused during the overload", counted(int(r.Calls.Rejected), "call"))
+	} else if r.Calls.Rejected > 0 {
+		misses = append(misses, "Some calls were rejected for another reason than the overload, or outside it. Their callers were told, and they had no effect.")
 	}
 	const safe = "No call was lost, repeated or reordered, and every stored value is right."
 	switch {
@@ -189,9 +199,40 @@ func (d *demo) conclude(r *bench.Report) {
 	case len(misses) > 0:
 		d.say("Verdict:        SAFE, BUT NOT SMOOTH. %s\n  %s", safe, strings.Join(misses, "\n  "))
 	default:
-		d.say("Verdict:        PASS. %s", safe)
+		d.say("Verdict:        %s. %s", pass, safe)
 	}
 }
+
+// explainRejects says when and why calls were rejected. It reports whether all of them were the gateway's answer to the
+// overload that the demo itself has made.
+func (d *demo) explainRejects(r *bench.Report) bool {
+	var overloaded int64
+	var others []string
+	for reason, n := range r.Calls.Rejects {
+		if strings.HasPrefix(reason, refusedAsOverloaded) {
+			overloaded += n
+		} else {
+			others = append(others, fmt.Sprintf("%s: %s", countText(float64(n)), printable(reason)))
+		}
+	}
+	from, until := -1, 0
+	for second, n := range r.Series.RejectedCame {
+		if n > 0 && from < 0 {
+			from = second
+		}
+		if n > 0 {
+			until = second + 1
+		}
+	}
+	d.say("Rejects:        from %d s to %d s. The gateway refused %s as overloaded, with no effect", max(from, 0), until, countText(float64(overloaded)))
+	for _, other := range slices.Sorted(slices.Values(others)) {
+		d.say("                %s", other)
+	}
+	return overloaded == r.Calls.Rejected && from >= demoHot && until <= demoEased
+}
+
+// refusedAsOverloaded is how the client's error for such a call begins.
+var refusedAsOverloaded = (&client.Error{Kind: client.ErrRefused, Code: outcome.Overloaded.String()}).Error()
 
 func (d *demo) linger(ctx context.Context, g *localgrid.Grid, r *bench.Report) error {
 	plan, err := demoPlan(d.replicas, 0)

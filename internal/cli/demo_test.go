@@ -29,3 +29,29 @@ func TestTheDemoPassesOnlyIfItShowedWhatItSetOutTo(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDemoCountsEveryRejectAndExcusesOnlyThoseOfItsOwnOverload(t *testing.T) {
+	const overloaded = `refused (overloaded): the service "tickets-0" has more calls than it can take in time`
+	for _, c := range []struct {
+		second       int
+		reason, want string
+	}{
+		{demoOrder, overloaded, "PASS, with 8 calls refused"},
+		{demoHot - 1, overloaded, "NOT SMOOTH"},
+		{demoEased, overloaded, "NOT SMOOTH"},
+		{demoOrder, "rejected: it trapped", "1: rejected: it trapped"},
+	} {
+		r := new(bench.Report)
+		r.Series.P99, r.Series.RejectedCame = make([]bench.Millis, demoEnd), make([]int64, demoEnd)
+		r.Series.P99[demoOrder] = bench.Millis(2 * time.Second)
+		r.Calls.Rejected, r.Calls.Rejects, r.Series.RejectedCame[demoOrder] = 8, map[string]int64{overloaded: 7}, 7
+		r.Calls.Rejects[c.reason]++
+		r.Series.RejectedCame[c.second]++
+		var out strings.Builder
+		(&demo{out: &out}).conclude(r)
+		said := out.String()
+		if !strings.Contains(said, c.want) || !strings.Contains(said, "8 rejected") || strings.Contains(said, "PASS") != strings.Contains(c.want, "PASS") {
+			t.Errorf("with %q in second %d, the demo should say %q:\n%s", c.reason, c.second, c.want, said)
+		}
+	}
+}

@@ -186,7 +186,11 @@ func (c *Checker) reject(f *Flight, from, to int, reason string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.rejects) >= maxReasons && c.rejects[reason] == 0 {
-		reason = "other reasons"
+		if code, _, _ := strings.Cut(reason, ": "); strings.HasPrefix(code, "refused (") { // the gateway has only a few
+			reason = code + ": other reasons"
+		} else {
+			reason = "other reasons"
+		}
 	}
 	c.rejects[reason] += int64(to - from)
 }
