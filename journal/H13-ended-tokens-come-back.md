@@ -15,4 +15,6 @@ token of their own, which is kept nowhere. The replicas' ports take `authority/a
 
 **What it costs.** Whatever reads a replica's `/health` or profiles needs the new secret, which is `admin_secret` in a local grid's `grid.json`.
 
-**Attacked.** A replaced gateway has the right key, but had no list of single revocations: [H15](H15-a-new-gateway-lets-revoked-tokens-in.md). Nothing else was tried.
+**Attacked.** A replaced gateway has the right key, but had no list of single revocations: [H15](H15-a-new-gateway-lets-revoked-tokens-in.md).
+On a provisioned grid with TLS, old tokens were refused by restarted gateways and by a replaced one, no token opened a replica's port, and a backup with the old key was refused, also with `--unchecked`. That flag does write
+a folder with the old key if no gateway answers at all; its user vouches for the plan. The command could end the wrong grid's tokens: [H40](H40-the-wrong-grids-tokens-ended.md).

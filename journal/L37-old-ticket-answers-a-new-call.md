@@ -15,3 +15,5 @@ acknowledgement drops that.
 **Attacked.** Broken, and mended. At first the reply was also given if the call's number had been dropped. But that may be a call of the next session, whose resend then got the old reply as its own
 (`TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext`). Now a call whose record has gone is only ever told `expired`.
 That second mend held in runs where the reply was given by the handler that put it off, where the service was deleted under a ticket an hour old, and where the record had expired first.
+It also held on real processes, with tickets kept for 12 minutes by a group that was down, across two moves and a restart. Three sessions began again under their old names, and none got the old reply: not a deferred call,
+a plain one that was resent, or an acknowledged one. A fourth, which had acknowledged nothing, got its own.

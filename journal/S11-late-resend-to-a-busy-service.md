@@ -11,3 +11,5 @@
 **What it costs.** A new call that is already late waits its turn for a reject, where it used to be refused at once. No format changes.
 
 **Attacked.** By reading only: a late call is never dropped from the queue, and one that is sent without its body can't run. Nothing was found.
+Then it held on real processes. While 200 clients kept a service refusing four calls in five, 20 calls that had run were resent after their deadline through two gateways, again after a move, and again after the whole group
+had been killed. Each got its saved reply by the second try, none ran twice, and a new late call was rejected.

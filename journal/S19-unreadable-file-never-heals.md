@@ -24,3 +24,6 @@ replica has caught up. A single replica also healed from each of these alone: th
 A second try spoiled the replacement logs of all replicas too, twice over. The first logs were kept, and could be put back.
 A state could still be lost for good in two ways, both mended (`TestAStateThatWasGivenUpCanBePutBack`): if the empty file that names the store's manifest gave errors too, it was moved, and the store began afresh and
 removed its tables; and an unreadable manifest of the new store overwrote the one that had been set aside. Empty files now stay, and the new store's go to `unreadable/state.later`.
+
+That second mend held on real processes, whose reads were made to fail by `strace`. All three replicas of a group lost their manifests and a table, one of them while it was still healing from an earlier loss of all its tables. For 90 s the group gave no
+answer. With the files put back as the runbook says, it had every call, and the replica whose folders now mixed two states took a peer's.
