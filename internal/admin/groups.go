@@ -163,10 +163,46 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 	}
 	c := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
 	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, check(ctx, r.Msg.Group))
-	if err == nil {
-		_, _ = s.survey(ctx, false, queryTimeout) // which shuns the group; if this one fails, the autopilot's next will
+	if err != nil {
+		return nil, err
 	}
-	return response, err
+	s.shun(grid.GroupID(r.Msg.Group))
+	if r.Msg.Dead {
+		err = s.awaitShunned(ctx, r.Msg.Group)
+	}
+	return respond(response.Msg, err)
+}
+
+// awaitShunned returns once nobody will take a retired group's word, should it come back. The other groups have then closed
+// their streams to it, and tell any gateway that asks. The gateways that have not asked have stopped: see router/lease.go.
+// Like checkDead, it passes over a group that is silent and owns no service.
+func (s *Server) awaitShunned(ctx context.Context, id uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, deployTimeout)
+	defer cancel()
+	const saved = "the retirement is saved, but %s: keep the machines of group %d off, and run this again"
+	survey, err := s.survey(ctx, false, queryTimeout)
+	if err != nil {
+		return unavailable(saved, "the registry no longer answers", id)
+	}
+	q := &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
+	heard := inParallel(survey.Groups, func(g *apiv1.Group) bool {
+		for {
+			report, err := s.ask(ctx, grid.GroupID(g.Group), q, queryTimeout)
+			if slices.Contains(report.GetRetired(), id) || err != nil && g.Services == 0 {
+				return true
+			}
+			if !process.Sleep(ctx, electionPoll) {
+				return false
+			}
+		}
+	})
+	if i := slices.Index(heard, false); i >= 0 {
+		return unavailable(saved, fmt.Sprintf("group %d has not heard of it", survey.Groups[i].Group), id)
+	}
+	if lease := s.cfg.Router.Lease(); !process.Sleep(ctx, lease+lease/10) { // clocks don't run at quite the same rate
+		return unavailable(saved, "a gateway that is cut off may not have stopped yet", id)
+	}
+	return nil
 }
 
 // shun has this gateway ignore a retired group, now and after a restart.

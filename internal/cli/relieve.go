@@ -142,7 +142,8 @@ replicas stop by themselves, and refuse to start again.
 A group that is down can't be drained. If it owns no service and won't come back, --dead
 retires it anyway. It may still have held calls between services that had moved off it.
 Each of those is then rejected if it has not run, and otherwise ends with the status
-"lost". None runs twice. If the group can be brought back, do that instead.`,
+"lost". None runs twice. It returns when no group or gateway would take the group's answers,
+which takes about 16 s. If the group can be brought back, do that instead.`,
 		Example: `  meridian drain 2 && meridian retire 2
   meridian retire 2 --dead`,
 		Args:              arguments("GROUP"),

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
 	"meridian/internal/localgrid"
 )
 
@@ -17,9 +16,17 @@ func (u user) gateway(index int) *localgrid.Node {
 	return g.Group(grid.Gateways)[index]
 }
 
-// retireOwnerOfVisits deletes a service of a dead group and retires the group, while gateway 1 is down. Then it ends every node at once.
-func (u user) retireOwnerOfVisits() {
-	u.run("up --detach --groups 2 --replicas 1 --gateways 2 --port 0")
+// through returns the flags for a command that uses only one gateway.
+func (u user) through(gateway int) string {
+	g, err := localgrid.Open(u.gridDir())
+	u.must(err)
+	return " --endpoint " + g.Gateways()[gateway] + " --token " + g.Token()
+}
+
+// retireOwnerOfVisits deletes a service of a dead group and retires the group, while gateway 1 is down. Then it ends
+// the gateways, the registry and group 0 at once.
+func (u user) retireOwnerOfVisits(groups int) {
+	u.run("up --detach --groups %d --replicas 1 --gateways 2 --port 0", groups)
 	u.run("deploy examples/counter --address visits --group 1")
 	u.prints("call visits add 5", "5")
 	u.fault("kill", "1")
@@ -54,16 +61,47 @@ func (u user) expectNoStaleReply(gateway int, within string) {
 func TestARestartedGatewayRemembersThatAGroupIsRetired(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	u.retireOwnerOfVisits()
+	u.retireOwnerOfVisits(2)
 	u.expectNoStaleReply(0, "10s")
+}
+
+// Gateway 1 and group 1 never stop. They are cut off together, so the others take the group for dead.
+func TestAGatewayThatIsCutOffWithARetiredGroupIsNotAnsweredByIt(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 1 --gateways 2 --port 0")
+	u.run("deploy examples/counter --address visits --group 1")
+	cutOff, other := u.through(1), u.through(0)
+	u.prints("call visits add 5"+cutOff, "5")
+	u.must(u.gateway(1).Cut(0, grid.Registry, grid.Gateways))
+	u.must(u.gateway(0).Cut(1, grid.Gateways))
+	u.onEachReplica(1, func(n *localgrid.Node) error { return n.Cut(0, grid.Registry) })
+	u.waitUntil("visits is deleted", func() bool {
+		u.try(nil, "delete visits --timeout 1s"+other)
+		return !strings.Contains(u.run("services%s", other), "visits")
+	})
+	u.mentions("retire 1 --dead"+other, "retired")
+	if reply, _, err := u.try(nil, "call visits add 1 --timeout 3s"+cutOff); err == nil {
+		u.Fatalf("a deleted service has replied %s from a retired group", reply)
+	}
+}
+
+// The registry stays down, and so groups 0 and 2 have to tell the gateway.
+func TestAGatewayThatMissedARetirementCallsTheOtherGroupsWithoutTheRegistry(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.retireOwnerOfVisits(3)
+	u.fault("restart", "0")
+	u.expectNoStaleReply(1, "10s")
+	u.waitUntil("the deleted service's heir rejects a call", func() bool {
+		_, stderr, _ := u.try(nil, "call visits add 1 --timeout 5s")
+		return strings.Contains(stderr, "deleted")
+	})
 }
 
 func TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L31", `a deleted service has replied 6 from a retired group`) {
-		return
-	}
 	u := newUser(t)
-	u.retireOwnerOfVisits()
+	u.retireOwnerOfVisits(2)
 	u.expectNoStaleReply(1, "1m")
 }

@@ -228,6 +228,8 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
 	case !g.bearers.revoked.known():
 		http.Error(w, "waiting for the registry's list of revoked tokens", http.StatusServiceUnavailable)
+	case g.cfg.Router.Stats().Unleased:
+		http.Error(w, "waiting for the registry, or for more than half of the groups", http.StatusServiceUnavailable)
 	default:
 		g.lastReady.Store(new(time.Now()))
 		g.readyChecks.Add(1)

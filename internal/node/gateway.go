@@ -22,7 +22,11 @@ import (
 	"meridian/internal/topology"
 )
 
-const shutdownPatience = 5 * time.Second // for requests that are under way
+const (
+	shutdownPatience = 5 * time.Second // for requests that are under way
+	// lease must be the same at all gateways, since the one that retires a group waits for the others' to end.
+	lease = 10 * time.Second
+)
 
 func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	config, err := n.gatewayConfig()
@@ -47,7 +51,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	w.Timeline, config.Timeline = n.timeline, n.timeline
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
-		Groups: len(config.Groups), Replicas: config.Replicas, Timeline: n.timeline,
+		Groups: len(config.Groups), Replicas: config.Replicas, Lease: lease, Timeline: n.timeline,
 	}, w)
 	for _, group := range n.retirees.all() { // or it could still reach them through a gateway that has not heard
 		config.Router.Retire(group)

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/registry/record"
 	"meridian/internal/registry/request"
 )
@@ -169,6 +170,11 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 	r.sendRows() // or the new group would get this entry's rows twice
 	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
 	r.sendTable(add.Group, 0)
+	for _, g := range r.state.Groups {
+		if g.Retired { // gateways ask it, when the registry is down
+			r.tell(add.Group, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: g.Id}}})
+		}
+	}
 	r.audit(c, 0, "add-group", "%d", add.Group)
 	return &apiv1.AddGroupResponse{Added: true}, nil
 }

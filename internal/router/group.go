@@ -21,6 +21,7 @@ type group struct {
 	suspect     bool
 	suspectedAt time.Duration
 	retired     bool // it has left the grid: it stays suspect, and is neither asked nor heard
+	barred      bool // it is sent no calls: see lease.go
 
 	path   path
 	heard  time.Duration // from the leader, or when the group last had no work
@@ -57,6 +58,7 @@ func (r *Router) group(id grid.GroupID) *group {
 	g := r.groups[id]
 	if g == nil {
 		g = &group{id: id, heard: r.now, answerFrames: map[uint16]uint64{}}
+		g.barred = r.bars(g)
 		r.groups[id] = g
 		r.ordered = append(r.ordered, g)
 		r.probe(g)
@@ -64,17 +66,22 @@ func (r *Router) group(id grid.GroupID) *group {
 	return g
 }
 
+// hosts returns the groups that run services, as far as the router knows.
+func (r *Router) hosts() []*group {
+	return slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry || g.retired })
+}
+
 // Meet has the router keep in touch with a group, even if it never has a call for it.
 func (r *Router) Meet(id grid.GroupID) { r.do(func() { r.group(id) }) }
 
 // Retire makes the router ignore a group for good. Should its replicas come back, they would answer from an old
 // table. Services that were last known there are looked up again.
-func (r *Router) Retire(id grid.GroupID) {
-	r.do(func() {
-		g := r.group(id)
-		g.retired = true
-		r.suspect(g)
-	})
+func (r *Router) Retire(id grid.GroupID) { r.do(func() { r.retire(id) }) }
+
+func (r *Router) retire(id grid.GroupID) {
+	g := r.group(id)
+	g.retired = true
+	r.suspect(g)
 }
 
 func (r *Router) tendGroup(g *group) {

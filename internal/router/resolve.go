@@ -2,7 +2,6 @@ package router
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -124,8 +123,7 @@ func (r *Router) search(addresses []string, found func(*control.Row), done func(
 				done(s.missing, true)
 				return
 			}
-			hosts := slices.DeleteFunc(slices.Clone(r.ordered), func(g *group) bool { return g.id == grid.Registry || g.retired })
-			r.consult(s, hosts, true, func(certain bool) { done(s.missing, certain) })
+			r.consult(s, r.hosts(), true, func(certain bool) { done(s.missing, certain) })
 		})
 	})
 }

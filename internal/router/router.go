@@ -39,6 +39,8 @@ type Config struct {
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
 	// attempt might then still run, so a call that has been sent is never reported as refused.
 	Repeats bool
+	// Lease, if set, is for how long calls are sent after the last word on which groups are retired: see lease.go.
+	Lease time.Duration
 	// Timeline, if set, records slow calls and late attempts.
 	Timeline *timeline.Recorder
 	Limits   *limits.Set // nil for the defaults
@@ -74,6 +76,7 @@ type Router struct {
 	lookups    lookups
 	history    history
 
+	lease   lease
 	balance balance
 	backAt  time.Duration // when any group last came back from being down
 
@@ -95,9 +98,11 @@ func New(cfg Config, w world.World) *Router {
 		byID:      map[grid.ServiceID]*service{},
 		flows:     map[flowID]*flow{},
 		attempt:   grid.AttemptID(w.Random()),
+		lease:     lease{denounced: map[grid.GroupID]time.Duration{}},
 		exchanges: map[uint64]*exchange{},
 	}
 	r.timers.grain = r.limits.TickEvery.Get()
+	r.counts.unleased.Store(cfg.Lease > 0)
 	// Meeting every group now keeps the handshake with a move's destination out of the move's stall.
 	r.after(0, func() {
 		r.group(grid.Registry)
@@ -105,6 +110,9 @@ func New(cfg Config, w world.World) *Router {
 			r.group(grid.GroupID(id))
 		}
 		r.after(r.limits.SurveyEvery.Use(), r.survey)
+		if cfg.Lease > 0 {
+			r.renewLease()
+		}
 	})
 	return r
 }
@@ -193,7 +201,9 @@ func (r *Router) after(d time.Duration, f func()) { r.lane.After(d, func() { r.r
 // run wraps all that happens on the lane. Sending queues behind whatever else is waiting there, so frames
 // grow with the load, and an idle router sends at once.
 func (r *Router) run(f func()) {
-	r.now = r.world.Elapsed()
+	if r.now = r.world.Elapsed(); r.lease.held && r.now >= r.lease.until {
+		r.applyLease()
+	}
 	f()
 	if !r.flushing && (len(r.filled) > 0 || r.mayLookUp()) {
 		r.flushing = true
@@ -245,15 +255,17 @@ type Stats struct {
 	Resends  uint64
 	Reroutes uint64 // times that a known service turned out to have moved
 	Leaders  int    // groups, the registry among them, whose leader is known and not suspect
+	Unleased bool   // it sends no calls, for want of word on which groups are retired
 }
 
 type counts struct {
 	attempts, resends, reroutes atomic.Uint64
 	leaders                     atomic.Int64
+	unleased                    atomic.Bool
 }
 
 // Stats doesn't wait for the lane.
 func (r *Router) Stats() Stats {
 	c := &r.counts
-	return Stats{c.attempts.Load(), c.resends.Load(), c.reroutes.Load(), int(c.leaders.Load())}
+	return Stats{c.attempts.Load(), c.resends.Load(), c.reroutes.Load(), int(c.leaders.Load()), c.unleased.Load()}
 }

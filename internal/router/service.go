@@ -46,7 +46,7 @@ func (r *Router) service(address []byte) *service {
 	return s
 }
 
-func (s *service) reachable() bool { return s.group != nil && s.group.usable() }
+func (s *service) reachable() bool { return s.group != nil && s.group.usable() && !s.group.barred }
 
 // enqueue puts a new call in its service's queue, before another or, if that is nil, at the end.
 func (r *Router) enqueue(s *service, c, next *call) {

@@ -2890,6 +2890,7 @@ type Question struct {
 	//	*Question_TrustDisks
 	//	*Question_Registry
 	//	*Question_Timeline
+	//	*Question_Retired
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -2998,6 +2999,15 @@ func (x *Question) GetTimeline() *TimelineQuestion {
 	return nil
 }
 
+func (x *Question) GetRetired() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Retired); ok {
+			return x.Retired
+		}
+	}
+	return false
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -3040,6 +3050,11 @@ type Question_Timeline struct {
 	Timeline *TimelineQuestion `protobuf:"bytes,50,opt,name=timeline,proto3,oneof"`
 }
 
+type Question_Retired struct {
+	// Any group, and the registry, answers with the groups that it knows to have left the grid.
+	Retired bool `protobuf:"varint,8,opt,name=retired,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -3053,6 +3068,8 @@ func (*Question_TrustDisks) isQuestion_Kind() {}
 func (*Question_Registry) isQuestion_Kind() {}
 
 func (*Question_Timeline) isQuestion_Kind() {}
+
+func (*Question_Retired) isQuestion_Kind() {}
 
 type Lives struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3425,6 +3442,7 @@ type Report struct {
 	Load          *Load                  `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
 	Export        *ExportPage            `protobuf:"bytes,5,opt,name=export,proto3" json:"export,omitempty"`
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
+	Retired       []uint32               `protobuf:"varint,8,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3498,6 +3516,13 @@ func (x *Report) GetExport() *ExportPage {
 func (x *Report) GetRegistry() []byte {
 	if x != nil {
 		return x.Registry
+	}
+	return nil
+}
+
+func (x *Report) GetRetired() []uint32 {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -4895,7 +4920,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\x9d\x03\n" +
+	"fallBehind\"\xb9\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -4904,7 +4929,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vtrust_disks\x18\a \x01(\v2\x17.meridian.control.LivesH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
-	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1c\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1a\n" +
+	"\aretired\x18\b \x01(\bH\x00R\aretired\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmedB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\x1d\n" +
 	"\x05Lives\x12\x14\n" +
@@ -4932,14 +4958,15 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xb2\x02\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xcc\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
 	"\x06health\x18\x03 \x01(\v2\x18.meridian.control.HealthR\x06health\x12*\n" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
-	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
+	"\bregistry\x18\x06 \x01(\fR\bregistry\x12\x18\n" +
+	"\aretired\x18\b \x03(\rR\aretired\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xbc\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
@@ -5255,6 +5282,7 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_TrustDisks)(nil),
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
+		(*Question_Retired)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
