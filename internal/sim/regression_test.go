@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,14 +79,28 @@ func TestAGroupWhoseCopiesAreAllBadSurvivesAPowerCut(t *testing.T) {
 }
 
 // A replica that misses a move's copy needs a whole new state, and while it fetches that it misses the next.
+// Whether it misses one depends on the delays that a seed draws, so every seed must end, and some must have missed one.
 func TestCatchUpEndsThoughItIsSlowerThanMovesArrive(t *testing.T) {
+	t.Parallel()
+	var missed atomic.Bool
+	t.Cleanup(func() {
+		if !missed.Load() {
+			t.Error("the catch-up was too quick to miss a copy")
+		}
+	})
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { catchUpWhileMovesArrive(t, seed, &missed) })
+	}
+}
+
+func catchUpWhileMovesArrive(t *testing.T, seed uint64, missed *atomic.Bool) {
 	shape := calm(2, 3)
 	shape.tuning = func() replica.Tuning {
 		t := smallTuning()
 		t.SegmentBytes, t.KeepLogBytes, t.PageBytes = 4<<10, 1<<10, 2<<10
 		return t
 	}
-	story(t, shape, func(s *simulation) {
+	storyWithSeed(t, seed, shape, func(s *simulation) {
 		services := s.deployOn(0, 1)
 		ballast, nomad := services[0], services[1]
 		s.fill(ballast, 8<<20)
@@ -102,7 +118,7 @@ func TestCatchUpEndsThoughItIsSlowerThanMovesArrive(t *testing.T) {
 			s.pass(2 * time.Second)
 		}
 		stop()
-		s.expect(s.reached["event: catch-up begun"] > 1, "the catch-up was too quick to miss a copy")
+		missed.CompareAndSwap(false, s.reached["event: catch-up begun"] > 1)
 	})
 }
 
