@@ -5,7 +5,18 @@ would do so until it is restarted, and believe the answers.
 
 **The cause.** A gateway believes any group about any route, in an answer and in a lookup. That keeps the registry off the path of calls, and a move's stall short.
 
-**Open.** No fix was tried. To believe only a service's last owner would not be enough, since a gateway asks any group for an address that is new to it. The registry would have to sign routes.
-It takes a node that lies, which consensus here doesn't tolerate either. After a key has been stolen, replace that replica, and restart the gateways.
+**The fix.** No single group is believed about a service that it doesn't own.
 
-**The test.** `TestOneReplicasKeyCannotDrawAnotherGroupsCalls`, which is expected to fail.
+- A route in an answer counts only if it comes from the service's owner, as the gateway knows that. Another group's news only starts a lookup.
+- A lookup believes the registry, or two groups that give the same row. A grid's only group is believed alone. An address that one group has is not called unknown without the registry.
+- An outcome or a refusal counts only from a group to which the call was sent. Before, any group could answer any call whose session it knew.
+- A group drops a client's call that comes on a stream. Before, any group could call as any client, also `$import`.
+
+**What is left.** A group that has owned a service can keep the calls of a gateway that knew it as the owner, so after a theft, replace that replica and restart the gateways.
+Two stolen keys of different groups agree. And groups believe each other about services: that is [H30](H30-a-replicas-key-speaks-for-any-service.md).
+
+**The tests.** `TestOneReplicasKeyCannotDrawAnotherGroupsCalls`, `TestOneReplicasKeyCannotAnswerAnotherGroupsCalls`, `TestOneReplicasKeyCannotDrawCallsByALookup`, `TestAnAddressThatOnlyOneGroupHasIsNotUnknown`
+and `TestAnotherGroupCannotSpeakForAClient`. `TestAReplyMayComeFromTheNextOwner` demanded that such a reply be believed at once. It now demands that it is not, and that the call gets it without waiting for the last owner.
+
+**What it costs.** A lookup asks two groups. With the registry down, a gateway finds a new address only if two groups answer. If a move's destination answers a held call before the source has named it,
+that call takes one more round trip and commit. A stream's entry does less (`entryFormat`).

@@ -91,6 +91,7 @@ type call struct {
 	ack      bool             // it only acknowledges
 	late     bool             // it came after its deadline, so it may be a resend that only wants its outcome
 	open     []grid.AttemptID // those that have not been turned away, oldest first
+	sentTo   []*group         // the groups whose word on it counts
 	opened   time.Duration    // none of them was sent before this
 	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when
 	backoff  time.Duration
@@ -177,6 +178,9 @@ func (r *Router) send(c *call) {
 	}
 	s.setState(c, flying)
 	c.sent, c.sentAt = true, r.now
+	if !slices.Contains(c.sentTo, g) {
+		c.sentTo = append(c.sentTo, g)
+	}
 	if method != nil && r.isLarge(c) {
 		g.large.count(c)
 	}
@@ -227,8 +231,9 @@ func (c *call) closeAttempt(id grid.AttemptID) bool {
 	return i >= 0
 }
 
-// takeAnswer accepts an answer from any group: a reply that was put off comes from wherever the service is
-// by then.
+// takeAnswer believes a route only from the service's owner, and an answer only from a group to which the call was sent.
+// Else one stolen key could draw any service's calls, or answer them. A reply that was put off may come from the next owner
+// before the last has named it. The call is then sent again as soon as the route is known, and gets its saved outcome.
 func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 	s := r.byID[a.Service]
 	if s == nil {
@@ -239,14 +244,18 @@ func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 		from.lateAttempt, from.lateAt = a.Attempt, r.now
 	}
 	backlog := s.backlog()
-	if c != nil {
+	if c != nil && slices.Contains(c.sentTo, from) {
 		r.settle(c, a)
 	}
 	if from == s.group && (a.Status < grid.Expired || a.Status == grid.Taken) {
 		s.answeredAt = r.now // also if it has only answered a call again: it is working through its queue
 		r.pace(s, a.Wait, s.backlog() < backlog)
 	}
-	r.learnRoute(s, a.Route)
+	if from == s.group {
+		r.learnRoute(s, a.Route)
+	} else if a.Route.Epoch > s.route.Epoch {
+		r.lookUpAgain(s)
+	}
 	r.release(s)
 }
 
@@ -429,7 +438,7 @@ func (r *Router) finish(c *call, o Outcome) {
 	}
 	if !r.limits.MaxSpareCalls.Reached(len(r.spare)) && !r.limits.MaxSparePayload.Exceeded(cap(c.payload)) {
 		clear(c.waiters)
-		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0]}
+		*c = call{payload: c.payload[:0], waiters: c.waiters[:0], open: c.open[:0], sentTo: c.sentTo[:0]}
 		r.spare = append(r.spare, c)
 	}
 }

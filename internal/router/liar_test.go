@@ -5,14 +5,11 @@ import (
 	"testing"
 
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
+	"meridian/internal/grid/control"
 )
 
 // The holder of a key of group 1 says that a service of group 0 has come to it. No move has been ordered.
 func TestOneReplicasKeyCannotDrawAnotherGroupsCalls(t *testing.T) {
-	if knownbug.Open(t, "H16", `the call went to the liar`) {
-		return
-	}
 	s := newScript(t)
 	lie := grid.Answer{Service: 'a', Status: grid.Moved, Route: grid.Route{Owner: 1, Epoch: 1000}}
 	s.receive(node(1, 0), lie.Append([]byte{byte(grid.FrameAnswers)}))
@@ -20,4 +17,51 @@ func TestOneReplicasKeyCannotDrawAnotherGroupsCalls(t *testing.T) {
 	if sent := s.attempts(); !strings.HasPrefix(sent, node(0, 0).String()) {
 		t.Error("the call went to the liar:", sent)
 	}
+}
+
+func TestOneReplicasKeyCannotAnswerAnotherGroupsCalls(t *testing.T) {
+	for _, status := range []grid.Status{grid.Replied, grid.Rejected, grid.NoReply, grid.Expired, grid.Gap, grid.BadStamp} {
+		s := newScript(t)
+		s.call("a", 2)
+		s.answer(1, status, home, 2)
+		s.wantOutcomes("")
+	}
+}
+
+// lookUpWith has each group give its row, if it has one, for as long as a lookup can last.
+func (s *script) lookUpWith(rows map[grid.GroupID]*control.Row) {
+	for end := s.now + 8*defaults.Router.LookupTimeout.Get(); s.now < end; s.pass(defaults.Router.TickEvery.Get()) {
+		for _, f := range s.take(grid.FrameAsk) {
+			if row, up := rows[f.to.Group]; up && row != nil {
+				s.respond(f, &control.Report{Rows: &control.Rows{Rows: []*control.Row{row}}})
+			} else if up {
+				s.respond(f, new(control.Report))
+			}
+		}
+	}
+}
+
+func TestOneReplicasKeyCannotDrawCallsByALookup(t *testing.T) {
+	truth, anothersID := row("b", 0, 1), row("b", 0, 1)
+	anothersID.Service = 'a'
+	for _, lie := range []*control.Row{row("b", 1, 1), row("b", 1, 1000), row("b", 0, 1000), anothersID} {
+		for _, second := range []grid.GroupID{grid.Registry, 2} {
+			s := newScript(t, func(c *Config) { c.Groups = 3 })
+			s.lead(node(2, 0), 0, 1)
+			s.call("b", 1)
+			s.lookUpWith(map[grid.GroupID]*control.Row{0: truth, 1: lie})
+			s.wantAttempts("")
+			s.lookUpWith(map[grid.GroupID]*control.Row{0: truth, 1: lie, second: truth})
+			if b := s.byAddress["b"]; b.id != 'b' || b.route != home {
+				t.Errorf("told %v, the router has service %d at %v", lie, b.id, b.route)
+			}
+		}
+	}
+}
+
+func TestAnAddressThatOnlyOneGroupHasIsNotUnknown(t *testing.T) {
+	s := newScript(t)
+	s.call("b", 1)
+	s.lookUpWith(map[grid.GroupID]*control.Row{0: row("b", 0, 1), 1: nil})
+	s.wantOutcomes("")
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -106,37 +107,54 @@ func (r *Router) forgetIfUnknown(s *service) {
 	}
 }
 
-// A search looks for rows, widening as it fails. Every group has the table, so one of them is asked first,
-// which keeps the registry off the path of calls. But a group may be behind, so an address is certain to
+// A search looks for rows, widening as it fails. Every group has the table, so two of them are asked first,
+// which keeps the registry off the path of calls. A row is believed from the registry, or from two groups that agree: on one
+// group's word, a stolen key could draw any address's calls. But a group may be behind, so an address is certain to
 // be unknown only if the registry says so or, while that is down, every group does. Those answers are confirmed
 // by their logs, or a leader that has been deposed could deny an address that its successor has created.
 type search struct {
 	missing []string
 	found   func(*control.Row)
+	claims  map[string][]claim // by address
+}
+
+// A claim is a row that only one group has given.
+type claim struct {
+	by  *group
+	row *control.Row
 }
 
 func (r *Router) search(addresses []string, found func(*control.Row), done func(missing []string, certain bool)) {
-	s := &search{addresses, found}
+	s := &search{addresses, found, map[string][]claim{}}
 	r.consult(s, r.nextInTurn(), false, func(bool) {
 		r.consult(s, []*group{r.group(grid.Registry)}, true, func(certain bool) {
 			if certain {
 				done(s.missing, true)
 				return
 			}
-			r.consult(s, r.hosts(), true, func(certain bool) { done(s.missing, certain) })
+			r.consult(s, r.hosts(), true, func(all bool) {
+				done(s.missing, all && !slices.ContainsFunc(s.missing, func(address string) bool { return s.claims[address] != nil }))
+			})
 		})
 	})
 }
 
-// nextInTurn returns one group that seems well, or none.
-func (r *Router) nextInTurn() []*group {
+// nextInTurn returns enough groups that seem well for a row to be believed, or none.
+func (r *Router) nextInTurn() (next []*group) {
 	for range r.ordered {
 		r.lookups.turn = (r.lookups.turn + 1) % len(r.ordered)
 		if g := r.ordered[r.lookups.turn]; g.id != grid.Registry && g.usable() {
-			return []*group{g}
+			if next = append(next, g); len(next) == 2 || r.believedAlone(g) {
+				return next
+			}
 		}
 	}
 	return nil
+}
+
+// believedAlone is true of the registry, and of a grid's only group.
+func (r *Router) believedAlone(g *group) bool {
+	return g.id == grid.Registry || !slices.ContainsFunc(r.ordered, func(other *group) bool { return other != g && other.id != grid.Registry && !other.retired })
 }
 
 // consult asks groups for what is missing, and tells done whether all of them answered.
@@ -157,7 +175,7 @@ func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(a
 				r.limits.LookupTimeout.Use()
 			}
 			all = all && err == nil && report.Error == ""
-			s.take(report.GetRows().GetRows())
+			s.take(g, r.believedAlone(g), report.GetRows().GetRows())
 			if left--; left == 0 {
 				done(all)
 			}
@@ -165,7 +183,7 @@ func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(a
 	}
 }
 
-func (s *search) take(rows []*control.Row) {
+func (s *search) take(from *group, believed bool, rows []*control.Row) {
 	byAddress := make(map[string]*control.Row, len(rows))
 	for _, row := range rows {
 		if row.Service != 0 && row.Epoch != 0 && row.Owner < grid.MaxGroups {
@@ -174,11 +192,22 @@ func (s *search) take(rows []*control.Row) {
 	}
 	var missing []string
 	for _, address := range s.missing {
-		if row := byAddress[address]; row != nil {
+		if row := byAddress[address]; row != nil && (believed || s.seconds(from, row)) {
 			s.found(row)
 		} else {
 			missing = append(missing, address)
 		}
 	}
 	s.missing = missing
+}
+
+// seconds reports whether another group has given the same row, and otherwise keeps it.
+func (s *search) seconds(from *group, row *control.Row) bool {
+	for _, c := range s.claims[row.Address] {
+		if c.by != from && c.row.Service == row.Service && c.row.Owner == row.Owner && c.row.Epoch == row.Epoch {
+			return true
+		}
+	}
+	s.claims[row.Address] = append(s.claims[row.Address], claim{from, row})
+	return false
 }

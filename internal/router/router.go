@@ -3,9 +3,10 @@
 //
 // It is written against a world.World and does all its work on one lane, so the simulation runs it as it
 // is. It keeps nothing that it can't learn again: routes and leaders are hints, and only a service's own
-// record of a session keeps a call from running twice. Three rules hold throughout:
+// record of a session keeps a call from running twice. Four rules hold throughout:
 //
 //   - A route's epoch only rises.
+//   - No single group is believed about a service that it doesn't own.
 //   - A service's calls are sent, and resent, in the order in which they came, except that a session's
 //     are always in the order of their numbers.
 //   - A refusal is reported only if every attempt has been turned away by name.

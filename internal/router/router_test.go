@@ -33,13 +33,18 @@ func TestAMoveResendsEachCallOnceAtOnceAndInOrder(t *testing.T) {
 	s.wantOutcomes("2:replied")
 }
 
+// The last owner says nothing.
 func TestAReplyMayComeFromTheNextOwner(t *testing.T) {
 	s := newScript(t)
+	s.pass(defaults.Router.LookupAgain.Get())
 	s.call("a", 2)
+	s.answer(1, grid.Replied, moved, 2)
+	s.wantOutcomes("") // it has only that group's word
+	s.resolved(row("a", 1, 2))
 	s.answer(1, grid.Replied, moved, 2)
 	s.call("a", 3)
 	s.wantOutcomes("2:replied")
-	s.wantAttempts("0/0@1[2] 1/0@2[3]")
+	s.wantAttempts("0/0@1[2] 1/0@2[2] 1/0@2[3]")
 }
 
 func TestANewLeaderGetsAllUnansweredWork(t *testing.T) {
