@@ -4,6 +4,9 @@
 
 **The cause.** Modules belong to nobody, and a hash is enough to use one.
 
-**Open.** No fix was tried. The registry would have to remember which subjects have sent each module's code, and take a bare hash only from those. Until then, keep secrets in a service's state, and not in its code.
+**The fix.** The registry keeps with each module the subjects that have sent its code. A deploy or an upgrade may give a bare hash only for one of those, for one whose own service runs the module, or for an operator.
+Anyone else is told to send the code.
 
-**The test.** `TestADeployTokenCannotReadAnotherSubjectsCode`, which is expected to fail.
+**The tests.** `TestADeployTokenCannotReadAnotherSubjectsCode`, on real processes, and `TestAHashServesOnlyThoseWhoHaveTheCode`.
+
+**What it costs.** Each subject sends a shared module once. A module's record has one more field, and a command may now be refused (the registry's `stateFormat`, and `entryFormat`).

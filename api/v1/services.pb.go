@@ -123,6 +123,7 @@ func (x *Service) GetMove() uint64 {
 }
 
 // A Module is WebAssembly code. Give the code, or the hash of code that the grid already has.
+// Unless you are an operator, that must be code that your subject has sent, or that one of its services runs.
 type Module struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          []byte                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`

@@ -31,6 +31,8 @@ func (r *Registry) storeModule(c *request.Command) error {
 	if len(code) == 0 {
 		if !r.hasModule(m.GetHash()) {
 			return notFound("the grid has no module %.32x: send its code", m.GetHash())
+		} else if !r.knowsCode(c, m.Hash) {
+			return notFound("%q has never sent the module %x: send its code", c.Subject, m.Hash)
 		}
 		return nil
 	}
@@ -40,7 +42,7 @@ func (r *Registry) storeModule(c *request.Command) error {
 	}
 	m.Code, m.Hash = nil, sum[:]
 	if r.hasModule(m.Hash) {
-		return nil
+		return r.addSender(c, m.Hash)
 	}
 	size := int64(len(code))
 	if err := r.vetDisks(diskspace.Growth, len(code)); err != nil {
@@ -55,10 +57,39 @@ func (r *Registry) storeModule(c *request.Command) error {
 	r.state.LastModule++
 	stored := &record.Module{Number: r.state.LastModule, Hash: m.Hash, Bytes: size}
 	r.shelf.put(key(moduleQueueKeys, stored.Number), stored)
+	stored.Senders = []string{c.Subject}
 	r.shelf.put(named(moduleKeys, m.Hash), stored)
 	r.audit(c, 0, "store-module", "%x, %d bytes", m.Hash, len(code))
 	r.shelf.putLong(named(moduleKeys, m.Hash), code)
 	return nil
+}
+
+// knowsCode reports whether a subject may name a module by its hash. Any token can learn a hash, and whoever has
+// a service can export its code. So that is only for one who has sent the code, or could export it already.
+func (r *Registry) knowsCode(c *request.Command, hash []byte) bool {
+	return c.Operator || slices.Contains(r.storedModule(hash).Senders, c.Subject) || slices.ContainsFunc(r.services, func(s *record.Service) bool {
+		return s.Creator == c.Subject && !s.Deleted && bytes.Equal(s.Module, hash)
+	})
+}
+
+// addSender needs no bound of its own: only an operator can make a subject.
+func (r *Registry) addSender(c *request.Command, hash []byte) error {
+	stored := r.storedModule(hash)
+	if slices.Contains(stored.Senders, c.Subject) {
+		return nil
+	}
+	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
+		return err
+	}
+	stored.Senders = append(stored.Senders, c.Subject)
+	r.shelf.put(named(moduleKeys, hash), stored)
+	return nil
+}
+
+func (r *Registry) storedModule(hash []byte) *record.Module {
+	m := new(record.Module)
+	r.shelf.get(named(moduleKeys, hash), m)
+	return m
 }
 
 // modulesInUse returns the hashes of the modules that some groups use, or may be about to.

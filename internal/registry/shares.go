@@ -50,12 +50,12 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 			own[string(s.Module)] = mine
 		}
 	}
-	held, left := r.moduleBytes(hash), r.limits.MaxModuleBytes.Get()
+	held, left := r.storedModule(hash).Bytes, r.limits.MaxModuleBytes.Get()
 	for _, hash := range slices.Sorted(maps.Keys(own)) { // the order of reads decides what the cache evicts
 		if own[hash] {
-			held += r.moduleBytes([]byte(hash))
+			held += r.storedModule([]byte(hash)).Bytes
 		} else {
-			left -= r.moduleBytes([]byte(hash))
+			left -= r.storedModule([]byte(hash)).Bytes
 		}
 	}
 	if held > left/moduleShare {
@@ -63,10 +63,4 @@ func (r *Registry) vetModuleShare(c *request.Command, hash []byte, upgraded *rec
 			c.Subject, held>>20, left/moduleShare>>20)
 	}
 	return nil
-}
-
-func (r *Registry) moduleBytes(hash []byte) int64 {
-	m := new(record.Module)
-	r.shelf.get(named(moduleKeys, hash), m)
-	return m.Bytes
 }

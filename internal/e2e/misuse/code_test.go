@@ -7,14 +7,10 @@ import (
 	"testing"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/knownbug"
 )
 
-// Where gives any token a service's hash, and a hash is enough to deploy.
+// Where gives any token a service's hash, so a hash must not be enough to deploy.
 func TestADeployTokenCannotReadAnotherSubjectsCode(t *testing.T) {
-	if knownbug.Open(t, "H17", `mallory has read the operator's code`) {
-		return
-	}
 	s := openWith(t, 1)
 	code, err := module()
 	s.must(err)

@@ -429,6 +429,7 @@ type Module struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // in the order in which they were stored
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Senders       []string               `protobuf:"bytes,4,rep,name=senders,proto3" json:"senders,omitempty"` // the subjects that have sent its code
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +483,13 @@ func (x *Module) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Module) GetSenders() []string {
+	if x != nil {
+		return x.Senders
+	}
+	return nil
 }
 
 type Service struct {
@@ -1330,11 +1338,12 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bdropping\x18\x03 \x01(\bR\bdropping\"J\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\"d\n" +
 	"\x06Module\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x90\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\asenders\x18\x04 \x03(\tR\asenders\"\x90\x02\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
