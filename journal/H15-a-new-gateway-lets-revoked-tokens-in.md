@@ -8,9 +8,10 @@
 
 **The tests.** `TestAGatewayWithAnEmptyDiskLetsNoRevokedTokenIn`, `TestAnEmptyListOutlivesTheRegistryAndTheGatewayToo`.
 
-**What it costs.** A new gateway serves nothing while the registry is down, not even `status` or `trust-disks`, unless it is given another's file. A gateway that comes back with an old list still goes by that until its first fetch. No format changes.
+**What it costs.** A new gateway serves nothing while the registry is down, except to `--pass`, unless it is given another's file. A gateway that comes back with an old list still goes by that until its first fetch. No format changes.
 
 **Attacked.** It broke. The first list was not confirmed by the registry's log, so a leader that was deposed, or had yet to apply its last entries, could give one that lacked a revocation.
 The first one now is, which costs one entry (`TestANewGatewayTakesNoFirstListFromALeaderThatIsBehind`). On real processes, new grids came up, and `status` and `trust-disks registry` worked after a power cut.
-If the only gateway had lost its disk too, the two waited for each other, and the documents gave no way out. Now they do: `TestAnOperatorCanGiveANewGatewayAnEmptyList`.
-A later reading of the last mend, with no run, found nothing.
+If the only gateway had lost its disk too, the two waited for each other. The first way out was to write an empty list by hand (`TestAnOperatorCanGiveANewGatewayAnEmptyList`), which let every revoked token in.
+Now a gateway with no list accepts a *pass*: the token that a command signs for itself with the grid's key, and keeps nowhere. `replace` used one already, and `--pass` has any command do so. The API issues none.
+`TestTrustDisksReachesTheRegistryThroughAGatewayThatHasLostItsDisk` shows it on real processes, and that a revoked operator's token stays out meanwhile. A token may have one more claim.

@@ -21,6 +21,7 @@ import (
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/localgrid"
+	"meridian/internal/provision"
 )
 
 const resendPause = 250 * time.Millisecond
@@ -58,6 +59,11 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	r = &remote{cmd: cmd, json: wantsJSON(cmd), out: cmd.OutOrStdout(), errOut: cmd.ErrOrStderr()}
 	r.config.Timeout, _ = cmd.Flags().GetDuration("timeout")
 	r.config.Token = setting(cmd, "token", "MERIDIAN_TOKEN")
+	if pass, _ := cmd.Flags().GetBool("pass"); pass {
+		if r.config.Token, err = passOf(gridDir(cmd)); err != nil {
+			return nil, err
+		}
+	}
 	endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT")
 	if endpoints == "" || cmd.Flags().Changed("dir") && !cmd.Flags().Changed("endpoint") {
 		if err := r.findLocal(gridDir(cmd)); err != nil {
@@ -76,6 +82,14 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	}
 	r.api = r.client.Grid()
 	return r, nil
+}
+
+func passOf(dir string) (string, error) {
+	plan, err := provision.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	return plan.Pass()
 }
 
 func (r *remote) findLocal(dir string) error {

@@ -82,7 +82,7 @@ func newBearers(key token.Key, dir string) (*bearers, error) {
 
 var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
 
-var errNoList = errors.New("this gateway is new, and has yet to hear from the registry which tokens are revoked")
+var errNoList = errors.New("this gateway is new, and has yet to hear from the registry which tokens are revoked: an operator can get in with --pass")
 
 func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
@@ -113,7 +113,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	defer bs.mu.Unlock()
 	if bs.revoked.ids[claims.ID] {
 		return nil, token.ErrRevoked
-	} else if !bs.revoked.known() {
+	} else if !bs.revoked.known() && !claims.Pass { // or nobody could bring back a registry that waits for an operator
 		return nil, errNoList
 	}
 	b := bs.known[secret]

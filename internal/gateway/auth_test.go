@@ -154,7 +154,7 @@ func TestANewGatewayTakesNoFirstListFromALeaderThatIsBehind(t *testing.T) {
 	want(t, gateway.post("s/add", g.token(token.Claims{ID: "stolen", Role: token.Call}), ""), "refusal unauthenticated")
 }
 
-// This is how an operator reaches trust-disks when the registry needs it, and no gateway has kept its disk.
+// This is how a new gateway is made to serve clients while the registry is down.
 func TestAnOperatorCanGiveANewGatewayAnEmptyList(t *testing.T) {
 	g, dir := newTestGrid(t), t.TempDir()
 	g.noAnswers = true

@@ -253,7 +253,7 @@ func (p *Plan) AdminSecret() string { return p.admin }
 // Pass returns a new token of an operator, which is to be kept nowhere. A gateway that accepts it is of this plan's grid,
 // which no token from elsewhere could show.
 func (p *Plan) Pass() (string, error) {
-	return p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(passLife)})
+	return p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(passLife), Pass: true})
 }
 
 // Folder returns a node's folder.

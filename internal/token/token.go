@@ -64,6 +64,8 @@ type Claims struct {
 	Expires  time.Time
 	Rate     int // calls and requests a second; 0 is no limit
 	InFlight int // unanswered calls; 0 is DefaultInFlight
+	// Pass says that the holder of the key has made the token for the moment, and keeps it nowhere. The API issues none.
+	Pass bool
 }
 
 const (
@@ -117,6 +119,7 @@ type payload struct {
 	Role     Role `json:"role"`
 	Rate     int  `json:"rate,omitempty"`
 	InFlight int  `json:"in_flight,omitempty"`
+	Pass     bool `json:"pass,omitempty"`
 }
 
 // A Key signs and checks a grid's tokens. Whoever holds it can make any token.
@@ -160,7 +163,7 @@ func (k Key) Sign(c Claims) (string, error) {
 		return "", err
 	}
 	registered := jwt.RegisteredClaims{Issuer: issuer, ID: c.ID, Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(c.Expires)}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{registered, c.Role, c.Rate, c.InFlight}).SignedString([]byte(k))
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{registered, c.Role, c.Rate, c.InFlight, c.Pass}).SignedString([]byte(k))
 }
 
 // Verify returns the claims of a token that k has signed, and that has not expired by now.
@@ -177,7 +180,7 @@ func (k Key) Verify(token string, now time.Time) (Claims, error) {
 	} else if err != nil {
 		return Claims{}, ErrInvalid
 	}
-	c := Claims{ID: p.ID, Subject: p.Subject, Role: p.Role, Expires: p.ExpiresAt.Time, Rate: p.Rate, InFlight: p.InFlight}
+	c := Claims{ID: p.ID, Subject: p.Subject, Role: p.Role, Expires: p.ExpiresAt.Time, Rate: p.Rate, InFlight: p.InFlight, Pass: p.Pass}
 	if c.check() != nil {
 		return Claims{}, ErrInvalid
 	}
