@@ -6,6 +6,8 @@
 
 **The fix.** The flags `--rate` and `--in-flight`. The help now also says that limits go by the token, and not by its subject.
 
-**The test.** `TestTheCommandLineCanGiveATokenItsLimits`.
+`--rate 010` was then read as 8, as was any whole number of any flag. All are now decimal, and `token list` shows the limits.
 
-**What it costs.** Nothing.
+**The tests.** `TestTheCommandLineCanGiveATokenItsLimits`, which also holds the gateway to the rate, and `TestNoFlagReadsOctal`.
+
+**What it costs.** Flags no longer take `0x10` or `1_000`, and the table has two more columns.

@@ -75,18 +75,25 @@ func tokenListCommand() *cobra.Command {
 				return err
 			}
 			return r.print(list, func(w io.Writer) {
-				t := newTable(w, "TOKEN", "SUBJECT", "ROLE", "ISSUED BY", "EXPIRES")
+				t := newTable(w, "TOKEN", "SUBJECT", "ROLE", "RATE", "IN FLIGHT", "ISSUED BY", "EXPIRES")
 				for _, token := range list.Tokens {
 					expires := timeText(token.Expires.AsTime())
 					if token.Revoked {
 						expires = "revoked"
 					}
-					t.row(token.Id, token.Subject, token.Role, token.IssuedBy, expires)
+					t.row(token.Id, token.Subject, token.Role, limitText(token.Rate, "any"), limitText(token.InFlight, "default"), token.IssuedBy, expires)
 				}
 				t.flush()
 			})
 		}),
 	}
+}
+
+func limitText(limit uint32, unset string) string {
+	if limit == 0 {
+		return unset
+	}
+	return fmt.Sprint(limit)
 }
 
 func tokenRevokeCommand() *cobra.Command {

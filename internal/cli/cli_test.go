@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
@@ -39,6 +40,16 @@ func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 				t.Errorf("meridian %s: %v", example, err)
 			}
 		}
+	})
+}
+
+func TestNoFlagReadsOctal(t *testing.T) {
+	everyCommand(rootCommand(), func(c *cobra.Command) {
+		c.LocalFlags().VisitAll(func(f *pflag.Flag) {
+			if f.Value.Set("010") == nil && strings.Trim(f.Value.String(), "[]") == "8" {
+				t.Errorf("%s --%s 010 is %s", c.CommandPath(), f.Name, f.Value)
+			}
+		})
 	})
 }
 

@@ -99,5 +99,6 @@ Commands find a local grid through --dir, and any other through --endpoint and -
 			root.AddCommand(c)
 		}
 	}
+	readDecimals(root)
 	return root
 }

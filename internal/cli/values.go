@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"meridian/internal/grid"
 )
@@ -55,6 +57,29 @@ func parseMoves(args []string) ([]uint64, error) {
 		}
 	}
 	return ids, nil
+}
+
+// A decimal is a flag's whole number. Package pflag alone would read 010 as 8.
+type decimal struct{ pflag.Value }
+
+func (d decimal) Set(s string) error {
+	n, ok := new(big.Int).SetString(s, 10)
+	if !ok {
+		return errors.New("give a whole number, in decimal")
+	}
+	return d.Value.Set(n.String())
+}
+
+// readDecimals makes a decimal of every whole number among the flags of a command, and of those under it.
+func readDecimals(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if strings.TrimRight(strings.TrimPrefix(f.Value.Type(), "u"), "0123456789") == "int" {
+			f.Value = decimal{f.Value}
+		}
+	})
+	for _, sub := range cmd.Commands() {
+		readDecimals(sub)
+	}
 }
 
 // A groupFlag tells group 0 from no group.
