@@ -17,5 +17,17 @@ fail the load balancer's checks. The admin port, which speaks only HTTP/1, has t
 
 **Attacked.** It broke. A header of 4 bytes takes about 90 once it has been read, so 8,000 connections that each sent 19 KB of tiny headers, and never
 finished them, took over 3 GiB in seconds. A connection on which no request is let in now weighs by what has been read from it, and the lobby is bounded by
-weight. `TestTinyHeadersDoNotTakeAGatewaysMemory` shows it, on real processes. A gigabyte of pings whose answers were never read then took 1.2 GiB. It also took minutes of CPU time,
-and held up a new connection for over a minute on a crowded machine: floods are not defended.
+weight. `TestTinyHeadersDoNotTakeAGatewaysMemory` shows it, on real processes. A gigabyte of pings whose answers were never read then took 1.2 GiB.
+
+**Pings.** That flood also took minutes of CPU time, and held up a new connection for 79 s. Measured again, it still did: the server answers pings by itself, and a new connection waits behind every one that has some.
+Now a connection that has shown no token is read for 4 KiB at once and 256 bytes a second, and beyond that all of them take turns at 1 MiB a second. Showing a token ends the wait.
+This is the longest that a call on a new connection took in 10 s of pings, with the grid and the attacker on the same four cores of a busy machine. The two figures are for an attacker that doesn't read, and one that does.
+
+| connections | before | after |
+|---|---|---|
+| 100 | 0.9 s, 1.2 s | 0.03 s, 0.03 s |
+| 1,000 | 15 s, 12 s | 0.4 s, 0.3 s |
+| 8,000 | over 30 s, both | 3.1 s, 4.2 s |
+
+The lobby has no room for 8,000, so those are closed and dial again without rest. That is a flood of connections, which is not defended.
+The tests are `TestAFloodOfPingsDoesNotHoldUpANewConnection` and `TestAStrangerIsReadSlowlyUntilItShowsATokenOrIsClosed`. It costs a first request with over 4 KiB of handshake and headers 4 ms for each 4 KiB more, and seconds during a flood.

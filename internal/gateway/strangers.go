@@ -8,6 +8,9 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -26,6 +29,12 @@ const (
 	maxNewcomers = maxOpen
 	// maxHeaders bounds the headers of a request that is let in.
 	maxHeaders = 128
+
+	// The server of HTTP/2 answers pings and the like by itself, at a fifth of a core for each MiB a second. So a connection
+	// that has shown no token may send a helping at once, and a trickle after that, which is enough for a load balancer's checks.
+	// For more it takes turns with all such connections, at a helping each helpingTime.
+	helping, trickle = 4 << 10, 256
+	helpingTime      = 4 * time.Millisecond
 )
 
 // A lobby bounds what is held for those who have not been let in. When it is full, whoever has been there longest loses
@@ -96,6 +105,10 @@ type visitor struct {
 	strangers *strangers
 	weight    atomic.Int64 // it stops growing beyond mostWeight
 
+	allowance      *rate.Limiter   // of bytes; only its reader uses it
+	strangeness    context.Context // ends when it shows a token, or is closed
+	endStrangeness context.CancelFunc
+
 	mu          sync.Mutex
 	bearer      *bearer // of the latest valid token that it has shown
 	payer       *bearer // among whose busy connections it counts
@@ -108,11 +121,33 @@ type visitor struct {
 }
 
 func (v *visitor) Read(p []byte) (int, error) {
+	strange := v.strangeness.Err() == nil
+	if strange {
+		p = p[:min(len(p), helping)]
+	}
 	n, err := v.Conn.Read(p)
 	if v.weight.Load() < mostWeight && v.weight.Add(byteWeight*int64(n)) > leastWeight {
 		v.change(func() {})
 	}
+	if strange && n > 0 && !v.allowance.AllowN(time.Now(), n) {
+		v.awaitHelping()
+	}
 	return n, err
+}
+
+func (v *visitor) awaitHelping() {
+	select {
+	case v.strangers.turn <- struct{}{}:
+		time.Sleep(helpingTime)
+		<-v.strangers.turn
+		v.allowance = rate.NewLimiter(trickle, helping)
+	case <-v.strangeness.Done():
+	}
+}
+
+func (v *visitor) Close() error {
+	v.endStrangeness()
+	return v.Conn.Close()
 }
 
 // CloseWrite lets the server's last response arrive, although the request has not been read to its end.
@@ -159,6 +194,7 @@ func (v *visitor) change(f func()) (unpaid bool) {
 
 // recognise notes that a request has shown a valid token, and reports whether that has room for its connection.
 func (v *visitor) recognise(b *bearer, multiplexed bool) bool {
+	v.endStrangeness()
 	return !v.change(func() { v.bearer, v.multiplexed = b, multiplexed })
 }
 
@@ -190,7 +226,10 @@ type visitorKey struct{}
 func visitorOf(r *http.Request) *visitor { return r.Context().Value(visitorKey{}).(*visitor) }
 
 // strangers keeps the bounds on what has no valid token, or was not let in with it. The server's timeouts do the rest.
-type strangers struct{ newcomers, connections, requests lobby }
+type strangers struct {
+	newcomers, connections, requests lobby
+	turn                             chan struct{} // has room for one: see helping
+}
 
 // A door is a listener whose connections are visitors.
 type door struct {
@@ -207,7 +246,9 @@ func (d door) Accept() (net.Conn, error) {
 }
 
 func (s *strangers) meet(conn net.Conn) *visitor {
-	v := &visitor{Conn: conn, strangers: s, waiting: seat{conn: conn}, strange: seat{conn: conn}}
+	v := &visitor{Conn: conn, strangers: s, allowance: rate.NewLimiter(trickle, helping)}
+	v.waiting.conn, v.strange.conn = v, v
+	v.strangeness, v.endStrangeness = context.WithCancel(context.Background())
 	v.change(func() {})
 	return v
 }
