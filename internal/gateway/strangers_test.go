@@ -1,26 +1,30 @@
 package gateway
 
 import (
-	"net/http"
-	"strings"
+	"io"
+	"net"
 	"testing"
-
-	"meridian/internal/token"
+	"time"
 )
 
-func TestHeadersAreHeldToTheirLimit(t *testing.T) {
-	g := newTestGrid(t)
-	gateway := g.open(0, Config{})
-	for size, status := range map[int]string{maxHeaderBytes - 1000: "200 OK", maxHeaderBytes + 1000: "400 Bad Request"} {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, gateway.url+"/v1/call/s/add", nil)
-		request.Header.Set("Authorization", "Bearer "+g.token(token.Claims{Role: token.Call}))
-		request.Header.Set("Filler", strings.Repeat("x", size))
-		request.Close = true
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		response.Body.Close()
-		want(t, response.Status, status)
+// An endless connection always has more to be read.
+type endless struct{ net.Conn }
+
+func (endless) Read(p []byte) (int, error) { return len(p), nil }
+func (endless) Close() error               { return nil }
+
+func TestAStrangerIsReadSlowlyUntilItShowsATokenOrIsClosed(t *testing.T) {
+	s := strangers{turn: make(chan struct{}, 1)}
+	began := time.Now()
+	if io.CopyN(io.Discard, s.meet(endless{}), 102*helping); time.Since(began) < 50*helpingTime {
+		t.Errorf("a stranger's 100 helpings took %v", time.Since(began))
+	}
+
+	s.turn <- struct{}{} // and no other turn ever comes
+	for _, release := range []func(*visitor){func(v *visitor) { v.recognise(new(bearer), false) }, func(v *visitor) { v.Close() }} {
+		v := s.meet(endless{})
+		io.CopyN(io.Discard, v, helping)
+		go release(v)
+		io.CopyN(io.Discard, v, 100*helping)
 	}
 }
