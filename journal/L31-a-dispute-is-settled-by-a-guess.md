@@ -6,9 +6,10 @@ and wipes the replica whose state is not the leader's. That was the only sound o
 **The cause.** Two states differ, there is no third, and the log that led to them has been cut. Nothing that is left says which is right.
 The simulation's operator knows, so no seed showed it.
 
-**Open.** The runbook now calls it a guess, and has the other folder kept. That is no fix, and none was tried. No rule of choosing can be right, since the two cases look alike.
-What is left to try is to keep the evidence: each replica pins its checkpoint of the last audit at which a majority agreed, and the log since. In a dispute both
-replay from there, and a fault that doesn't repeat is gone. That costs the pinned files, and a log that can't be cut while audits fail.
-[L32's design](L32-a-diverged-replica-is-believed.md) would shorten that log to a few entries.
+**The fix** keeps the evidence, as part of [L32's](L32-a-diverged-replica-is-believed.md). A checkpoint is written only of a state that a majority has had, and no log is cut beyond that.
+In a tie nothing is answered. After 2 s both sides drop their memory and run the log again from their checkpoints, so a fault that doesn't repeat is gone, and the replica whose trace has changed says that it had diverged.
+If they differ again, a third replica is given the last witnessed state, runs the disputed entries itself, and decides. The runbook has no guess any more.
 
-**The test.** `TestSettlingADisputeKeepsTheSoundState`, in `internal/sim`, is expected to fail.
+**The tests.** `TestSettlingADisputeKeepsTheSoundState`, and for a fault that repeats `TestADisputedStateIsNotCopied`, in `internal/sim`. In half of the seeds a replica that diverges now does so each time that it runs that entry.
+
+**What it costs.** A group in a tie used to serve on, rightly or not. Now its calls wait: for 2 s and a replay, or if the fault repeats until another replica is started.

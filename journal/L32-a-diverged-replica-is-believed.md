@@ -1,6 +1,6 @@
 # L32: a diverged replica is believed before its peers have compared
 
-**How it showed.** By reading, and now in four stories of `internal/sim`, all expected to fail. Each takes a divergence, so bad hardware or another bug.
+**How it showed.** By reading, and in four stories of `internal/sim`. Each takes a divergence, so bad hardware or another bug.
 
 | | test |
 |---|---|
@@ -9,22 +9,28 @@
 | A leader and its scribe go wrong alike, and the other five take their result | `TestALeaderAndAScribeThatGoWrongAlikeAreOutvoted` |
 | The only state in touch has diverged, and is copied | `TestADivergedStateIsNotCopiedWhileTheSoundOneIsOutOfTouch` |
 
-**The cause.** Traces are compared every 128 entries, and a leader answers and sends as soon as it has applied an entry.
+**The cause.** Traces were compared every 128 entries, and a leader answered and sent as soon as it had applied an entry. The trace left out answers to clients and gateways altogether.
 
-**Open.** No fix has been tried yet. This is the design to try.
+**The fix** is one rule, in `replica/agreement.go`. An entry is *witnessed* once a majority has run it to the same trace, and until then nothing that follows from it leaves a replica's memory.
+One other replica's word would have been cheaper, but two can go wrong alike.
 
-1. *Followers report.* After an entry that answered or sent something, each follower sends the leader its index and trace. A trace covers all before it, so only the last report matters, and a lost one is made up for at the next tick.
-2. *The leader holds back.* It keeps the highest index at which another replica's trace was its own, from `recentTraces`. Answers, slices, acknowledgements of streams and
-   confirmed questions wait in a bounded queue until that passes their entry. When the queue is full it proposes no more calls. Answers from saved outcomes wait too, and a new leader begins with nothing confirmed.
-3. *A difference starts an inquiry at once* (`replica/witness.go`). A leader that is outvoted drops its queue and hands over. Its successor has the right outcomes and slices, so resends do the rest.
-4. *The trace must cover all that leaves*, replies to clients included. That has to be checked first.
+| way out | where it waits |
+|---|---|
+| answers to calls, from saved outcomes too; the registry's responses; slices, and so every step and report of a move; acknowledgements of streams; a new leader's old slices | `leader.whenWitnessed` |
+| the digests on which followers read a transcript, so a reader is never one of the majority | the same |
+| any replica's answer to a question: addresses, lists, tokens, an export's first page, a confirmed load | `applier.onceWitnessed` |
+| checkpoints, and so the pages of exports, moves and catch-ups | `applier.cut` |
+| the stable index, and so the cutting of logs and the freeing of a source's copy | `facts.review` |
 
-One matching report is enough against one diverged replica, and a transcript is already the word of two. It costs each call the time until a follower has learned of the commit and applied it: about one round trip, and more
-while followers are slower than their leader. The hard case is a leader whose followers all hold the log but have no state, or wait for a copy. It can commit, and nobody can confirm it.
-It must then hold its answers, while the catch-ups that would end this must not depend on anything that it holds back, such as its streams to a move's source.
+A replica's load and health don't wait, nor do the directory and the survey for `status` while the registry has no majority.
 
-That leaves the last two rows.
+The trace now also covers answers, responses, acknowledgements, calls within a group, timers, and to which group a slice goes. Followers tell the leader of each trace that they reach, and each entry carries the last that was witnessed.
+So a replica learns that it has diverged at the next entry, and in any replay. The leader makes no entry while 15 wait for witnesses, which bounds what is held.
 
-- *Two that go wrong alike.* A follower that reads a transcript is no witness. So a majority would have to run each handler, and the leader wait for a majority's traces. That is twice the work in a busy group of 7.
-- *The only state.* With steps 1 to 3, all that was ever answered had been confirmed by two. So the last confirmed trace can go in the log, and a lone state be copied only as of that index, with the rest replayed.
-  Simply refusing the copy would stop a group of 3 for good with one machine lost and one laggard.
+**The only state.** Every disk now holds a state that a majority had. A replica that is asked for a newer one, and finds no witnesses, drops its memory, replays up to the last witnessed entry, and serves that.
+The receiver runs the rest itself, and so is a real witness. [A dispute](L31-a-dispute-is-settled-by-a-guess.md) ends in the same way.
+
+**What can't be done.** If a majority goes wrong alike, every frame that anyone sees is the same as in a run in which they are right and the rest are wrong. No rule can tell the two apart. A group of one is such a majority.
+
+**What it costs.** A round trip inside the group for each entry that answers or sends. A busy group of 7 runs each handler four times, not twice. A group answers only while a majority can apply the log: after
+a restart it waits for a majority's replay, and a leader that alone has an arriving copy waits for the others. The formats of entries and saved states (the trace) and the protocol change.

@@ -6,7 +6,6 @@ the two sources. When the leader restarted before they had exchanged a state, th
 **The cause.** A waiting replica gives its state away only once the holder has agreed with it. Traces are kept in memory, and begin at the checkpoint from which a replica starts. So the holder can no longer
 say what it had before the takeovers, and nobody can confirm its own state either.
 
-**Open.** Letting a replica with no state ask for a waiting one's was tried, and doesn't help. To give away a state that is unconfirmed would bring L42 back. What is left to try is to save the trace from before a
-takeover until that is stable, which changes a format, or to let waiting replicas confirm each other before one gives up its state.
+**The fix** came with [L32's](L32-a-diverged-replica-is-believed.md). The log says which traces a majority has had, so a waiting replica's state needs no word from the holder.
 
-**The test.** `sim`: `TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted` is expected to fail. It passes if the links are mended.
+**The test.** `sim`: `TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted`.

@@ -184,8 +184,8 @@ func (n *Node) InTouch(index int) bool {
 	return p.life != 0 && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
-// SetEager says whether followers should hear of each commit, and apply it, at once. Otherwise they hear
-// with the next entry or heartbeat, which halves the packets.
+// SetEager says whether all followers should hear of each commit, and apply it, at once. Otherwise those that
+// aren't summoned hear with the next entry or heartbeat, which halves their packets.
 func (n *Node) SetEager(eager bool) {
 	n.eager = eager
 	if eager {

@@ -41,7 +41,7 @@ func (n *Node) transmit(to int, m *pb.Message) {
 	p := &n.peers[to]
 	e := envelope{standing: n.trust.standing, toLife: p.life, stable: n.Stable(), message: m}
 	if n.Leading() {
-		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.eager
+		e.floor, e.admitted, e.hurry = n.floor, p.admissible(n.trust.proven, n.trust.match[to]), n.hurries(to)
 	}
 	channel := grid.Urgent
 	if isPulse(m) {

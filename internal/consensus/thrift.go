@@ -19,18 +19,24 @@ const spareFollowers = 1
 
 // thrift is a leader's record of this.
 type thrift struct {
-	busy    bool
-	last    uint64 // the log's last index, at the last tick
-	commit  uint64
-	waiting bool // for the batch timer
-	excused *peer
+	busy     bool
+	last     uint64 // the log's last index, at the last tick
+	commit   uint64
+	waiting  bool   // for the batch timer
+	summoned uint64 // see Summon
 }
 
 // Busy reports whether this node leads, and makes entries so often that its followers get them in batches.
 func (n *Node) Busy() bool { return n.thrift.busy && n.Leading() }
 
-// Excuse names the follower that has other work, and is the last to be made prompt; or, with our own index, none.
-func (n *Node) Excuse(index int) { n.thrift.excused = &n.peers[index] }
+// Summon names, by a bit for each, the followers that are to hear of each commit and apply it at once. They are always
+// prompt. With none named, all that are prompt do so.
+func (n *Node) Summon(followers uint64) { n.thrift.summoned = followers }
+
+// hurries reports whether a follower is to apply each commit at once.
+func (n *Node) hurries(index int) bool {
+	return n.eager || n.thrift.summoned>>index&1 != 0 || n.thrift.summoned == 0 && !n.peers[index].batched
+}
 
 // choosePrompt is called at each tick.
 func (n *Node) choosePrompt() {
@@ -44,7 +50,7 @@ func (n *Node) choosePrompt() {
 			p.dawdledAt = now + 2 // the very last
 		case match[i] < t.commit:
 			p.dawdledAt = now + 1
-		case p == t.excused:
+		case t.summoned != 0 && t.summoned>>i&1 == 0:
 			p.dawdledAt = now
 		}
 		order = append(order, p)
@@ -65,7 +71,7 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 		} else {
 			held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit
 			p.heldBytes += entryBytes(m)
-			if !n.mayBatch(p, m) {
+			if !n.mayBatch(to, m) {
 				n.release(to)
 			}
 			return true
@@ -74,10 +80,10 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 	p.held, p.heldBytes = nil, entryBytes(m)
 	switch {
 	case len(m.Entries) == 0: // it only brings the commit index, and the next entry may overtake it
-		if p.flowing && !n.eager {
+		if p.flowing && !n.hurries(to) {
 			p.held = m
 		}
-	case n.mayBatch(p, m):
+	case n.mayBatch(to, m):
 		m.Entries, p.held = slices.Clip(m.Entries), m
 		n.releaseLater()
 	}
@@ -86,9 +92,10 @@ func (n *Node) hold(to int, m *pb.Message) bool {
 
 // mayBatch is false for a follower that is still being sent committed entries. It is behind, and Raft may send it
 // nothing more until it has answered.
-func (n *Node) mayBatch(p *peer, m *pb.Message) bool {
+func (n *Node) mayBatch(to int, m *pb.Message) bool {
+	p := &n.peers[to]
 	behind := m.GetIndex()+uint64(len(m.Entries)) <= n.commit
-	return p.batched && p.flowing && !behind && !n.eager && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
+	return p.batched && p.flowing && !behind && !n.hurries(to) && !n.Limits.BatchBytes.Reached(p.heldBytes) &&
 		!n.Limits.BatchEntries.Reached(len(p.held.GetEntries())) && !n.Limits.HedgeEntries.Reached(n.Log.Last()-n.commit)
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/limits"
@@ -112,9 +114,7 @@ func emptied(b []byte) []byte {
 func (h *Host) desk() *crew { return h.crews[0] }
 
 func (w *crew) tell(gateway uint16, a *grid.Answer) {
-	if w.env.Leading() {
-		w.answers.add(gateway, a.Service, a.Append(w.answers.data))
-	}
+	w.answers.add(gateway, a.Service, a.Append(w.answers.data))
 }
 
 // merge gives the group what a crew has done.
@@ -136,6 +136,7 @@ func (h *Host) merge(w *crew) {
 	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false
 	for item, message := range w.sent.drain {
 		if group := grid.GroupID(item.to); group == h.env.Group {
+			h.env.Trace(xxh3.Hash(message))
 			h.Deliver(slices.Clone(message))
 		} else {
 			h.env.Streams.SendFor(item.from, group, message)

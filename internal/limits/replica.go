@@ -18,6 +18,9 @@ type Replica struct {
 	MaxUnapplied Entries `default:"2" draw:"1..16"`
 	// MaxFollowerLag is how far a majority may be known to trail in applying, which is a successor's first delay.
 	MaxFollowerLag Entries `default:"1024" draw:"1.."`
+	// MaxUnwitnessed is how many entries may wait for a majority's traces, with all that they have produced. It must be
+	// less than KeptTraces.
+	MaxUnwitnessed Entries `default:"15" draw:"3.."`
 	// MinGap is the least time between entries while inputs overlap.
 	MinGap Duration `default:"1ms" draw:"1us..5ms"`
 	// MaxGap is the most.

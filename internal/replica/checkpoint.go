@@ -16,7 +16,7 @@ import (
 const entryOverheadBytes = 2048
 
 // checkpoints is the applier's record of what is on disk. A checkpoint is cut between two entries, and
-// written by another lane while the machine goes on.
+// written by another lane while the machine goes on, once its entry is witnessed (agreement.go).
 //
 // One is due by its age, by the bytes of log or of unwritten state, or by the time that a restart would spend
 // replaying the log. The bytes say little of that time: a short call may compute for long, or use many keys
@@ -36,6 +36,7 @@ type checkpoints struct {
 	needed  uint64 // an index that someone is waiting to see saved
 	tidying bool
 	writing bool
+	held    func() // writes the one that has been cut, while that waits for witnesses
 
 	writingBytes int64 // about
 	starved      bool  // the one being written was refused disk space
@@ -104,8 +105,9 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 func (a *applier) storeBehind() bool { return a.writing && a.r.store.Dirty() > 2*a.dirtyLimit() }
 
 // overfull reports whether all entries must. The others may go on for longer only if the cache and the disk have room.
+// A checkpoint that waits for witnesses holds none up: one of the next MaxUnwitnessed ends that wait.
 func (a *applier) overfull() bool {
-	return a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
+	return a.held == nil && a.storeBehind() && (a.starved || !a.r.space.Usage().Allows(diskspace.Growth) ||
 		a.r.store.Dirty() > min(3*a.dirtyLimit(), a.r.cfg.CacheBytes*2/3))
 }
 
@@ -124,6 +126,9 @@ func (a *applier) maybeCheckpoint() {
 		return
 	}
 	switch wanted := a.saved < a.needed && a.needed <= index; {
+	case index < a.rerun.target.index:
+	case index == a.rerun.target.index:
+		a.cut()
 	case a.imageDue || dirty > a.dirtyLimit()*3/2:
 		a.cut()
 	case a.replaying() && !wanted:
@@ -137,7 +142,7 @@ func (a *applier) maybeCheckpoint() {
 // tidy has the host write back its records a few at a time, between entries, and then cuts.
 func (a *applier) tidy() {
 	switch {
-	case !a.tidying || a.machine == nil || a.crowded():
+	case !a.tidying || a.machine == nil || a.crowded() || a.rerun.target.index != 0:
 		a.tidying = false
 	case a.host == nil || a.host.Tidy():
 		a.cut()
@@ -156,7 +161,7 @@ func (a *applier) cut() {
 	if a.sharing && a.host != nil {
 		trace, identical = trace^a.host.LateCopies(), a.host.IdenticalSpaces()
 	}
-	a.write(checkpoint, m, func() {
+	saved := func() {
 		a.r.cfg.Event("checkpoint")
 		if a.sharing {
 			a.share(trace, identical)
@@ -164,7 +169,19 @@ func (a *applier) cut() {
 		a.saved, a.sharing = index, false
 		a.stock()
 		a.report(nil, nil)
-	})
+	}
+	a.held, a.rerun.target = func() { a.write(checkpoint, m, saved) }, mark{}
+	a.stock()
+	a.report(nil, nil)
+	a.tellControl(func() { a.r.holdCheckpoint(index) })
+}
+
+func (a *applier) writeHeld(generation int) {
+	if write := a.held; write != nil && generation == a.generation {
+		a.held = nil
+		a.stock()
+		write()
+	}
 }
 
 // write has a checkpoint of the machine m written, and calls saved unless m has been dropped meanwhile. If the

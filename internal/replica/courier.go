@@ -89,7 +89,7 @@ func (c *courier) begin(streams []stream.Update) {
 }
 
 // update takes what an entry did to the streams.
-func (c *courier) update(updates []stream.Update) {
+func (c *courier) update(index uint64, updates []stream.Update) {
 	for _, u := range updates {
 		if u.Closed {
 			c.forget(u.Peer)
@@ -97,7 +97,7 @@ func (c *courier) update(updates []stream.Update) {
 		}
 		k := c.link(u.Peer)
 		k.slices, k.waiting = append(k.slices, u.Slices...), u.Waiting
-		c.recordProduced(k, len(u.Slices))
+		c.recordProduced(index, k, len(u.Slices))
 		c.drop(k, u.Acked)
 		k.received, k.queued = u.Received, max(k.queued, u.Received)
 		if u.Urgent || c.opensWindow(k.untold) {

@@ -95,7 +95,7 @@ func (r *Replica) onDiverged(index uint64) {
 	if s := &r.state; !s.restoring && s.since < index && index <= s.applied {
 		r.cfg.Log.Error("this replica's state differs from the majority's", "index", index)
 		r.cfg.Event("diverged")
-		r.restore(s.applied, "its state had diverged from the majority's")
+		r.restore(index, "its state had diverged from the majority's")
 	}
 }
 
@@ -194,7 +194,7 @@ func (f *facts) review() {
 		f.majorityApplied = applied
 	}
 	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
-	f.r.node.LearnStable(stable)
+	f.r.node.LearnStable(min(stable, f.r.state.agreement.witnessed.index))
 	f.quickestFlush = f.r.node.FlushTime()
 	for i, s := range f.standings {
 		if s != nil && f.r.node.Live(i) {

@@ -124,14 +124,45 @@ func (r *Replica) answer(q *control.Question, done func(*control.Report)) {
 			q = proto.CloneOf(q)
 			q.GetLoad().SteadyTime = int64(r.steady.now())
 		}
+		asItIs := r.answersAsItIs(q)
 		a.lane.Do(func() {
-			switch {
-			case a.machine == nil:
+			if a.machine == nil {
 				done(catchingUp())
-			case q.GetExport() != nil:
+				return
+			}
+			if !asItIs {
+				done = a.onceWitnessed(done)
+			}
+			if q.GetExport() != nil {
 				a.export(q.GetExport(), done)
-			default:
+			} else {
 				done(a.machine.Answer(q))
+			}
+		})
+	}
+}
+
+// answersAsItIs reports whether a question is about this replica, or else is one without which a registry that has lost its
+// majority could be neither looked at nor found again. The later pages of an export are from the image of its first.
+func (r *Replica) answersAsItIs(q *control.Question) bool {
+	if needsConfirming(q) {
+		return false
+	}
+	query, helpless := new(request.Query), !r.known.Known || r.state.agreement.stalled()
+	return q.GetLoad() != nil || q.GetExport() != nil ||
+		helpless && proto.Unmarshal(q.GetRegistry(), query) == nil && (query.GetDirectory() != nil || query.GetSurvey() != nil)
+}
+
+// onceWitnessed returns a function that passes a report on once the present state is witnessed. That may be called from any lane.
+func (a *applier) onceWitnessed(done func(*control.Report)) func(*control.Report) {
+	r, generation, index := a.r, a.generation, a.machine.Index()
+	return func(report *control.Report) {
+		bytes := readBytes + proto.Size(report)
+		r.control.Do(func() {
+			if r.state.generation == generation {
+				r.holdAnswer(index, bytes, report, done)
+			} else {
+				done(catchingUp())
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -57,12 +58,22 @@ func newLeader(r *Replica) *leader {
 }
 
 // begin takes the streams as the machine has them, and the overtime that earlier leaders have failed to log.
-func (l *leader) begin(streams []stream.Update, overtime []*control.Overtime) {
-	l.courier.begin(streams)
+func (l *leader) begin(index uint64, streams []stream.Update, overtime []*control.Overtime) {
+	l.whenWitnessed(index, func() { l.courier.begin(streams) })
+	l.r.release()
 	l.wake, l.overtime = 0, append(l.overtime, overtime...)
 }
 
-func (l *leader) onOutput(out *machine.Output) {
+// whenWitnessed is the one door by which the results of a leader's entries leave it.
+func (l *leader) whenWitnessed(index uint64, send func()) {
+	l.r.hold(index, func() {
+		if l.r.leader == l {
+			send()
+		}
+	})
+}
+
+func (l *leader) onOutput(index uint64, out *machine.Output, v voucher) {
 	if out == nil {
 		return
 	}
@@ -70,11 +81,17 @@ func (l *leader) onOutput(out *machine.Output) {
 	l.backlogged = out.Wake <= out.Now
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
-	l.courier.update(out.Streams)
-	l.courier.askForMissed()
-	for _, f := range out.Frames {
-		l.r.sendToGateway(f.Gateway, f.Data)
-	}
+	l.whenWitnessed(index, func() {
+		l.courier.update(index, out.Streams)
+		l.courier.askForMissed()
+		for _, f := range out.Frames {
+			l.r.sendToGateway(f.Gateway, f.Data)
+		}
+		l.vouch(v)
+		if slices.Contains(l.r.state.chores.Reached, index) {
+			l.facts.review() // it may have been all that kept the entry from being stable
+		}
+	})
 }
 
 // add queues an input of about this size, and reports false if there is no room.
@@ -102,9 +119,9 @@ func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	}
 }
 
-// caughtUp reports whether the machine has applied the entries of earlier terms. Until then it isn't known
+// caughtUp reports whether the entries of earlier terms have been applied and witnessed. Until then it isn't known
 // which slices the log holds.
-func (l *leader) caughtUp() bool { return l.r.state.applied >= l.first }
+func (l *leader) caughtUp() bool { return l.r.state.agreement.witnessed.index >= l.first }
 
 // hasSpareRoom reports whether the queue has enough room to be worth asking a peer for a window of slices.
 func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQueuedBytes.Get()*3/4 }
@@ -220,7 +237,8 @@ func (l *leader) obstacle(last, commit uint64) timeline.Kind {
 		return timeline.AwaitCommit
 	case l.r.limits.MaxUnapplied.Reached(commit - min(commit, l.r.state.applied)):
 		return timeline.AwaitApply
-	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)):
+	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
+		l.r.limits.MaxUnwitnessed.Reached(last - min(last, l.r.state.agreement.witnessed.index)):
 		return timeline.AwaitFollowers
 	}
 	return 0
@@ -300,29 +318,28 @@ const replaySteps = 64
 
 func (l *leader) gatherFacts() *control.Facts {
 	f := l.facts.news
-	note := func() *control.Facts {
-		if f == nil {
-			f = new(control.Facts)
-		}
-		return f
+	if f == nil {
+		f = new(control.Facts)
 	}
+	witnessed := l.r.state.agreement.witnessed
+	f.Witnessed, f.WitnessedTrace = witnessed.index, witnessed.trace
 	if reach := l.r.state.chores.Reach; len(reach) > 0 {
-		note().Reachable = l.courier.reachable(reach)
+		f.Reachable = l.courier.reachable(reach)
 	}
 	if l.scribes.appointed {
-		note().Scribe = new(uint32(l.scribes.index))
+		f.Scribe = new(uint32(l.scribes.index))
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
-		note().WorkMicros = uint32(l.budget.work.Microseconds())
+		f.WorkMicros = uint32(l.budget.work.Microseconds())
 	}
 	if l.storeBehind {
-		note().StoreBehind = true
+		f.StoreBehind = true
 	}
 	if len(l.overtime) > 0 {
-		note().Overtime = l.overtime
+		f.Overtime = l.overtime
 	}
 	if l.replayCost >= l.r.limits.ReplayTime.Get()/replaySteps {
-		note().ReplayMicros = uint32(min(l.replayCost, time.Hour).Microseconds())
+		f.ReplayMicros = uint32(min(l.replayCost, time.Hour).Microseconds())
 	}
 	return f
 }

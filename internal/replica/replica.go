@@ -65,6 +65,7 @@ type Replica struct {
 	restoredAt time.Duration
 	chasing    bool // it has had to be restored twice running, and hasn't caught up since
 	leaving    bool
+	reranFrom  uint64 // what was witnessed at its last rerun
 	lastAtTick uint64 // the log's last index
 	ticks      int
 
@@ -94,6 +95,7 @@ type state struct {
 	compiled   [][]byte
 	copies     []transfer.Status
 	inquiry    inquiry
+	agreement  witnessing
 
 	imageRequest uint64 // see control.Standing
 	erased       bool   // it is restoring, but waits for disk space before it fetches anything
@@ -123,7 +125,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.applier = newApplier(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
-		NeedCheckpoint: r.applier.needCheckpoint,
+		NeedCheckpoint: r.needCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.inquire) },
 	}
 	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
@@ -292,6 +294,7 @@ func (r *Replica) followLeadership() {
 func (r *Replica) takeOffice() {
 	l := newLeader(r)
 	r.leader = l
+	r.node.Summon(0)
 	r.applier.lane.Do(func() { r.applier.lead(l) })
 	r.announceToGateways()
 }
@@ -313,9 +316,12 @@ func (r *Replica) feed() {
 	if r.disk.starvedLong && r.spaceAdvice().GetFallBehind() {
 		return
 	}
-	// Nobody waits for a follower to apply, so it gathers entries: waking its lane, with cold caches, costs
+	// A follower that its leader doesn't wait for gathers entries: waking its lane, with cold caches, costs
 	// more than a small entry does. It takes them when a transcript comes, or at its next tick.
 	hurry := r.leader != nil || !r.known.Known || r.node.Hurried() || !r.node.Trusted()
+	if summoned := r.node.Hurried(); r.applier.summoned.Swap(summoned) != summoned && summoned {
+		r.applier.lane.Do(r.applier.run)
+	}
 	batch := &r.limits.FeedEntries
 	for s.fed < r.node.Commit() && s.fed-s.applied < 2*batch.Get() && (hurry || s.fed < s.wanted || batch.Reached(r.node.Commit()-s.fed)) {
 		wanted := batch.Clamp(r.node.Commit() - s.fed)
@@ -344,8 +350,8 @@ func (r *Replica) restore(atLeast uint64, why string) {
 	r.lastRepair = why
 	r.chasing = r.restoredAt != 0 && !r.limits.ChaseWindow.Reached(r.world.Elapsed()-r.restoredAt)
 	// An older state would leave more of the log to replay, with more moves whose copies are gone. But one
-	// that is half fetched is worth finishing.
-	fresh := max(atLeast, r.node.Commit())
+	// that is half fetched is worth finishing. No peer need have a witnessed state beyond the stable index.
+	fresh := max(atLeast, r.node.Stable())
 	base, _ := r.log.Base()
 	missed := transfer.Wait{Move: r.state.awaited, Index: max(r.state.applied, base)}
 	r.leaveState()
@@ -360,9 +366,16 @@ func (r *Replica) restore(atLeast uint64, why string) {
 // reopenState stops the machine while the store is changed beneath it: see applier.reopen.
 func (r *Replica) reopenState(event string, change func(done func())) {
 	generation := r.state.generation + 1
+	r.state.agreement.refuseHeld(func(time.Duration) bool { return true })
 	r.state = state{generation: generation, restoring: true}
 	r.server.Confirm(0)
 	r.applier.lane.Do(func() { r.applier.reopen(generation, event, change) })
+}
+
+// needCheckpoint is for another replica, or an export. It may be called from any lane.
+func (r *Replica) needCheckpoint(index uint64) {
+	r.applier.needCheckpoint(index)
+	r.control.Do(func() { r.state.agreement.needed = max(r.state.agreement.needed, index) })
 }
 
 // needImage asks the leader to have the followers pin an image, or stops asking. It may be called from any lane.
@@ -393,7 +406,8 @@ func (r *Replica) onProgress(p progress) {
 		news = news || s.applied < index && index <= p.applied
 	}
 	news, s.unread = news || s.unread != p.unread, p.unread
-	if p.applied != s.applied {
+	moved := p.applied != s.applied
+	if moved {
 		s.appliedAt = r.world.Elapsed()
 	}
 	if p.checkpoint != s.checkpoint {
@@ -406,23 +420,27 @@ func (r *Replica) onProgress(p progress) {
 	}
 	r.noteFitness()
 	if r.leader != nil && p.leader == r.leader {
-		r.leader.onOutput(p.output)
+		r.leader.onOutput(p.applied, p.output, p.voucher)
 		r.leader.scribes.work, r.leader.budget.busy = p.work, p.busy
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
 		r.leader.reads.settle(p.applied)
 	}
-	if news {
+	s.agreement.advance(p.witnessed)
+	if moved && r.leader == nil && r.known.Known {
+		r.sendTrace(r.known.Index, r.testify(p.applied))
+	}
+	if r.countWitnesses(); news {
 		r.stand()
 	}
 	r.settle()
 }
 
 // setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
-// double its packets in mid-move, so there it takes a frozen service that waits for them.
+// double its packets in mid-move, so there it takes a frozen service that waits for them, or witnesses that are late.
 func (r *Replica) setEager(awaited bool) {
-	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0)
+	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0 || r.state.agreement.stalled())
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -462,6 +480,7 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
+	r.seekWitnesses()
 	r.setEager(awaited)
 	r.node.Tick()
 	r.settle()

@@ -14,14 +14,14 @@ import (
 	"meridian/internal/wire"
 )
 
-// Running each handler on seven replicas is most of what a call costs, and five of those runs tell nobody
-// anything. So a busy leader names one follower as scribe. Both run the handlers and record what they did
-// (host/transcript.go). The leader sends the scribe a digest of its transcript; if the scribe's matches, it
-// sends that on to the other followers, who read it instead of running the handlers.
+// Running each handler on seven replicas is most of what a call costs, and a majority's runs are enough to witness it.
+// So a busy leader summons only that many, and names one of them as scribe. It and the scribe record what the handlers did
+// (host/transcript.go). Once the entry is witnessed, the leader sends the scribe a digest of its transcript; if the scribe's
+// matches, it sends that on to the followers that weren't summoned, who read it instead of running the handlers.
 //
-// Two runs must agree, so one replica that has diverged never spreads its state: the others hear nothing,
+// So a minority that has diverged never spreads its state, even if it goes wrong alike: the others hear nothing,
 // run the handlers themselves, and outvote it. The same goes for any transcript that is lost or late, so
-// nothing depends on one. The scribe changes twice a second, so each follower's state is put to the test,
+// nothing depends on one. The summoned change twice a second, so each follower's state is put to the test,
 // and its caches are warm should it have to lead.
 
 // scribes is a leader's choice of scribe.
@@ -31,6 +31,11 @@ type scribes struct {
 	since     time.Duration
 	work      time.Duration // of all handlers
 	workSince time.Duration // that, at since
+	summoned  uint64        // a bit for each follower that is to run the handlers beside us, while there is a scribe
+
+	vouchers  []transcript // not yet sent
+	vouchTo   uint16
+	vouchSoon bool
 }
 
 func (l *leader) appointScribe() {
@@ -41,7 +46,12 @@ func (l *leader) appointScribe() {
 			!r.limits.ScribeMaxLag.Exceeded(r.state.applied-min(r.state.applied, standing.Applied))
 	}
 	now := r.world.Elapsed()
-	if !r.limits.ScribeTerm.Reached(now-s.since) && (!s.appointed || able(s.index)) {
+	allAble := true
+	for i := range r.cfg.Replicas {
+		allAble = allAble && (s.summoned>>i&1 == 0 || able(i))
+	}
+	if !r.limits.ScribeTerm.Reached(now-s.since) && allAble {
+		r.node.Summon(s.summoned)
 		return
 	}
 	busy := s.since != 0 && s.work > s.workSince && float64(s.work-s.workSince) >= r.cfg.ScribeAbove*float64(now-s.since)
@@ -50,11 +60,17 @@ func (l *leader) appointScribe() {
 		s.index = (s.index + 1) % r.cfg.Replicas
 		s.appointed = able(s.index)
 	}
-	if s.appointed {
-		r.node.Excuse(s.index)
-	} else {
-		r.node.Excuse(int(r.cfg.Self.Index))
+	before, lacking := s.summoned, grid.Majority(r.cfg.Replicas)-1
+	s.summoned = 0
+	for step := 0; s.appointed && step < r.cfg.Replicas && lacking > 0; step++ {
+		if i := (s.index + step) % r.cfg.Replicas; able(i) {
+			s.summoned, lacking = s.summoned|1<<i, lacking-1
+		}
 	}
+	if lacking > 0 {
+		s.appointed, s.summoned, before = false, 0, 0
+	}
+	r.node.Summon(s.summoned | before) // one that has been reading is behind, and has until the next tick to catch up
 }
 
 // A transcript is what one entry's handlers did, from one state. A leader's has no data.
@@ -95,12 +111,10 @@ func (s *shelf) from(index uint64) (transcript, bool) {
 // transcripts is the applier's part, in any of the three roles.
 type transcripts struct {
 	// As leader:
-	vouchers  []transcript // not yet sent
-	vouchTo   uint16
-	vouchSoon bool
+	voucher voucher // for the entry that is about to be reported
 	// As scribe:
 	written, vouched shelf
-	voucher          uint16
+	vouchedBy        uint16
 	// As any other follower:
 	received     shelf
 	heardAt      time.Duration // from a scribe
@@ -119,7 +133,7 @@ func (a *applier) waitsForTranscript(entry machine.Opened) bool {
 	scribe, ok := scribeOf(entry)
 	ok = ok && !a.replaying() // the transcripts of a replay were sent before this replica started
 	next := a.machine.Index() + 1
-	if a.received.from(next); next <= a.heardThrough || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index {
+	if a.received.from(next); next <= a.heardThrough || !ok || a.deserted || a.leader != nil || scribe == a.r.cfg.Self.Index || a.summoned.Load() {
 		a.waitingSince = 0
 		return false
 	}
@@ -167,7 +181,7 @@ func (a *applier) applyWithTranscript(entry machine.Opened) (machine.Output, err
 	}
 	own.digest = xxh3.HashSeed(data, a.machine.Trace())
 	if a.leader != nil {
-		a.vouch(scribe, own)
+		a.voucher = voucher{own, scribe}
 	} else {
 		own.data = slices.Clone(data)
 		a.written.from(own.index - min(own.index, uint64(a.r.limits.MaxTranscripts.Get()/8)))
@@ -177,29 +191,37 @@ func (a *applier) applyWithTranscript(entry machine.Opened) (machine.Output, err
 	return output, nil
 }
 
-// vouch sends the scribe our digests, a few at a time: each frame costs it five more.
-func (a *applier) vouch(scribe uint16, t transcript) {
-	if scribe != a.vouchTo {
-		a.sendVouchers()
+// A voucher is a leader's digest of an entry, for its scribe. Its index is 0 if there is none.
+type voucher struct {
+	transcript
+	scribe uint16
+}
+
+// vouch sends the scribe our digests, a few at a time: each frame costs it several more.
+func (l *leader) vouch(v voucher) {
+	s := &l.scribes
+	if v.index == 0 {
+		return
 	}
-	a.vouchTo, a.vouchers = scribe, append(a.vouchers, t)
-	if !a.vouchSoon {
-		a.vouchSoon = true
-		a.lane.After(a.r.limits.VouchInterval.Use(), func() {
-			a.vouchSoon = false
-			a.sendVouchers()
+	if v.scribe != s.vouchTo {
+		l.sendVouchers()
+	}
+	s.vouchTo, s.vouchers = v.scribe, append(s.vouchers, v.transcript)
+	if !s.vouchSoon {
+		s.vouchSoon = true
+		l.r.control.After(l.r.limits.VouchInterval.Use(), func() {
+			s.vouchSoon = false
+			l.sendVouchers()
 		})
 	}
 }
 
-func (a *applier) sendVouchers() {
-	if len(a.vouchers) == 0 {
-		return
+func (l *leader) sendVouchers() {
+	s := &l.scribes
+	if len(s.vouchers) > 0 && s.vouchTo != l.r.cfg.Self.Index {
+		l.r.applier.sendToPeer(s.vouchTo, transcriptsFrame(false, s.vouchers))
 	}
-	if a.vouchTo != a.r.cfg.Self.Index {
-		a.sendToPeer(a.vouchTo, transcriptsFrame(false, a.vouchers))
-	}
-	a.vouchers = a.vouchers[:0]
+	s.vouchers = s.vouchers[:0]
 }
 
 func (a *applier) sendToPeer(index uint16, frame []byte) {
@@ -228,7 +250,7 @@ func (a *applier) publish() {
 	a.written.from(agreed[len(agreed)-1].index + 1)
 	frame := transcriptsFrame(true, agreed)
 	for i := range uint16(a.r.cfg.Replicas) {
-		if i != a.r.cfg.Self.Index && i != a.voucher {
+		if i != a.r.cfg.Self.Index && i != a.vouchedBy {
 			a.sendToPeer(i, frame)
 		}
 	}
@@ -249,7 +271,7 @@ func (a *applier) onTranscripts(from uint16, agreed bool, transcripts []transcri
 		for _, t := range transcripts {
 			a.vouched.put(t, a.r.limits)
 		}
-		a.voucher = from
+		a.vouchedBy = from
 		a.publish()
 		return
 	}

@@ -40,11 +40,11 @@ func (l *leader) recordProgress(last, commit uint64) {
 	l.times.wait.Set(l.r.cfg.Timeline, l.obstacle(last, commit))
 }
 
-// recordProduced notes that the entry just applied has added the last few slices of a link.
-func (c *courier) recordProduced(k *link, slices int) {
+// recordProduced notes that an entry has added the last few slices of a link.
+func (c *courier) recordProduced(index uint64, k *link, slices int) {
 	if slices > 0 {
 		first := k.acked + uint64(len(k.slices)-slices) + 1
-		c.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Produced, Entry: c.r.state.applied, Peer: k.group, Number: first})
+		c.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Produced, Entry: index, Peer: k.group, Number: first})
 	}
 }
 

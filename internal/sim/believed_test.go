@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/knownbug"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
@@ -28,9 +27,6 @@ func (s *simulation) divergeLeader(c *service) {
 }
 
 func TestADivergedLeaderGivesNoWrongAnswer(t *testing.T) {
-	if knownbug.Open(t, "L32", `a client has a reply that 6 of 7 replicas never gave`) {
-		return
-	}
 	story(t, calm(1, 7), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		sound := s.outcomeOf(s.ask(c, witness.Task{Swayed: true}))
@@ -43,9 +39,6 @@ func TestADivergedLeaderGivesNoWrongAnswer(t *testing.T) {
 
 // The audit finds a call that has run, and that its caller never made.
 func TestADivergedLeaderSendsNoWrongCall(t *testing.T) {
-	if knownbug.Open(t, "L32", `s2 ran call 1 from s1, whose caller has no outcome for it`) {
-		return
-	}
 	story(t, calm(2, 7), func(s *simulation) {
 		services := s.deployOn(0, 1)
 		caller, callee := services[0], services[1]
@@ -57,9 +50,6 @@ func TestADivergedLeaderSendsNoWrongCall(t *testing.T) {
 }
 
 func TestALeaderAndAScribeThatGoWrongAlikeAreOutvoted(t *testing.T) {
-	if knownbug.Open(t, "L32", `the group goes on with a value that 2 of 7 replicas wrote`) {
-		return
-	}
 	shape := calm(1, 7)
 	shape.limits = func(l *limits.Set) { l.Replica.ScribeTerm.Set(2 * time.Second) }
 	shape.tuning = func() replica.Tuning {
@@ -78,7 +68,7 @@ func TestALeaderAndAScribeThatGoWrongAlikeAreOutvoted(t *testing.T) {
 		followers := except(g.members, g.leader())
 		i := slices.IndexFunc(followers, func(m *member) bool { return m.mayBeScribeOf(m.applied) })
 		s.expect(i >= 0, "the group has no scribe")
-		g.leader().stray, followers[i].stray = stray{armed: true}, stray{armed: true, alike: true}
+		g.leader().stray, followers[i].stray = stray{armed: true}, stray{armed: true}
 		s.outcomeOf(s.ask(c, witness.Task{Writes: 1}))
 		s.outvote(c)
 		s.pass(time.Second)
@@ -89,9 +79,6 @@ func TestALeaderAndAScribeThatGoWrongAlikeAreOutvoted(t *testing.T) {
 
 // The sound state is only out of touch. The check of every trace finds the copy.
 func TestADivergedStateIsNotCopiedWhileTheSoundOneIsOutOfTouch(t *testing.T) {
-	if knownbug.Open(t, "L32", `replica \S+ differs at index \d+ from what its group did there before`) {
-		return
-	}
 	shape := calm(1, 3)
 	shape.tuning = shortLog
 	story(t, shape, func(s *simulation) {
@@ -119,9 +106,6 @@ func TestADivergedStateIsNotCopiedWhileTheSoundOneIsOutOfTouch(t *testing.T) {
 
 // The operator does as the runbook says, and keeps the leader's state.
 func TestSettlingADisputeKeepsTheSoundState(t *testing.T) {
-	if knownbug.Open(t, "L31", `replica \S+ differs at index \d+ from what its group did there before`) {
-		return
-	}
 	shape := calm(1, 3)
 	shape.tuning = shortLog
 	story(t, shape, func(s *simulation) {

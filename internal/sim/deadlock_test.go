@@ -32,9 +32,14 @@ func TestACommitThatOnlyReplicasWithoutAStateKnowIsShared(t *testing.T) {
 		// The followers that are current take one more entry, and hear nothing from the leader after it.
 		deaf := false
 		before := leader.applied
-		s.Tap = func(grid.NodeID, grid.NodeID, []byte) { deaf = deaf || leader.applied > before }
+		s.Tap = func(grid.NodeID, grid.NodeID, []byte) {
+			deaf = deaf || leader.replica != nil && leader.replica.Holdings().Commit > before
+		}
 		mendDeafness := s.sever(func(from, to grid.NodeID) bool { return deaf && from == leader.id && among(current, to) })
-		s.outcomeOf(s.ask(keeper, witness.Task{Writes: 1}))
+		s.ask(keeper, witness.Task{Writes: 1})
+		for leader.applied == before {
+			s.pass(100 * time.Microsecond)
+		}
 		mend()
 		for s.reached["event: catch-up begun"] < len(laggards) {
 			s.pass(100 * time.Microsecond)

@@ -430,8 +430,8 @@ func (s *simulation) diverge(m *member) func() {
 	if !m.running() || m.id.Group == grid.Registry || !m.agrees() || !m.group.tolerates([]*member{m}, true) {
 		return nil
 	}
-	m.stray.armed = true
-	return func() { m.stray.armed = false }
+	m.stray.armed, m.stray.stubborn = true, s.setup.stubborn
+	return m.disarm
 }
 
 // strandLastHolder is the worst that a minority of bad disks can do, and too long a chain for chance to

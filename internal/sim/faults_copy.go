@@ -1,14 +1,18 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
+	"meridian/internal/wire"
 )
 
 // damageCopies damages the copy of a service that is moving into a group. If there is none, it waits for the next move
@@ -60,8 +64,43 @@ func (s *simulation) damageCopiesOf(move *sighting) (undo func()) {
 	return func() { s.restart(victims) }
 }
 
+// forge changes what a group sends, as bad memory might once its replicas have compared. A divergence alone never gets out.
+func (s *simulation) forge(g *group, change func(from, to grid.NodeID, frame []byte) []byte) (stop func()) {
+	g.diverged = true
+	s.Forge = func(from, to grid.NodeID, frame []byte) []byte {
+		if from.Group != g.id || to.Group == g.id {
+			return frame
+		}
+		return change(from, to, frame)
+	}
+	return func() { s.Forge = nil }
+}
+
+// forgePages has a replica send the stray value in the pages of every move.
+func (s *simulation) forgePages(m *member) (stop func()) {
+	return s.forge(m.group, func(from, _ grid.NodeID, frame []byte) []byte {
+		at := bytes.Index(frame, wire.Fixed([]byte("dx"), 0))
+		if from != m.id || grid.FrameKind(frame[0]) != grid.FramePage || at < 0 {
+			return frame
+		}
+		// A checksum of the page's head and its pairs comes first, and shows where the one ends.
+		sum := func(frame []byte, pairs int) []byte {
+			return wire.Fixed(nil, xxh3.HashSeed(frame[pairs:], xxh3.Hash(frame[9:pairs])))
+		}
+		for pairs := 9; pairs < at; pairs++ {
+			if bytes.HasPrefix(frame[1:], sum(frame, pairs)) {
+				frame = slices.Clone(frame)
+				frame[at+2] = 1
+				copy(frame[1:], sum(frame, pairs))
+				break
+			}
+		}
+		return frame
+	})
+}
+
 // misleadFetchers has some replicas of a move's destination take their pages from a replica of the source that has
-// diverged, and is kept from hearing of that. Chance hardly ever brings this about, since an audit soon finds such a replica.
+// diverged, that its peers don't hear, and whose pages are wrong. Chance hardly ever brings this about.
 //
 // It takes a grid whose first services have just been deployed, and returns while the move may still be under way.
 func (s *simulation) misleadFetchers() {
@@ -79,6 +118,7 @@ func (s *simulation) misleadFetchers() {
 	s.count("fault: copies from a diverged replica")
 	lasts := s.Between(time.Second, 4*time.Second)
 	s.repairAfter(lasts, disarm)
+	s.repairAfter(lasts, s.forgePages(diverged))
 	s.repairAfter(lasts, s.sever(func(from, to grid.NodeID) bool {
 		isMisled := slices.ContainsFunc(misled, func(m *member) bool { return m.id == from })
 		return to.Group == source.id && (from == diverged.id || from.Group == destination.id && isMisled != (to == diverged.id))

@@ -11,7 +11,6 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
-	"meridian/internal/machine"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
 	"meridian/internal/sim/simdisk"
@@ -58,9 +57,16 @@ type member struct {
 // stray follows a replica that has been made to diverge, until it agrees with its peers again.
 type stray struct {
 	armed        bool   // its next handler will write a wrong value
-	alike        bool   // the same one as its leader, even if it is the scribe
+	stubborn     bool   // and again whenever it runs that entry
 	since        uint64 // the index by which it had; 0 if it agrees
 	index, trace uint64 // the last that it has applied
+}
+
+// disarm spares a replica that has yet to diverge.
+func (m *member) disarm() {
+	if m.stray.armed {
+		m.stray = stray{}
+	}
 }
 
 func (m *member) config() replica.Config {
@@ -171,7 +177,8 @@ func (m *member) endLife() {
 	m.life.End()
 	_ = m.replica.Close() // a replica whose disk has failed may say so again
 	m.life, m.replica, m.disk.BeforeSync = nil, nil, nil
-	m.wasReady, m.admitted, m.steady, m.doomed, m.stray.armed = false, false, false, false, false
+	m.wasReady, m.admitted, m.steady, m.doomed = false, false, false, false
+	m.disarm()
 }
 
 // kill is the death of the process, which its peers soon hear of.
@@ -338,27 +345,14 @@ func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 }
 
 // Stray implements witness.Observer. Replicas that diverge in the same entry do so alike, which is the hardest to outvote.
-// Only that entry's scribe goes wrong in its own way: the others take a result on which it and the leader agree, and
-// docs/guarantees.md promises nothing if both are wrong.
-func (m *member) Stray() (strays, differently bool) {
+func (m *member) Stray() bool {
 	if !m.stray.armed {
-		return false, false
+		return m.stray.stubborn && m.stray.since == m.applied+1
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
 	m.s.count("replica diverged")
-	differently = !m.stray.alike && m.mayBeScribeOf(m.applied+1)
-	m.stray, m.group.diverged = stray{since: m.applied + 1}, true
-	return true, differently
-}
-
-// mayBeScribeOf reports whether an entry names this replica as its scribe, or can't be read.
-func (m *member) mayBeScribeOf(index uint64) bool {
-	entries, err := m.replica.Holdings().Log.Entries(index, index+1, 0)
-	if err != nil {
-		return true
-	}
-	entry, err := machine.OpenEntry(entries[0].Data)
-	return err != nil || entry.Facts != nil && entry.Facts.Scribe != nil && entry.Facts.GetScribe() == uint32(m.id.Index)
+	m.stray, m.group.diverged = stray{since: m.applied + 1, stubborn: m.stray.stubborn}, true
+	return true
 }
 
 func (m *member) logger() *slog.Logger {

@@ -1,14 +1,18 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
+	"meridian/internal/wire"
 	"meridian/internal/world"
 )
 
@@ -27,11 +31,32 @@ func (s *simulation) moveShortOfFreeze(mover *service) (id uint64, mend func()) 
 	return id, mend
 }
 
-// spoilSeal starts a move whose seal will match no replica's copy: the source's leader diverges after the
-// digests have been checked, sends what it alone has written, and is then replaced.
+// forgeDigest changes one digest, which find returns from a message, on its way from group 0.
+func (s *simulation) forgeDigest(find func(*control.Message) uint64) {
+	var digest uint64
+	s.forge(s.groups[0], func(_, _ grid.NodeID, frame []byte) []byte {
+		if grid.FrameKind(frame[0]) != grid.FrameSlices {
+			return frame
+		}
+		for _, slice := range slicesOf(frame) {
+			for r := wire.Read(slice); r.More(); {
+				if m, err := control.Decode(r.Bytes()); err == nil && digest == 0 {
+					digest = find(m)
+				}
+			}
+		}
+		if digest == 0 {
+			return frame
+		}
+		return bytes.ReplaceAll(frame, wire.Fixed(nil, digest), wire.Fixed(nil, ^digest))
+	})
+}
+
+// spoilSeal starts a move whose seal will match no replica's copy: after the digests have been checked, the
+// destination is told of a write that adds up to something else than it did at the source.
 func (s *simulation) spoilSeal(mover *service) uint64 {
 	id, mend := s.moveShortOfFreeze(mover)
-	s.diverge(s.groups[0].leader())
+	s.forgeDigest(func(m *control.Message) uint64 { return m.GetChanges().GetDigest() })
 	s.outcomeOf(s.ask(mover, witness.Task{}))
 	s.await(patience, s.unreadyReplicas)
 	mend()
@@ -45,7 +70,7 @@ func TestASealThatMatchesNoCopyAbortsTheMove(t *testing.T) {
 	})
 }
 
-// The source's leader diverges while too few followers are up to outvote it, and announces a digest that is its alone.
+// The destination is told of a digest that the source never had.
 func TestAMoveWhoseCopiesFailVerificationAbortsAtOnce(t *testing.T) {
 	story(t, calm(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 0)
@@ -53,12 +78,10 @@ func TestAMoveWhoseCopiesFailVerificationAbortsAtOnce(t *testing.T) {
 			s.fill(c, 100<<10)
 		}
 		s.awaitCalls()
-		s.diverge(s.groups[0].leader())
-		resume := s.pause(s.follower(s.groups[0]))
+		s.forgeDigest(func(m *control.Message) uint64 { return m.GetMirror().GetStart().GetDigest() })
 		s.outcomeOf(s.ask(services[0], witness.Task{}))
 		id := s.startMove(services[0], 1)
 		s.expectEvent("wrong digest")
-		resume()
 
 		began := s.Now()
 		s.expectAborted(id)
@@ -155,7 +178,7 @@ func TestALeaderThatDivergesDuringABadMoveIsRebuilt(t *testing.T) {
 		s.pass(100 * time.Millisecond)
 		s.groups[1].leader().stray.armed = true
 		stop := s.keepCalling(services[1], time.Millisecond, witness.Task{})
-		s.awaitEvents("diverged", 2)
+		s.awaitEvents("diverged", 1)
 		mend()
 		s.expectAborted(id)
 		stop()
@@ -261,27 +284,55 @@ func (s *simulation) strandWithDivergence(leaderIsOdd bool) (sound, odd, laggard
 	return sound, odd, laggard, mend
 }
 
-// A copy would be a second vote for whichever state it was taken from.
+// dispute is strandWithDivergence for a fault that repeats. So the last call can't be answered.
+func (s *simulation) dispute(leaderIsOdd bool) (sound, odd, laggard *member, mend func()) {
+	keeper, g := s.deployOn(0)[0], s.groups[0]
+	sound, laggard = g.leader(), s.follower(g)
+	if odd = g.members[3-sound.id.Index-laggard.id.Index]; leaderIsOdd {
+		sound, odd = odd, sound
+	}
+	mend = s.cutOff(laggard)
+	stop := s.keepCalling(keeper, 10*time.Millisecond, witness.Task{Writes: 1})
+	s.pass(5 * time.Second) // until the log has been cut
+	stop()
+	s.awaitCalls()
+	odd.stray = stray{armed: true, stubborn: true}
+	last := s.ask(keeper, witness.Task{Writes: 1})
+	s.pass(30 * time.Second)
+	s.expect(last.outcome == nil, "a call was answered from a disputed state")
+	s.expect(sound.disputed() && odd.disputed(), "the dispute is not reported:\n%s", s.describe())
+	return sound, odd, laggard, mend
+}
+
+// expectSoundStateKept waits for a dispute to end with no operator.
+func (s *simulation) expectSoundStateKept() {
+	s.awaitCalls()
+	s.await(patience, s.unreadyReplicas)
+	s.expect(!s.keepsStrayValue(s.services[0]), "the group goes on with the wrong state")
+}
+
+// A copy would be a second vote for whichever state it was taken from. The check of every trace would find it.
+// The laggard is given the state from before the dispute, and breaks the tie by its own run.
 func TestADisputedStateIsNotCopied(t *testing.T) {
 	shape := calm(1, 3)
 	shape.tuning = shortLog
 	for name, leaderIsOdd := range map[string]bool{"a follower has diverged": false, "the leader has": true} {
-		t.Run(name, func(t *testing.T) {
-			story(t, shape, func(s *simulation) {
-				sound, odd, laggard, mend := s.strandWithDivergence(leaderIsOdd)
-				mend()
-				s.expectEvent("catch-up begun")
-				s.outcomeOf(s.ask(s.services[0], witness.Task{Writes: 1}))
-				s.pass(time.Minute)
-				s.expect(s.reached["event: catch-up done"] == 0, "a disputed state was copied: %v", laggard)
-				s.expect(sound.disputed() && odd.disputed(), "the dispute is not reported:\n%s", s.describe())
-
-				resume := s.pause(sound) // which doesn't make the other one right
-				s.pass(time.Minute)
-				s.expect(s.reached["event: catch-up done"] == 0, "a disputed state was copied when its rival fell silent")
-				resume()
+		for _, rivalSilent := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", its rival silent ", rivalSilent), func(t *testing.T) {
+				story(t, shape, func(s *simulation) {
+					sound, _, _, mend := s.dispute(leaderIsOdd)
+					resume := func() {}
+					if rivalSilent { // which doesn't make the other one right
+						resume = s.pause(sound)
+					}
+					mend()
+					s.expectEvent("catch-up begun")
+					s.pass(time.Minute)
+					resume()
+					s.expectSoundStateKept()
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -289,17 +340,15 @@ func TestADisputeThatOnlyTheSoundSideFoundBindsBoth(t *testing.T) {
 	shape := calm(1, 3)
 	shape.tuning = shortLog
 	story(t, shape, func(s *simulation) {
-		sound, odd, laggard, mend := s.strandWithDivergence(false)
+		sound, odd, laggard, mend := s.dispute(false)
 		rejoin := s.sever(func(from, to grid.NodeID) bool { return from == laggard.id && to == odd.id })
 		mend()
-		s.expectEvent("state disputed") // only the sound one has been asked for its state
-		s.pass(200 * time.Millisecond)
-
+		s.expectEvent("catch-up begun") // only the sound one can be asked for its state
 		resume := s.pause(sound)
 		rejoin()
 		s.pass(time.Minute)
-		s.expect(s.reached["event: catch-up done"] == 0, "a disputed state was copied when its rival fell silent")
 		resume()
+		s.expectSoundStateKept()
 	})
 }
 

@@ -154,6 +154,18 @@ func (s *Store) Own(sp SpaceID) {
 	delete(s.started, sp)
 }
 
+// Rewind forgets all that has been written since the last checkpoint, and supersedes every snapshot and intake.
+// The machine lane must be stopped, and must start again from that checkpoint.
+func (s *Store) Rewind() error {
+	s.life.Lock()
+	defer s.life.Unlock()
+	if err := s.usable(); err != nil {
+		return err
+	}
+	s.rewind()
+	return nil
+}
+
 // Discard erases a copy, its pairs and its record in one durable step, so that a new [Intake] can fill the space.
 // It also forgets all that has been written since the last checkpoint, and supersedes every snapshot and intake.
 // The machine lane must be stopped, and must start again from that checkpoint. It needs no disk space.

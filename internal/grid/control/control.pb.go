@@ -2254,9 +2254,12 @@ type Facts struct {
 	// Services that took far longer on the leader than they were charged.
 	Overtime []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
 	// The leader's checkpoints are falling behind what is written.
-	StoreBehind   bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreBehind bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
+	// The last index at which a majority is known to have had the same trace, and that trace.
+	Witnessed      uint64 `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	WitnessedTrace uint64 `protobuf:"fixed64,16,opt,name=witnessed_trace,json=witnessedTrace,proto3" json:"witnessed_trace,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
@@ -2413,6 +2416,20 @@ func (x *Facts) GetStoreBehind() bool {
 		return x.StoreBehind
 	}
 	return false
+}
+
+func (x *Facts) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *Facts) GetWitnessedTrace() uint64 {
+	if x != nil {
+		return x.WitnessedTrace
+	}
+	return 0
 }
 
 // Overtime is time that a service has taken beyond what it was charged.
@@ -4818,7 +4835,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\x81\x05\n" +
+	"\tVERIFYING\x10\x03\"\xc8\x05\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4839,7 +4856,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
-	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehindB\t\n" +
+	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12\x1c\n" +
+	"\twitnessed\x18\x0f \x01(\x04R\twitnessed\x12'\n" +
+	"\x0fwitnessed_trace\x18\x10 \x01(\x06R\x0ewitnessedTraceB\t\n" +
 	"\a_scribeB\a\n" +
 	"\x05_wallJ\x04\b\a\x10\b\"R\n" +
 	"\bOvertime\x12\x18\n" +

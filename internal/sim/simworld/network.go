@@ -57,6 +57,9 @@ func (u *Universe) isCut(from, to grid.NodeID) bool {
 }
 
 func (u *Universe) send(l link, frame []byte) {
+	if u.Forge != nil {
+		frame = u.Forge(l.from, l.to, frame)
+	}
 	digest := xxh3.Hash(frame)
 	u.mix(digest)
 	if u.Tap != nil {

@@ -21,6 +21,8 @@ type Universe struct {
 	Weather Weather
 	// Tap, if set, sees each frame as it is sent.
 	Tap func(from, to grid.NodeID, frame []byte)
+	// Forge, if set, returns what is to be sent in place of each frame. It must not write to that.
+	Forge func(from, to grid.NodeID, frame []byte) []byte
 
 	now    time.Duration
 	leapt  time.Duration // the sum of all Leaps

@@ -58,8 +58,8 @@ type Observer interface {
 	// Failed is told that the platform stopped the handler of an outcome or a timer.
 	Failed(service string, kind sandbox.Kind, err error)
 	// Stray makes this replica store a wrong value, if it returns true. Replicas that stray in the same handler store
-	// the same one, unless they are told to differ.
-	Stray() (strays, differently bool)
+	// the same one.
+	Stray() bool
 }
 
 // Load returns the program for code that came from Module, and false for any other.
@@ -239,16 +239,9 @@ func (r *run) maybeStray(t *Task) {
 		r.put([]byte(keyStray), zero)
 		r.put([]byte(keySteady), zero)
 	}
-	var strays, differently bool
-	if t.Ending != Reject {
-		strays, differently = r.observer.Stray()
-	}
-	switch {
-	case strays && differently:
-		r.put([]byte(keyStray), wire.Fixed(nil, ^r.head.Line))
-	case strays:
+	if t.Ending != Reject && r.observer.Stray() {
 		r.put([]byte(keyStray), wire.Fixed(nil, r.head.Line))
-	default:
+	} else {
 		stray, _ := r.host.Get([]byte(keyStray))
 		r.put([]byte(keySteady), slices.Clone(stray))
 	}

@@ -1,0 +1,340 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// A replica that has diverged can't tell. So an entry is *witnessed* only once a majority has run it to the same trace,
+// and until then nothing that follows from it leaves a replica's memory:
+//
+//   - A leader's answers, slices and acknowledgements wait (Replica.hold), and so do the digests on which followers would
+//     skip the entry's handlers. A replica that reads a transcript therefore never makes a majority.
+//   - So does any replica's answer to a question.
+//   - A checkpoint is cut, but not written. Exports, moves and catch-ups read only checkpoints.
+//   - The stable index doesn't pass it, so no log is cut beyond it, and no source frees a copy for it.
+//
+// A disk thus holds a state that a majority has had, and the log since. A replica that can't get witnesses, because its
+// peers differ or are gone, falls back on that: see rerun.
+//
+// Followers tell their leader of each trace that they reach. The leader puts what is witnessed in the next entry, which tells
+// every replica, in any later replay too, whether it has diverged. A follower that can't wait for that asks its peers.
+//
+// journal/L32-a-diverged-replica-is-believed.md has the costs, and what no such rule can do.
+
+// A mark is the trace after an entry. Its index is 0 if there is none.
+type mark struct{ index, trace uint64 }
+
+// witnessing is what a replica knows of how far its state is a majority's. It belongs to the control lane.
+type witnessing struct {
+	witnessed mark
+	peers     [grid.MaxReplicas]testimony
+	held      []pending // in order of index
+
+	questionBytes int    // in held
+	asked         uint64 // the last index that the peers were asked about
+	told          uint64 // the last witnessed one of which a leader has told its followers
+	stalledTicks  int    // for which something has waited, and nothing has been witnessed
+
+	cut      uint64 // the index of a checkpoint that waits to be written, or 0
+	needed   uint64 // the highest of which a checkpoint has been asked for from outside
+	fallback uint64 // up to which a checkpoint may be written with no majority: see confirmWithoutMajority
+}
+
+// A testimony is what one peer has said of its traces.
+type testimony struct {
+	agreed uint64 // the last index at which its trace was ours
+	last   mark
+	// The oldest of its traces that we have yet to reach. With only the last, one that stays ahead would never be compared.
+	ahead mark
+}
+
+// A pending is something that waits for an entry to be witnessed.
+type pending struct {
+	index   uint64
+	release func()
+	// For a question:
+	refuse func()
+	bytes  int
+	since  time.Duration
+}
+
+// hold calls release once an entry that we have applied is witnessed, and after all that was held before. It never does if
+// the state is dropped first. A leader makes no entry while MaxUnwitnessed wait, and that bounds what is held.
+func (r *Replica) hold(index uint64, release func()) {
+	g := &r.state.agreement
+	g.held = append(g.held, pending{index: index, release: release})
+}
+
+// holdAnswer is hold for a report that was made after an entry.
+func (r *Replica) holdAnswer(index uint64, bytes int, report *control.Report, done func(*control.Report)) {
+	g := &r.state.agreement
+	refuse := func() { done(&control.Report{Error: "no majority has confirmed this replica's state"}) }
+	switch {
+	case index <= g.witnessed.index:
+		done(report)
+	case r.limits.MaxQueuedBytes.Reached(g.questionBytes):
+		refuse()
+	default:
+		g.held = append(g.held, pending{index, func() { done(report) }, refuse, bytes, r.world.Elapsed()})
+		g.questionBytes += bytes
+		r.askOnce(index)
+	}
+}
+
+// refuseHeld ends the wait of the questions for which old is true.
+func (g *witnessing) refuseHeld(old func(since time.Duration) bool) {
+	g.held = slices.DeleteFunc(g.held, func(p pending) bool {
+		if p.refuse == nil || !old(p.since) {
+			return false
+		}
+		g.questionBytes -= p.bytes
+		p.refuse()
+		return true
+	})
+}
+
+// holdCheckpoint has the applier write the checkpoint that it has cut, once that may be.
+func (r *Replica) holdCheckpoint(index uint64) {
+	r.state.agreement.cut = index
+	if r.release(); r.state.agreement.cut != 0 {
+		r.askOnce(index)
+	}
+}
+
+// askOnce saves a follower the wait for its next tick. A leader is told anyway, and a follower that has more to apply will find it there.
+func (r *Replica) askOnce(index uint64) {
+	if g := &r.state.agreement; r.leader == nil && g.asked < index && r.log.Last() <= index {
+		g.asked = index
+		r.tellPeers(traceFrame{asks: true, index: index})
+	}
+}
+
+func (r *Replica) tellPeers(f traceFrame) {
+	for i := range uint16(r.cfg.Replicas) {
+		if i != r.cfg.Self.Index {
+			r.sendTrace(i, f)
+		}
+	}
+}
+
+// hear takes any trace frame of a peer's.
+func (r *Replica) hear(from uint16, f traceFrame) {
+	if r.state.restoring {
+		return
+	}
+	p := &r.state.agreement.peers[from]
+	if said := (mark{f.index, f.trace}); !f.asks && f.hasState && said.index != 0 {
+		if p.last = said; p.ahead.index == 0 {
+			p.ahead = said
+		}
+		// One that has had our state may know it to be witnessed, by a trace that we have yet to reach.
+		if same, _ := r.compare(said); same && said.index <= f.witnessed.index {
+			r.learn(said)
+		}
+	}
+	r.learn(f.witnessed)
+	r.countWitnesses()
+}
+
+// compare says whether we have had a trace, or another. It says neither of an index that is ahead, or forgotten.
+func (r *Replica) compare(m mark) (same, differs bool) {
+	ours, known := r.traces.at(m.index)
+	known = known && m.index <= r.state.applied
+	return known && ours == m.trace, known && ours != m.trace
+}
+
+// learn takes a trace that a majority has had.
+func (r *Replica) learn(m mark) {
+	switch same, differs := r.compare(m); {
+	case differs:
+		r.onDiverged(m.index)
+	case same:
+		r.state.agreement.advance(m)
+	}
+}
+
+func (g *witnessing) advance(m mark) {
+	if m.index > g.witnessed.index {
+		g.witnessed, g.stalledTicks = m, 0
+	}
+}
+
+// countWitnesses follows every new trace, ours or a peer's.
+func (r *Replica) countWitnesses() {
+	g, majority := &r.state.agreement, grid.Majority(r.cfg.Replicas)
+	peers := g.peers[:r.cfg.Replicas]
+	agreed := make([]uint64, 0, grid.MaxReplicas)
+	peers[r.cfg.Self.Index].agreed = r.state.applied
+	for i := range peers {
+		p := &peers[i]
+		for _, m := range [...]mark{p.ahead, p.last} {
+			if same, differs := r.compare(m); same {
+				p.agreed = max(p.agreed, m.index)
+			} else if differs && m.index > g.witnessed.index {
+				r.inquire() // which has all peers speak of one index
+				if sharing(peers, m) >= majority {
+					r.onDiverged(m.index)
+					return
+				}
+			}
+		}
+		if p.ahead.index <= r.state.applied {
+			if p.ahead = (mark{}); p.last.index > r.state.applied {
+				p.ahead = p.last
+			}
+		}
+		agreed = append(agreed, p.agreed)
+	}
+	slices.Sort(agreed)
+	index := agreed[len(agreed)-majority]
+	if trace, known := r.traces.at(index); known && !r.state.restoring {
+		g.advance(mark{index, trace})
+	}
+	r.release()
+}
+
+func sharing(peers []testimony, m mark) (n int) {
+	for _, p := range peers {
+		if p.last == m {
+			n++
+		}
+	}
+	return n
+}
+
+// release lets go of all that need wait no longer.
+func (r *Replica) release() {
+	g := &r.state.agreement
+	for len(g.held) > 0 && g.held[0].index <= g.witnessed.index {
+		first := g.held[0]
+		g.held[0] = pending{}
+		g.held, g.questionBytes = g.held[1:], g.questionBytes-first.bytes
+		first.release()
+	}
+	if index := g.cut; index != 0 && index <= max(g.witnessed.index, g.fallback) {
+		generation := r.state.generation
+		g.cut = 0
+		r.applier.lane.Do(func() { r.applier.writeHeld(generation) })
+	}
+}
+
+// seekWitnesses is called at each tick. It makes up for lost frames, and for peers that are slow or gone.
+func (r *Replica) seekWitnesses() {
+	s, g, now := &r.state, &r.state.agreement, r.world.Elapsed()
+	if s.restoring {
+		return
+	}
+	g.refuseHeld(func(since time.Duration) bool { return r.limits.WitnessPatience.Reached(now - since) })
+	if r.leader != nil && g.told < g.witnessed.index && g.witnessed.index == r.log.Last() {
+		g.told = g.witnessed.index // no entry is coming that would say so
+		r.tellPeers(r.testify(s.applied))
+	}
+	_, differing := s.inquiry.differing()
+	if g.witnessed.index >= s.applied || len(g.held)+len(differing) == 0 && g.cut == 0 {
+		g.stalledTicks = 0
+		return
+	}
+	if g.stalledTicks++; !g.stalled() {
+		return
+	}
+	if !s.inquiry.open {
+		r.tellPeers(traceFrame{asks: true, index: s.applied})
+	}
+	if !r.limits.WitnessPatience.Reached(time.Duration(g.stalledTicks) * r.tickInterval()) {
+		return
+	}
+	r.inquire()
+	switch {
+	case s.checkpoint < g.needed && g.needed <= g.witnessed.index && g.cut != 0:
+		r.rerun(g.witnessed, "a peer needs a state, and the latest has no witnesses")
+	case len(differing) > 0 && r.reranFrom != g.witnessed.index:
+		r.rerun(g.witnessed, "its state differs from a peer's, and no majority can say which is right")
+	}
+}
+
+// stalled reports whether something has waited for witnesses for a whole tick.
+func (g *witnessing) stalled() bool { return g.stalledTicks > 1 }
+
+// confirmWithoutMajority is for a peer that needs a newer state than we know to be witnessed, while too few have that
+// state to make a majority: the others are gone, have no state, or wait for a copy. Only a copy of ours can end that.
+// It takes another replica's run, or if no other can be had, a second run of our own.
+func (r *Replica) confirmWithoutMajority() {
+	s, g := &r.state, &r.state.agreement
+	t := r.tally(s.applied)
+	wanted := t.stateless > 0 && max(s.checkpoint, g.witnessed.index, g.fallback) < g.needed && g.needed <= s.applied
+	if !wanted || t.differ+t.behind+t.unheard > 0 || !t.confirms() {
+		return
+	}
+	if t.agree > 0 {
+		r.cfg.Event("state saved with no majority")
+		g.fallback = s.applied
+		r.release()
+		return
+	}
+	target := mark{s.applied, s.trace}
+	if trace, known := r.traces.at(g.needed); known {
+		target = mark{g.needed, trace}
+	}
+	r.rerun(target, "a peer needs a state, and no other replica can confirm this one")
+}
+
+// A rerun is a replay of the log from the checkpoint on disk, which a fault that doesn't repeat leaves no trace in.
+type rerun struct {
+	target    mark // where a checkpoint is cut, if the trace is the same again
+	witnessed bool // that trace is
+	former    mark // how far the state that was dropped had got
+}
+
+// rerun drops all that is not on disk. Of two states that differ neither is chosen, so no guess can lose the sound one.
+// If they differ again, the checkpoint lets a third replica run the same entries, and break the tie.
+func (r *Replica) rerun(target mark, why string) {
+	s := &r.state
+	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", s.checkpoint, "index", s.applied)
+	r.reranFrom = s.agreement.witnessed.index
+	again := rerun{target, target == s.agreement.witnessed, mark{s.applied, s.trace}}
+	r.reopenState("log run again", func(done func()) {
+		if err := r.store.Rewind(); err != nil {
+			r.fail(err)
+			return
+		}
+		r.applier.lane.Do(func() { r.applier.rerun = again })
+		done()
+	})
+}
+
+// checkRerun follows each entry.
+func (a *applier) checkRerun(now mark) {
+	r := a.r
+	if now.index == a.rerun.former.index && now != a.rerun.former {
+		a.tellControl(func() {
+			r.cfg.Log.Error("this replica's state had diverged: the same entries have now given another", "index", now.index)
+			r.cfg.Event("diverged")
+			r.lastRepair = "its state had diverged, and it ran the log again"
+		})
+	}
+	if now.index != a.rerun.target.index {
+		return
+	}
+	if now != a.rerun.target {
+		a.rerun.target = mark{}
+		return
+	}
+	if a.rerun.witnessed {
+		a.witnessed = now
+	}
+	a.tellControl(func() { r.state.agreement.fallback = max(r.state.agreement.fallback, now.index) })
+}
+
+// checkLogged reports false if an entry says that a majority has had another trace than ours.
+func (a *applier) checkLogged(facts *control.Facts) bool {
+	logged := mark{facts.GetWitnessed(), facts.GetWitnessedTrace()}
+	trace, known := a.r.traces.at(logged.index)
+	if known && trace == logged.trace && logged.index > a.witnessed.index {
+		a.witnessed = logged
+	}
+	return !known || trace == logged.trace
+}
