@@ -6,7 +6,11 @@ the two sources. When the leader restarted before they had exchanged a state, th
 **The cause.** A waiting replica gives its state away only once the holder has agreed with it. Traces are kept in memory, and begin at the checkpoint from which a replica starts. So the holder can no longer
 say what it had before the takeovers, and nobody can confirm its own state either.
 
-**Open.** Letting a replica with no state ask for a waiting one's was tried, and doesn't help. To give away a state that is unconfirmed would bring L42 back. What is left to try is to save the trace from before a
-takeover until that is stable, which changes a format, or to let waiting replicas confirm each other before one gives up its state.
+**The fix.** No state has to be confirmed. The waiting replicas fetch the *copy* from the holder, which keeps it across restarts, and check it against the seal: see [S8](S8-waiting-replicas-stop-their-group.md).
+A holder that has diverged since the takeover can't pass that on, so L42 stays mended.
 
-**The test.** `sim`: `TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted` is expected to fail. It passes if the links are mended.
+**Rejected.** Letting a replica with no state ask for a waiting one's was tried, and doesn't help. Waiting replicas can't confirm each other if they wait at different entries. A saved trace would mend this bug, and not S8.
+
+**The tests.** `sim`: `TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted`, `TestALoneHolderStillHasTheCopyAfterAPowerCut`.
+
+**What it costs.** See S8.

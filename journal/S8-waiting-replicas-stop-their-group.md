@@ -19,21 +19,30 @@ In two stories the destination's own services stopped, with a majority up and in
 2. A waiting replica may also give up its state if some peer is past the takeover, and a majority of the *others*, in touch just now, rank above it: by how far they could
    get from their own disks, and then by their numbers. The majority that ranks highest never gives up, so after the loss of any minority a state at least as new is left, with
    its log and the source's copy. Each replica that catches up brings the takeover nearer to stable. The model of holders has the new step, and finds nothing in 62 million states of five replicas.
+3. That left the case in which the source is down *and* a whole minority of holders is. Nobody then has a majority above it, and nobody can confirm the lone holder's state, so room for two states would not have helped.
+   Now **a replica that has taken a service over gives its peers the service as it arrived** (`replica/keep.go`). They ask for it when the source fails them, before they would give up a state, and verify it against the seal.
+   Until its next checkpoint the holder reads it from its disk and the last of the source's writes. If the takeover isn't stable by that checkpoint, it first writes a duplicate, which is dropped when the move is settled. If there is no room
+   for that, the checkpoint waits, unless a peer needs one and none has come for the copy in 15 s. No rule for giving up a state has changed.
+
+   The model has the duplicate, and a search in which the source goes down with the lost minority. It finds nothing in 1.7 million states of three replicas, and a wait without the duplicate. It also found what is open.
 
 ## Open
 
-If the source is down *and* a whole minority of the destination is, all of them holders, nobody has a majority above it. In a group of three that is one holder. The group's
-services wait until one replica of the source, or one of those holders, is back. Nothing is lost. A fix needs a replica to keep its own state while it fetches a peer's, which takes
-room for two states, or the holders to keep the service's final state after they have begun to change it. Neither was built.
+If the source is down, and every holder is lost *or behind the log*, no replica of the group has the service's final state: the laggard's copy lacks writes that the log no longer has. The group's services wait until a lost
+holder or one replica of the source is back. Nothing is lost. Two things are left to try. The stable index could count only replicas that have the copy, but then a paused move could keep the log from being cut. Or a laggard could
+keep its copy through its catch-up, and take the writes from a peer that holds them.
 
 ## The tests
 
-`sim`: `TestAGroupServesThoughItsReplicasLackDifferentCopies`, `TestADestinationOutlivesItsSourceAndOneOfItsHolders`; and, expected to fail,
-`TestADestinationOutlivesItsSourceAndAWholeMinorityOfHolders`.
+`sim`: `TestAGroupServesThoughItsReplicasLackDifferentCopies`, `TestADestinationOutlivesItsSourceAndOneOfItsHolders`, `TestADestinationOutlivesItsSourceAndAWholeMinorityOfHolders`, and those of `kept_copy_test.go`, of which
+`TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog` is expected to fail. `store`: `TestADuplicateOutlastsTheCheckpointThatOverwritesItsCopy`.
 
 ## What it costs
 
 A replica that can't reach the source for 5 s may now take a whole state where waiting would have been cheaper.
 The protocol changes: one more field in the answer to a question for traces.
+
+For the third part, a replica holds an arriving service's writes in memory for two checkpoints, about 48 MiB at most. A checkpoint that comes before a takeover is stable waits for a duplicate of the service, or until the takeover is stable.
+A replica that can get the copy from nobody takes a state one round of questions later. The store has a new kind of space, and replicas fetch copies within their group, which changes the protocol.
 
 **Attacked.** Broken: the first rule let one diverged replica give its state to all the others. See [L42](L42-lone-holder-copied-unchecked.md). The second held in the stories of [L14](L14-damage-before-the-takeover.md), and the stories of holders fail if one rank fewer is asked for.

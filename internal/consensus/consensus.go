@@ -38,8 +38,8 @@ type Config struct {
 
 	// Changed is called on Lane when the node has got on by itself. The owner then calls Drive.
 	Changed func()
-	// LogFull, if set, reports whether the log must take no entries for now. The leader sends them again.
-	LogFull func() bool
+	// LogFull, if set, reports whether the log can't take entries of this size for now. The leader sends them again.
+	LogFull func(bytes int) bool
 	// Failed is called when the log can't be written or read.
 	Failed func(error)
 	Event  func(name string)

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -115,13 +113,12 @@ func (n *Node) Receive(from int, content []byte) {
 				n.becomeAdmitted()
 			}
 		}
-		// An empty entry takes no more space than a vote. It may be a fence, which after a power cut every replica must hold.
-		if empty := slices.IndexFunc(m.GetEntries(), hasData); empty >= 0 && n.LogFull != nil && n.LogFull() {
+		if taken := n.entriesThatFit(m.GetEntries()); taken < len(m.GetEntries()) {
 			if n.refused {
 				return // the leader answers each reply with a whole window of appends, so replies to all would multiply
 			}
 			n.Event("entries refused for lack of disk space")
-			m.Entries, n.refused = m.Entries[:empty], true // the rest still says who leads, and what is committed
+			m.Entries, n.refused = m.Entries[:taken], true // the rest still says who leads, and what is committed
 		}
 		if m.GetType() != pb.MsgTimeoutNow || n.Trusted() && (n.trust.fit || p.recovering) {
 			n.step(m)
@@ -129,7 +126,17 @@ func (n *Node) Receive(from int, content []byte) {
 	}
 }
 
-func hasData(e *pb.Entry) bool { return len(e.Data) > 0 }
+// entriesThatFit returns how many of these the log has space for. An empty entry takes no more than a vote. It may be a
+// fence, which after a power cut every replica must hold.
+func (n *Node) entriesThatFit(entries []*pb.Entry) int {
+	bytes := 0
+	for i, e := range entries {
+		if bytes += len(e.Data); len(e.Data) > 0 && n.LogFull != nil && n.LogFull(bytes) {
+			return i
+		}
+	}
+	return len(entries)
+}
 
 // accepts reports whether a replica may act on a message that was addressed to toLife.
 func (s standing) accepts(kind pb.MessageType, toLife uint64) bool {

@@ -13,7 +13,7 @@ import (
 // too, their number would grow with every round trip.
 func TestAFullLogAnswersOneAppendInEachTick(t *testing.T) {
 	v, replies, full := newVoter(t), 0, true
-	v.LogFull = func() bool { return full }
+	v.LogFull = func(int) bool { return full }
 	v.universe.Tap = func(_, _ grid.NodeID, frame []byte) {
 		if e, _ := decodeEnvelope(frame[1:]); e.message.GetType() == pb.MsgAppResp {
 			replies++

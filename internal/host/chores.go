@@ -16,6 +16,8 @@ type Chores struct {
 	Compile [][sha256.Size]byte
 	Copies  []Copy
 	Offers  map[grid.MoveID]Offer
+	// Kept says, from a move's takeover until it is settled, where a replica may keep the service as it arrived, for its peers.
+	Kept map[grid.MoveID]store.SpaceID
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
 	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
@@ -97,7 +99,7 @@ func (h *Host) Chores() *Chores {
 		return nil
 	}
 	h.choresChanged = false
-	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers()}
+	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers(), Kept: map[grid.MoveID]store.SpaceID{}}
 	for _, move := range inOrder(h.departures) {
 		d := h.departures[move]
 		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
@@ -116,8 +118,8 @@ func (h *Host) Chores() *Chores {
 			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid})
 		}
 	}
-	for _, index := range h.settling {
-		c.Reached = append(c.Reached, index)
+	for move, index := range h.settling {
+		c.Reached, c.Kept[move] = append(c.Reached, index), keptSpace(move)
 	}
 	slices.Sort(c.Reach)
 	slices.Sort(c.Reached)

@@ -21,7 +21,7 @@ type localCopy struct {
 	newest uint64 // once it is open, the highest index of the source from which it has anything
 
 	// batches holds the source's writes that may not be on the disk: while the copy is fetched, all those after until.
-	// Once it is open, the first saved of them are in the last checkpoint that was begun. A Claim takes them over.
+	// Once it is open, the first saved of them are in the last checkpoint that was begun.
 	batches   [][]byte
 	heldBytes int64
 	saved     int
@@ -42,7 +42,7 @@ const (
 // takeBatch applies a batch of the source's writes to the copy, or holds it until there is one.
 func (h *Host) takeBatch(a *arrival, pairs []byte) {
 	c := &a.copy
-	if c.state <= copyUnverified {
+	if c.state != copyWrong {
 		c.batches = append(c.batches, pairs)
 	}
 	if c.state != copyFetching {
@@ -86,7 +86,7 @@ func (h *Host) openCopy(a *arrival) bool {
 		a.service.applyChanges(pairs)
 	}
 	if progress.Verified {
-		c.state, c.batches, c.remembered = copyVerified, nil, true
+		c.state, c.remembered = copyVerified, true
 	}
 	return true
 }
@@ -126,8 +126,8 @@ type Claim struct {
 func (h *Host) TakeClaims() (claims []Claim) {
 	for move, a := range h.arrivals {
 		if c := &a.copy; c.state == copyUnverified && a.following() && (a.through >= c.newest || a.stage == sealed) {
-			claims = append(claims, Claim{move, a.service.space, c.batches, a.service.sum, false})
-			c.state, c.batches, c.saved = copyVerifying, nil, 0
+			claims = append(claims, Claim{move, a.service.space, slices.Clone(c.batches), a.service.sum, false})
+			c.state = copyVerifying
 		} else if c.remembered {
 			claims = append(claims, Claim{move, a.service.space, nil, a.service.sum, true})
 			c.remembered = false
@@ -155,12 +155,10 @@ func (h *Host) HoldsVerified(move grid.MoveID) bool {
 	return a != nil && a.following() && a.copy.state == copyVerified
 }
 
-// SpacesTakenOver returns the copies that the last entry has made into services.
-func (h *Host) SpacesTakenOver() (spaces []store.SpaceID) {
-	for _, move := range h.TakenOver() {
-		spaces = append(spaces, arrivedSpace(move))
-	}
-	return spaces
+// TakeFinals returns, once, each service that has been taken over, as it was when it arrived.
+func (h *Host) TakeFinals() (finals []*store.Duplicate) {
+	finals, h.finals = h.finals, nil
+	return finals
 }
 
 // An Awaited copy is one that an entry needs, and that this replica doesn't have yet.

@@ -35,6 +35,7 @@ const (
 
 func bornSpace(id grid.ServiceID) store.SpaceID   { return scatter(1<<48 | store.SpaceID(id)) }
 func arrivedSpace(move grid.MoveID) store.SpaceID { return scatter(2<<48 | store.SpaceID(move)) }
+func keptSpace(move grid.MoveID) store.SpaceID    { return 12<<48 | store.SpaceID(move) }
 func deletedSpace(s *service) store.SpaceID {
 	return (3<<48 | store.SpaceID(s.id)).In(s.space.Part())
 }
@@ -82,6 +83,7 @@ type Host struct {
 	arrivals   map[grid.MoveID]*arrival
 	heldCopies map[grid.MoveID]*heldCopies
 	settling   map[grid.MoveID]uint64 // the index of the commit
+	finals     []*store.Duplicate     // see TakeFinals
 	pumpedAt   grid.Time
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit

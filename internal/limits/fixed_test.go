@@ -20,7 +20,7 @@ var fixed = map[string]string{
 		host.outcomeKeyBytes host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
 		host.shed host.shedForDisks replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
-		replica.ticksPerSecond replica.leastStolen router.never router.add router.lastSecond transfer.timeFor`,
+		replica.ticksPerSecond replica.leastStolen replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
 	"the size of a buffer":               `host.keptBufferBytes host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead`,
 	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
@@ -30,7 +30,7 @@ var fixed = map[string]string{
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.minorShare host.writeMemory host.loadedPerByte host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
 		registry.passingRelief registry.addressShare registry.moduleShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
-		replica.stealMemory replica.stealFloor replica.stealRatio`,
+		replica.stealMemory replica.stealFloor replica.stealRatio replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes
 		host.timerBytes host.callBytes host.keptReplyBytes replica.readBytes`,
 	"it scales a copy's rate, which seeds draw":                 `transfer.catchUpSpeed`,

@@ -17,6 +17,7 @@ import (
 //
 //   - The destination's committed state could be rebuilt after losing any minority at each end.
 //   - If such minorities are lost for good and all other replicas restart, the rules lead them to the end of the move.
+//     They do so without the source too, if one of them has the copy and isn't behind the log.
 //
 // Raft is reduced to what it provides: an index always has the same entry, and any replica that holds all committed
 // entries may lead. A cut link is a step that isn't taken. A part of a copy is worth no more than none.
@@ -26,11 +27,13 @@ func TestAMoveNeverCostsAGroupItsState(t *testing.T) {
 		{replicas: 3, lose: 1, restarts: true, failures: true, badCopies: true},
 		{replicas: 3, lose: 1, failures: true, badCopies: true, sourceFaults: true},
 		{replicas: 3, lose: 1, failures: true, rot: true},
+		{replicas: 3, lose: 1, restarts: true, failures: true, sourceDown: true},
 	}
 	if *large {
 		searches = append(searches,
 			holders{replicas: 3, lose: 1, seal: true, restarts: true, failures: true, badCopies: true},
 			holders{replicas: 5, lose: 2, failures: true, badCopies: true},
+			holders{replicas: 5, lose: 2, sourceDown: true},
 		)
 	}
 	for _, m := range searches {
@@ -49,10 +52,11 @@ func TestEachRuleForHoldersIsNeeded(t *testing.T) {
 		"releasing the copy early":               {replicas: 3, lose: 1, without: releasesAtStable},
 		"counting entries that aren't flushed":   {replicas: 3, lose: 1, restarts: true, without: countsFlushed},
 		"pairing reports of different times":     {replicas: 3, lose: 1, restarts: true, without: reportsBoth},
-		"forgetting the stable index":            {replicas: 3, lose: 1, without: savesStable},
+		"forgetting the stable index":            {replicas: 3, lose: 1, without: savesStable | keepsForPeers},
 		"never fetching a copy again":            {replicas: 3, lose: 1, without: fetchesAgain},
 		"giving up a state with a damaged copy":  {replicas: 3, lose: 1, badCopies: true, without: erasesOnlyCopy},
 		"trusting a copy that is not read again": {replicas: 3, lose: 1, rot: true, without: readsAfterTakeover},
+		"keeping no copy for peers":              {replicas: 3, lose: 1, sourceDown: true, without: keepsForPeers},
 	})
 }
 
@@ -86,6 +90,7 @@ type holders struct {
 	badCopies    bool // any number of copies are damaged before they are taken over
 	rot          bool // and such damage is found only later
 	sourceFaults bool // the source's replicas lag, are rebased and are wiped
+	sourceDown   bool // when replicas are lost, all of the source goes down too
 	allVerified  bool // the search starts when every replica has a copy, and knows that the group has verified them
 	without      holdingRules
 }
@@ -105,9 +110,10 @@ const (
 	fetchesAgain                                // a copy can be fetched after the group has said that it is verified
 	erasesOnlyCopy                              // a damaged copy costs no state
 	readsAfterTakeover                          // a takeover is neither counted nor in a checkpoint until the copy has been read once more
+	keepsForPeers                               // a checkpoint that passes the takeover leaves a duplicate of the copy, or the word on disk that it is stable
 
 	// firstDesign is how moves worked before there was a stable index.
-	firstDesign = truncatesAtStable | rebasesAtStable | waitsAtTakeover | countsFlushed | fetchesAgain | erasesOnlyCopy
+	firstDesign = truncatesAtStable | rebasesAtStable | waitsAtTakeover | countsFlushed | fetchesAgain | erasesOnlyCopy | keepsForPeers
 )
 
 func (m holders) has(r holdingRules) bool { return m.without&r == 0 }
@@ -144,6 +150,7 @@ type holder struct {
 	reported    int8
 	everApplied int8 // only without the rule reportsBoth
 	copied      bool // its disk has a good copy, or a checkpoint with the service in it
+	kept, sure  bool // beside such a checkpoint it has a duplicate of the copy, or the word that the takeover is stable
 	rotten      bool // it takes a damaged copy for a good one
 	failed      bool // it was wiped or damaged, and hasn't caught up since
 	lost        bool
@@ -153,6 +160,7 @@ func (h *holder) hasState() bool     { return h.applied != noState }
 func (h *holder) holds(at int8) bool { return h.base < at && at <= h.last }
 func (h *holder) eraseState() {
 	h.checkpoint, h.applied, h.copied, h.rotten = noState, noState, false, false
+	h.kept, h.sure = false, false
 }
 func (h *holder) waitsAt(t int8) bool { return h.applied == t-1 && !h.copied }
 
@@ -163,6 +171,20 @@ func (m holders) vouched(h *holder) int8 {
 		return min(h.applied, m.takeoverAt()-1)
 	}
 	return h.applied
+}
+
+func (m holders) writeCheckpoint(w *holdings, h *holder) {
+	index, takeover := m.vouched(h), m.takeoverAt()
+	if h.checkpoint < takeover && takeover <= index && m.has(keepsForPeers) {
+		h.sure = m.stable(w) >= takeover
+		h.kept = !h.sure
+	}
+	h.checkpoint = index
+}
+
+// lends reports whether a replica can give its peers the copy.
+func (m holders) lends(h *holder) bool {
+	return m.has(keepsForPeers) && m.vouched(h) >= m.takeoverAt() && h.applied < m.settledAt() && (h.kept || h.checkpoint < m.takeoverAt())
 }
 
 // A sourceReplica is how a replica of the source stands toward the copy, until that is released.
@@ -315,6 +337,9 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 			if peer.applied >= h.base && fit && !peer.rotten && (!w.recovering || peer.applied >= w.commit) {
 				offer(holdingStep{format: "$r fetches the state of $p, as of $e", replica: i, index: peer.applied, peer: p}, func(_ *holdings, h *holder) {
 					h.checkpoint, h.applied, h.copied = peer.applied, peer.applied, peer.copied
+					image := peer
+					m.writeCheckpoint(w, &image)
+					h.kept, h.sure = image.kept, image.sure
 				})
 			}
 		}
@@ -324,7 +349,7 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 	if next <= w.commit && !h.waitsAt(takeover) && (next <= h.last || m.restarts && !w.recovering) {
 		offer(holdingStep{format: "$r applies $e", replica: i, index: next}, func(w *holdings, h *holder) {
 			if h.applied = next; !m.restarts {
-				h.checkpoint = m.vouched(h)
+				m.writeCheckpoint(w, h)
 			}
 			w.released = w.released || next == m.settledAt()
 		})
@@ -334,8 +359,11 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 			h.applied, h.copied, h.rotten = h.checkpoint, false, false
 		})
 	}
-	if !h.copied && !w.released && m.countSources(w, serving) > 0 && (m.has(fetchesAgain) || h.applied < verifiedAt) {
+	if !h.copied && !w.released && !(m.sourceDown && w.recovering) && m.countSources(w, serving) > 0 && (m.has(fetchesAgain) || h.applied < verifiedAt) {
 		offer(holdingStep{format: "$r fetches and verifies the copy", replica: i}, func(_ *holdings, h *holder) { h.copied = true })
+	}
+	if h.waitsAt(takeover) && min(w.commit, h.last) >= takeover && m.count(w, m.lends) > 0 {
+		offer(holdingStep{format: "$r fetches the copy from a peer, and verifies it", replica: i}, func(_ *holdings, h *holder) { h.copied = true })
 	}
 	// A source that is out of touch can't be told from one that has freed its copy, so this step doesn't ask.
 	newer := m.count(w, func(peer *holder) bool { return m.vouched(peer) >= takeover })
@@ -345,7 +373,7 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 		offer(holdingStep{format: "$r lacks the copy, and gives up its state", replica: i}, func(_ *holdings, h *holder) { h.eraseState() })
 	}
 	if h.checkpoint < h.applied {
-		offer(holdingStep{format: "$r writes a checkpoint", replica: i, optional: true}, func(_ *holdings, h *holder) { h.checkpoint = m.vouched(h) })
+		offer(holdingStep{format: "$r writes a checkpoint", replica: i, optional: true}, m.writeCheckpoint)
 		offer(holdingStep{format: "$r restarts", replica: i, optional: true}, func(_ *holdings, h *holder) { h.applied = h.checkpoint })
 	}
 	if base := h.base + 1; base <= min(h.checkpoint, h.last) && (base <= stable || !m.has(truncatesAtStable)) {
@@ -462,7 +490,7 @@ func (m holders) afterLoss(w *holdings, lost uint) holdings {
 		}
 		h.applied, h.reported = h.checkpoint, max(0, min(h.checkpoint, h.last))
 		left.at[i], left.commit, left.knownStable = h, max(left.commit, h.checkpoint, h.base), max(left.knownStable, h.base)
-		if m.has(savesStable) && h.last >= m.settledAt() {
+		if m.has(savesStable) && (h.last >= m.settledAt() || h.sure) {
 			left.knownStable = max(left.knownStable, m.takeoverAt())
 		}
 	}
@@ -524,7 +552,7 @@ func (m holders) Key(w *holdings) uint64 {
 		for _, n := range [...]int8{h.checkpoint, h.applied, h.base, h.last, h.reported, h.everApplied} {
 			p.at[i] = p.at[i]<<8 | uint64(uint8(n))
 		}
-		for _, is := range [...]bool{h.copied, h.rotten, h.failed, h.lost, w.recovering && int(w.leader) == i} {
+		for _, is := range [...]bool{h.copied, h.kept, h.sure, h.rotten, h.failed, h.lost, w.recovering && int(w.leader) == i} {
 			if p.at[i] <<= 1; is {
 				p.at[i]++
 			}
@@ -553,6 +581,12 @@ const maxRecoverySteps = 200
 
 // deadEnd takes the first step that isn't optional until there is none, and says if the move has not ended by then.
 func (m holders) deadEnd(w holdings) string {
+	// Without the source, a move that isn't verified yet is aborted, and a copy that no survivor has can only be waited for.
+	// Nor is one of use that lacks writes which the log no longer has.
+	leader := w.at[w.leader]
+	if m.sourceDown && (leader.last < verifiedAt || m.count(&w, func(h *holder) bool { return h.copied && h.last >= leader.base }) == 0) {
+		return ""
+	}
 	for range maxRecoverySteps {
 		before, taken := w, false
 		m.steps(&before, func(s holdingStep, change func(*holdings, *holder)) {

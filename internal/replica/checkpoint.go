@@ -162,6 +162,7 @@ func (a *applier) cut() {
 			a.share(trace, identical)
 		}
 		a.saved, a.sharing = index, false
+		a.lend(nil)
 		a.stock()
 		a.report(nil, nil)
 	})
@@ -189,8 +190,13 @@ func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved 
 		a.write(checkpoint, m, saved)
 		a.run()
 	}
+	keepFinals := a.keepFinals(checkpoint.Index())
 	a.writer.Do(func() {
-		switch err := checkpoint.Write(); {
+		err := keepFinals()
+		if err == nil {
+			err = checkpoint.Write()
+		}
+		switch {
 		case errors.Is(err, store.ErrNoSpace) && a.r.store.Err() == nil:
 			a.lane.After(a.r.limits.SpaceRetry.Use(), retry)
 		case err != nil:

@@ -107,14 +107,14 @@ func (a *applier) reread(h *host.Host, claim host.Claim, pause time.Duration) {
 // which the copy can't be erased alone: it comes behind on the same lane. The other is this replica's word that it could
 // reach the entry again (Replica.durable), without which the source keeps its copy, and no log or state is given up.
 func (a *applier) readTakenOver() {
-	r, h, spaces := a.r, a.host, a.host.SpacesTakenOver()
-	if len(spaces) == 0 {
+	r, h, finals := a.r, a.host, a.host.TakeFinals()
+	if a.lend(finals); len(finals) == 0 {
 		return
 	}
 	a.unread = append(a.unread, a.machine.Index())
 	a.writer.Do(func() {
-		for _, space := range spaces {
-			if err := r.store.CheckCopy(space); err != nil {
+		for _, f := range finals {
+			if err := r.store.CheckCopy(f.From); err != nil {
 				r.fail(err)
 				return
 			}

@@ -48,10 +48,12 @@ func (r *Replica) reviewErasure(usage diskspace.Usage) {
 	}
 	d.starvedLong = r.limits.SpacePatience.Reached(now - d.unstarvedAt)
 	r.reviewRequest()
+	base, _ := r.log.Base()
+	spare := usage.Spare(diskspace.CatchUp) + r.log.Bytes(base) // the log gives way: see squeeze.go
 	switch needed := r.spaceAdvice().GetStateBytes(); {
-	case r.state.erased && usage.Spare(diskspace.CatchUp) > needed && (now >= d.retryAt || needed < d.largestBytes/8*7):
+	case r.state.erased && spare > needed && (now >= d.retryAt || needed < d.largestBytes/8*7):
 		d.largestBytes = needed
-		base, _ := r.log.Base()
+		r.beginSqueeze(spare - needed)
 		r.restore(max(base, machine.FirstIndex), r.lastRepair)
 	case r.state.restoring && !r.state.erased && r.spaceAdvice() != nil:
 		if fetched, _ := r.puller.CatchUpProgress(); needed < (d.largestBytes-(fetched-d.fetchedBytes))/2-usage.Batch() {
@@ -117,6 +119,8 @@ func (r *Replica) onNoSpace() {
 	r.control.Do(func() {
 		d, now, limits := &r.disk, r.world.Elapsed(), &r.cfg.Limits.Transfer
 		r.cfg.Log.Warn("the disk has no space for a peer's state")
+		fetched, _ := r.puller.CatchUpProgress()
+		d.squeeze.speed = float64(fetched-d.fetchedBytes) / max(now-d.catchUpAt, 1).Seconds()
 		d.retryAt = now + limits.SpaceInterval.Use() + min(4*(now-d.catchUpAt), limits.ImagePatience.Get())
 		r.erase()
 		r.settle()

@@ -61,7 +61,7 @@ func (r *Replica) stand() {
 			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
-	s.Frozen = r.state.chores.Frozen
+	s.Frozen, s.Squeeze = r.state.chores.Frozen, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
 	if r.leader != nil {
 		r.leader.facts.take(int(r.cfg.Self.Index), s)

@@ -34,6 +34,7 @@ type leader struct {
 	backlogged      bool      // the machine has calls waiting
 	urgent          bool      // some input is a request, or a move's message, and gets no gap
 	proposedAt      time.Duration
+	proposedBytes   int
 	crowdedAt       time.Duration // when an input last found another ahead of it
 	commitTime      time.Duration
 	timed           uint64        // an entry whose commit is being timed
@@ -79,18 +80,27 @@ func (l *leader) onOutput(out *machine.Output) {
 
 // add queues an input of about this size, and reports false if there is no room.
 func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool {
-	if l.r.limits.MaxQueuedBytes.Reached(l.queuedBytes) {
+	if l.r.limits.MaxQueuedBytes.Reached(l.queuedBytes) || l.wouldBlock(size) {
 		return false
 	}
 	l.enqueue(size, encode)
 	return true
 }
 
+// wouldBlock reports whether an input is too large for what is left of the disk. It would keep out all behind it,
+// and with them whatever is to free space.
+func (l *leader) wouldBlock(size int) bool { return l.r.tooLargeForLog(size) }
+
+// fillsEntry reports whether a batch of this size is too large. On a small disk, that is what the log can't always take.
+func (l *leader) fillsEntry(size int) bool {
+	return l.r.limits.EntryBytes.Exceeded(size) || int64(size) > l.r.space.Usage().Batch()/4
+}
+
 func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	if l.queuedBytes > 0 || l.r.log.Last() > l.r.node.Commit() {
 		l.crowdedAt = l.r.world.Elapsed()
 	}
-	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.r.limits.EntryBytes.Exceeded(len(l.batches[n-1])+size) {
+	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.fillsEntry(len(l.batches[n-1])+size) {
 		l.batches, l.callBytes = append(l.batches, nil), append(l.callBytes, 0)
 	}
 	last := &l.batches[len(l.batches)-1]
@@ -112,12 +122,12 @@ func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQue
 // onCalls queues a frame of clients' calls. Clients may fill half of the room, so that they can't crowd out the
 // streams. They have that half whatever the streams hold: after an outage, those keep the queue full for seconds.
 func (l *leader) onCalls(gateway uint16, calls []byte) {
-	if l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedCallBytes) {
+	if l.r.limits.MaxQueuedBytes.Reached(2*l.queuedCallBytes) || l.wouldBlock(len(calls)) {
 		if calls = l.refuseCalls(gateway, calls); len(calls) == 0 {
 			return
 		}
 	}
-	if len(l.batches) > 1 && !l.r.limits.SmallCallBytes.Exceeded(len(calls)) && l.callBytes[0] < l.r.limits.EntryBytes.Get() {
+	if len(l.batches) > 1 && !l.r.limits.SmallCallBytes.Exceeded(len(calls)) && !l.fillsEntry(l.callBytes[0]+1) {
 		// A few small calls ride in the next entry. Their services put them in order with any that they pass.
 		before := len(l.batches[0])
 		l.batches[0] = l.batches[0].Calls(calls)
@@ -171,7 +181,11 @@ func (l *leader) propose() bool {
 		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
 	l.recordProgress(last, commit)
-	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull() || l.facts.creditInDoubt {
+	var batch machine.Inputs
+	if len(l.batches) > 0 {
+		batch = l.batches[0]
+	}
+	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull(len(batch)) || l.facts.creditInDoubt {
 		return false
 	}
 	at, due := l.due(now, last)
@@ -179,13 +193,12 @@ func (l *leader) propose() bool {
 		return false
 	}
 	at = max(at, l.proposedAt+l.gap(now, last > commit))
+	if rate := l.facts.logRate(); rate > 0 {
+		at = max(at, l.proposedAt+time.Duration(float64(l.proposedBytes)/rate*float64(time.Second)))
+	}
 	if at > now {
 		l.wakeAt(at)
 		return false
-	}
-	var batch machine.Inputs
-	if len(l.batches) > 0 {
-		batch = l.batches[0]
 	}
 	stamp, facts := l.stamp(l.gatherFacts())
 	if !r.node.Propose(machine.Entry(stamp, facts, l.courier.acks(), batch)) {
@@ -203,7 +216,7 @@ func (l *leader) propose() bool {
 	l.recordProposal(last+1, len(batch))
 	l.dequeue(batch)
 	l.courier.askForMissed()
-	l.proposedAt, l.urgent = now, false
+	l.proposedAt, l.proposedBytes, l.urgent = now, len(batch), false
 	if l.timed == 0 {
 		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
 	}

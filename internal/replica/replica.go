@@ -48,6 +48,7 @@ type Replica struct {
 	stopped  atomic.Bool
 	health   atomic.Pointer[control.Health]
 	traces   recentTraces
+	stable   stableIndex
 
 	// These belong to the control lane.
 	node       *consensus.Node
@@ -123,7 +124,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.applier = newApplier(r)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
-		NeedCheckpoint: r.applier.needCheckpoint,
+		NeedCheckpoint: r.applier.askForCheckpoint,
 		NeedWitnesses:  func() { r.control.Do(r.inquire) },
 	}
 	r.pull = &heldLane{lane: w.NewLane("pull", world.Background)}
@@ -248,6 +249,7 @@ func (r *Replica) settle() {
 		return
 	}
 	r.node.Drive()
+	r.stable.follow(r.node.Stable(), r.log)
 	r.followLeadership()
 	r.feed()
 	if r.leader != nil && r.leader.propose() {

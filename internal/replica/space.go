@@ -20,6 +20,7 @@ type diskState struct {
 	waiting     int64               // see applier.waitingBytes
 	streams     int64               // of those, in the streams to other groups
 	starved     bool                // a checkpoint is waiting for space
+	squeeze     squeeze
 	erasure
 }
 
@@ -101,8 +102,8 @@ func (a *applier) crowded() bool {
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	r.reviewErasure(usage)
 	r.truncateLog()
-	if r.state.erased && !usage.Allows(diskspace.Checkpoint) {
-		r.log.KeepSpareBytes(0) // the log takes no entries until there is space, and nothing else is left to free
+	if r.state.erased || r.state.restoring && r.disk.squeeze.on {
+		r.log.KeepSpareBytes(0) // a state needs the space more, and nothing else is left to free
 	} else {
 		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
 	}
@@ -140,6 +141,8 @@ func growthLimit(c *control.DiskCredit) int64 {
 func (r *Replica) logCovered() uint64 {
 	if r.state.erased {
 		return r.node.Stable()
+	} else if r.state.restoring && r.disk.squeeze.on {
+		return min(r.disk.squeeze.after, r.node.Stable())
 	}
 	return min(r.state.checkpoint, r.node.Stable())
 }
@@ -152,15 +155,27 @@ func (r *Replica) logBacklog() int64 {
 // logFull reports whether new entries must wait for a checkpoint, which needs the space that they would take.
 // Entries that aren't committed don't count as a backlog: it may take a further entry to commit them. The space that
 // even a checkpoint must leave is for the last entries that were taken, for votes, and for the store's manifest.
-func (r *Replica) logFull() bool {
+func (r *Replica) logFull(bytes int) bool {
+	usage, unflushed := r.space.Usage(), r.log.Bytes(r.log.Flushed())
+	// Another program may take all but the reserve at any moment, so no more than half of that is on its way.
+	if r.tooLargeForLog(bytes) || unflushed > 0 && unflushed+int64(bytes) > usage.Reserve/2 {
+		return true
+	}
+	usage.Available -= unflushed
+	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.logBacklog() > usage.Batch() || r.logCrowdsState(usage)
+}
+
+// tooLargeForLog reports whether entries would take over half of the space that a checkpoint must leave.
+func (r *Replica) tooLargeForLog(bytes int) bool {
 	usage := r.space.Usage()
 	usage.Available -= r.log.Bytes(r.log.Flushed())
-	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.logBacklog() > usage.Batch()
+	last := usage.Available - usage.Spare(diskspace.Checkpoint)
+	return int64(bytes) > max(0, usage.Spare(diskspace.Checkpoint))+last/2
 }
 
 // keptLogBytes returns how long the log may be for the sake of replicas that lag.
 func (r *Replica) keptLogBytes() int64 {
-	if r.state.erased {
+	if r.state.erased || r.state.restoring && r.disk.squeeze.on {
 		return 0
 	}
 	usage := r.space.Usage()

@@ -7,7 +7,6 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
 	"meridian/internal/sim/witness"
 )
 
@@ -106,9 +105,6 @@ func TestReplicasThatLackDifferentCopiesForOneEntryCatchUp(t *testing.T) {
 
 // The holder has restarted from a checkpoint, so it can no longer say whether it had the state at which the others wait.
 func TestReplicasThatLackDifferentCopiesCatchUpAfterTheHolderHasRestarted(t *testing.T) {
-	if knownbug.Open(t, "S37", `the group still waits for a source`) {
-		return
-	}
 	story(t, calm(3, 3), func(s *simulation) {
 		s.leaveLoneHolder(true)
 		g := s.groups[1]

@@ -56,6 +56,9 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 	return s.running
 }
 
+// Index returns that of the log entry after which it was cut.
+func (c *Checkpoint) Index() uint64 { return c.index }
+
 // Finish ends a checkpoint whose Write has returned, and lets its records be evicted.
 func (s *Store) Finish(c *Checkpoint) {
 	if c != s.running {

@@ -24,6 +24,7 @@ type pull struct {
 	roundBegan int64 // at.Bytes then
 	roundBytes int64 // that the last round was expected to have, or 0
 	shunned    bool  // the source's replicas have all refused it in turn
+	borrowing  bool  // it is asking its own peers, since the source is out of reach
 	lost       bool  // no replica has the changes since at.Since any more
 
 	catchUp // of the whole store

@@ -210,7 +210,7 @@ func (p *Puller) ask(l *pull, w *window, sender int, from []byte, may func() boo
 	if w.taken == 0 && p.mayStripe(l) {
 		f.stripeBytes = p.stripeBytes(l)
 	}
-	p.World.Send(l.node(sender), grid.Bulk, f.frame())
+	p.World.Send(grid.NodeID{Group: p.senders(l), Index: uint16(sender)}, grid.Bulk, f.frame())
 }
 
 // startOver begins a copy again. The mirror has started by now, so one round will do.
@@ -227,6 +227,27 @@ func (p *Puller) startOver(l *pull) bool {
 	return true
 }
 
+// senders returns the group whose replicas are being asked.
+func (p *Puller) senders(l *pull) grid.GroupID {
+	if l.borrowing {
+		return p.Self.Group
+	}
+	return l.Source
+}
+
+// changeSenders is for a copy that is needed, and that the source doesn't give. A peer that has taken the service over
+// may have kept it. So from now on the two groups are asked by turns, and the copy is unavailable once both have been.
+func (p *Puller) changeSenders(l *pull) {
+	if l.borrowing && !l.Unavailable {
+		l.Unavailable = true
+		p.report()
+	} else if !l.Unavailable {
+		p.Event("copy unavailable") // from the source
+	}
+	l.borrowing, l.turns, l.unknownTo, l.forgottenBy = !l.borrowing, 0, 0, 0
+	p.turn(l)
+}
+
 // turn goes on to the source's next replica.
 func (p *Puller) turn(l *pull) {
 	if l.replica == int(p.Self.Index) && l.refusals == 1 && l.Copy.Move != 0 {
@@ -234,7 +255,7 @@ func (p *Puller) turn(l *pull) {
 		l.replica += int(l.Copy.Move) % max(1, p.Replicas-1)
 	}
 	l.replica, l.turnedAt = (l.replica+1)%p.Replicas, p.World.Elapsed()
-	if l.Source == p.Self.Group && l.replica == int(p.Self.Index) {
+	if p.senders(l) == p.Self.Group && l.replica == int(p.Self.Index) {
 		l.replica = (l.replica + 1) % p.Replicas
 	}
 }
@@ -249,15 +270,16 @@ func (p *Puller) refused(l *pull, v verdict) {
 	case forgotten:
 		l.forgottenBy |= 1 << l.replica
 	}
-	if l.needed && !l.Unavailable && (bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)) {
-		p.Event("copy unavailable")
-		l.Unavailable = true
-		p.report()
-	}
+	askedAll := l.turns >= p.Replicas
+	sourceFailed := bits.OnesCount(l.unknownTo) >= grid.Majority(p.Replicas) || p.Limits.UnavailableAfter.Exceeded(now-l.heardAt)
 	switch {
-	case l.forgottenBy != 0 && l.turns >= p.Replicas: // all have been asked, the leader too
+	case l.borrowing && v == forgotten: // a peer has all of it, but no changes
+		l.lost = true
+	case l.forgottenBy != 0 && askedAll: // the leader too
 		l.lost, l.Near = true, true
 		p.report()
+	case l.needed && (l.borrowing && askedAll || !l.borrowing && sourceFailed && (askedAll || !l.Unavailable)):
+		p.changeSenders(l)
 	case v == soon && !p.Limits.CheckpointPatience.Reached((now-l.turnedAt)>>min(2, l.refusals/p.Replicas)):
 	case v == unknown && l.Copy.Move != 0 && !l.needed && !p.Limits.FetchTimeout.Reached(now-l.heardAt):
 		// A follower learns of a move a little after its leader. Were we to turn, all our peers would end up
@@ -274,7 +296,7 @@ func (p *Puller) refused(l *pull, v verdict) {
 // Lost says that the connection to a peer has ended, so that no fetch waits for its answer.
 func (p *Puller) Lost(peer grid.NodeID) {
 	for _, l := range p.pulls {
-		if l.inFlight > 0 && l.Source == peer.Group && l.replica == int(peer.Index) {
+		if l.inFlight > 0 && p.senders(l) == peer.Group && l.replica == int(peer.Index) {
 			p.refused(l, busy)
 		}
 	}
@@ -291,7 +313,7 @@ func (p *Puller) Receive(from grid.NodeID, content []byte) {
 		p.latencies[from.Group] = p.World.Elapsed() - got.askedAt
 	}
 	i := slices.IndexFunc(p.pulls, func(l *pull) bool {
-		return l.Source == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))
+		return p.senders(l) == from.Group && (l.expects(got) || l.ahead != nil && l.ahead.expects(got))
 	})
 	if i < 0 {
 		return
@@ -341,6 +363,9 @@ func (p *Puller) write(l *pull, got page) {
 	if err := l.intake.Add(got.Page, l.until()); err != nil {
 		p.abandon(l, err)
 		return
+	}
+	if l.borrowing && got.Next == nil {
+		p.Event("copy fetched from a peer")
 	}
 	before := l.Status
 	l.advance(got, p.NearBytes)

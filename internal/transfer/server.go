@@ -3,8 +3,10 @@ package transfer
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/host"
@@ -16,10 +18,12 @@ import (
 // A Shelf is what a replica has to offer.
 type Shelf struct {
 	Offers     map[grid.MoveID]host.Offer
-	Checkpoint uint64 // the index of the last one that is on disk
-	Lacking    bool   // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
-	Waits      Wait   // for that copy
-	Sharing    bool   // it is writing a checkpoint that the other followers are writing too
+	Kept       map[grid.MoveID]store.SpaceID // see host.Chores
+	Finals     []*store.Duplicate            // of those, the ones that no checkpoint has passed
+	Checkpoint uint64                        // the index of the last one that is on disk
+	Lacking    bool                          // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
+	Waits      Wait                          // for that copy
+	Sharing    bool                          // it is writing a checkpoint that the other followers are writing too
 	Leading    bool
 }
 
@@ -44,6 +48,7 @@ type Server struct {
 	mu        sync.Mutex
 	shelf     Shelf
 	confirmed atomic.Uint64
+	lentAt    atomic.Int64
 
 	// On Lane:
 	best    bestCopy
@@ -79,7 +84,9 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 	switch {
 	case f.move != 0:
 		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {
-			if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
+			if _, kept := shelf.Kept[f.move]; kept && from.Group == s.Self.Group {
+				return s.serveKept(f, shelf)
+			} else if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
 				return page{verdict: unknown}
 			}
 			return s.serveMove(f, shelf)
@@ -114,6 +121,32 @@ func (s *Server) serveMove(f *fetch, shelf Shelf) page {
 	}
 	return p
 }
+
+// serveKept gives a peer a service as it arrived. That needs no witnesses, since the peer has the seal to check it by.
+func (s *Server) serveKept(f *fetch, shelf Shelf) (p page) {
+	space := shelf.Kept[f.move]
+	i := slices.IndexFunc(shelf.Finals, func(d *store.Duplicate) bool { return d.To == space })
+	progress, err := s.Store.Arrived(space)
+	switch {
+	case err != nil || !progress.Done && i < 0:
+		return page{verdict: unknown}
+	case f.since != 0:
+		return page{verdict: forgotten}
+	case progress.Done:
+		p.Page, err = s.Store.ReadPage(space, f.from, f.maxBytes)
+		p.Index = progress.Newest
+	default:
+		p.Page, err = s.Store.ReadDuplicate(shelf.Finals[i], f.from, f.maxBytes)
+	}
+	if _, still := s.stocked().Kept[f.move]; !still || err != nil {
+		return page{verdict: unknown}
+	}
+	s.lentAt.Store(int64(s.World.Elapsed()))
+	return p
+}
+
+// LentAt returns when a peer was last given a page of a service as it arrived. Any lane may ask.
+func (s *Server) LentAt() time.Duration { return time.Duration(s.lentAt.Load()) }
 
 func (s *Server) readCheckpoint(f *fetch, offer host.Offer) (p page) {
 	var err error

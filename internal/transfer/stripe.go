@@ -1,10 +1,6 @@
 package transfer
 
-import (
-	"bytes"
-
-	"meridian/internal/grid"
-)
+import "bytes"
 
 // One link between two machines is often slower than either machine, so a long round is fetched from two
 // replicas of the source at once. The round is divided into stripes of a few MiB, and each stripe is one window. Only a sender
@@ -24,7 +20,7 @@ type nextStripe struct {
 
 // mayStripe reports whether a copy may have a second sender. One that is held back or in trouble has no use for it.
 func (p *Puller) mayStripe(l *pull) bool {
-	return l.Copy.Move != 0 && l.BytesPerSecond == 0 && !l.outranked && l.refusals < p.Replicas-1
+	return l.Copy.Move != 0 && !l.borrowing && l.BytesPerSecond == 0 && !l.outranked && l.refusals < p.Replicas-1
 }
 
 // stripeBytes is short enough for all of a stripe's pages to be in flight at once, though its sender can only estimate.
@@ -94,7 +90,3 @@ func (p *Puller) endStripe(l *pull) {
 
 // endsAt reports whether a window has no page that starts at a key, which one of its pages has named as the next.
 func (w *window) endsAt(next []byte) bool { return next == nil || bytes.Equal(next, w.end) }
-
-func (l *pull) node(replica int) grid.NodeID {
-	return grid.NodeID{Group: l.Source, Index: uint16(replica)}
-}

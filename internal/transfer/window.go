@@ -74,10 +74,11 @@ func (s *Server) forgetEndedMoves() {
 	if s.cursors == nil {
 		s.cursors = map[reader]cursor{}
 	}
-	offers := s.stocked().Offers
+	shelf := s.stocked()
 	maps.DeleteFunc(s.cursors, func(r reader, _ cursor) bool {
-		_, offered := offers[r.move]
-		return r.move != 0 && !offered
+		_, offered := shelf.Offers[r.move]
+		_, kept := shelf.Kept[r.move]
+		return r.move != 0 && !offered && !kept
 	})
 }
 
@@ -124,5 +125,5 @@ func (p *Puller) closeWindow(l *pull) {
 // copies, a page may take longer than FetchTimeout, so it is given twice as long as the last from that group took.
 func (p *Puller) timeoutAt(l *pull) time.Duration {
 	usual := p.Limits.FetchTimeout.Get()
-	return l.silentSince + min(max(usual<<min(3, l.refusals/p.Replicas), 2*p.latencies[l.Source]), usual<<3)
+	return l.silentSince + min(max(usual<<min(3, l.refusals/p.Replicas), 2*p.latencies[p.senders(l)]), usual<<3)
 }

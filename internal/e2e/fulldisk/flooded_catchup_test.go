@@ -2,17 +2,10 @@
 
 package fulldisk
 
-import (
-	"testing"
-
-	"meridian/internal/knownbug"
-)
+import "testing"
 
 // The state fits on the replica's disk. But the calls that come while it is copied don't fit beside it.
 func TestACatchUpOnANearlyFullDiskEndsUnderAFloodOfLargeCalls(t *testing.T) {
-	if knownbug.Open(t, "S22", `not ready \(recovering, waiting for`) {
-		return
-	}
 	f := start(t, "hog")
 	stored := *diskMiB / 4
 	f.store("hog", uint64(stored))

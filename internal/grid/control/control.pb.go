@@ -178,7 +178,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type BlockedService_Cause int32
@@ -233,7 +233,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -2585,7 +2585,9 @@ type Standing struct {
 	// While it asks for leave to erase its state: a random number, which is new every few seconds.
 	EraseRequest uint64 `protobuf:"fixed64,38,opt,name=erase_request,json=eraseRequest,proto3" json:"erase_request,omitempty"`
 	// From the leader instead: that request. A majority of the others have since said that they have reached the index in applied.
-	MayErase      uint64 `protobuf:"fixed64,39,opt,name=may_erase,json=mayErase,proto3" json:"may_erase,omitempty"`
+	MayErase uint64 `protobuf:"fixed64,39,opt,name=may_erase,json=mayErase,proto3" json:"may_erase,omitempty"`
+	// While it is getting on with a catch-up, after it was erased for lack of space.
+	Squeeze       *Squeeze `protobuf:"bytes,81,opt,name=squeeze,proto3" json:"squeeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2823,6 +2825,66 @@ func (x *Standing) GetMayErase() uint64 {
 	return 0
 }
 
+func (x *Standing) GetSqueeze() *Squeeze {
+	if x != nil {
+		return x.Squeeze
+	}
+	return nil
+}
+
+// A Squeeze says how little log a replica can take while it fetches a state.
+type Squeeze struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoomBytes     int64                  `protobuf:"varint,1,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"` // beside that state
+	Seconds       float64                `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`                     // that the fetching should take
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Squeeze) Reset() {
+	*x = Squeeze{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Squeeze) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Squeeze) ProtoMessage() {}
+
+func (x *Squeeze) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
+func (*Squeeze) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Squeeze) GetRoomBytes() int64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
+func (x *Squeeze) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // A SpaceAdvice is what a replica with a full disk needs to know of its group.
 type SpaceAdvice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2836,7 +2898,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2910,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +2923,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -2900,7 +2962,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +2974,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +2987,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -3063,7 +3125,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3137,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3150,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -3111,7 +3173,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3185,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3198,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -3177,7 +3239,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3251,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3264,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -3229,7 +3291,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3303,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3316,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -3283,7 +3345,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3357,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3370,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -3353,7 +3415,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3427,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3440,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3432,7 +3494,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3506,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3519,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Report) GetError() string {
@@ -3537,7 +3599,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3611,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3624,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Health) GetRole() string {
@@ -3718,7 +3780,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3792,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3805,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3784,7 +3846,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3858,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3871,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3838,7 +3900,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3912,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3925,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -3927,7 +3989,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4001,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4014,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -4129,7 +4191,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4203,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4216,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -4197,7 +4259,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4271,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4284,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -4259,7 +4321,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4333,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4284,7 +4346,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Refused) GetAddress() string {
@@ -4327,7 +4389,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4401,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4414,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4390,7 +4452,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4464,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4477,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4470,7 +4532,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4544,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4557,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4580,7 +4642,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4654,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4667,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4853,7 +4915,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xc9\a\n" +
+	"compaction\"\xfe\a\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4889,8 +4951,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\astarved\x18$ \x01(\bR\astarved\x12@\n" +
 	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdvice\x12#\n" +
 	"\rerase_request\x18& \x01(\x06R\feraseRequest\x12\x1b\n" +
-	"\tmay_erase\x18' \x01(\x06R\bmayEraseB\b\n" +
-	"\x06_reachJ\x04\b\a\x10\b\"O\n" +
+	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
+	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueezeB\b\n" +
+	"\x06_reachJ\x04\b\a\x10\b\"B\n" +
+	"\aSqueeze\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\x01 \x01(\x03R\troomBytes\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"O\n" +
 	"\vSpaceAdvice\x12\x1f\n" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
@@ -5087,7 +5154,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -5123,27 +5190,28 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Overtime)(nil),          // 31: meridian.control.Overtime
 	(*DiskCredit)(nil),        // 32: meridian.control.DiskCredit
 	(*Standing)(nil),          // 33: meridian.control.Standing
-	(*SpaceAdvice)(nil),       // 34: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 35: meridian.control.Question
-	(*Lives)(nil),             // 36: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 37: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 38: meridian.control.Timeline
-	(*Addresses)(nil),         // 39: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 40: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 41: meridian.control.ExportQuestion
-	(*Report)(nil),            // 42: meridian.control.Report
-	(*Health)(nil),            // 43: meridian.control.Health
-	(*Clock)(nil),             // 44: meridian.control.Clock
-	(*GatewayClock)(nil),      // 45: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 46: meridian.control.Backlog
-	(*Load)(nil),              // 47: meridian.control.Load
-	(*LongWait)(nil),          // 48: meridian.control.LongWait
-	(*Pool)(nil),              // 49: meridian.control.Pool
-	(*Refused)(nil),           // 50: meridian.control.Refused
-	(*CalendarLead)(nil),      // 51: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 52: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 53: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 54: meridian.control.ExportPage
+	(*Squeeze)(nil),           // 34: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),       // 35: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 36: meridian.control.Question
+	(*Lives)(nil),             // 37: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 38: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 39: meridian.control.Timeline
+	(*Addresses)(nil),         // 40: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 41: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 42: meridian.control.ExportQuestion
+	(*Report)(nil),            // 43: meridian.control.Report
+	(*Health)(nil),            // 44: meridian.control.Health
+	(*Clock)(nil),             // 45: meridian.control.Clock
+	(*GatewayClock)(nil),      // 46: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 47: meridian.control.Backlog
+	(*Load)(nil),              // 48: meridian.control.Load
+	(*LongWait)(nil),          // 49: meridian.control.LongWait
+	(*Pool)(nil),              // 50: meridian.control.Pool
+	(*Refused)(nil),           // 51: meridian.control.Refused
+	(*CalendarLead)(nil),      // 52: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 53: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 54: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 55: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
@@ -5181,38 +5249,39 @@ var file_internal_grid_control_control_proto_depIdxs = []int32{
 	29, // 32: meridian.control.Standing.copying:type_name -> meridian.control.Progress
 	22, // 33: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
 	32, // 34: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	34, // 35: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	39, // 36: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	40, // 37: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	41, // 38: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	36, // 39: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	37, // 40: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 41: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	43, // 42: meridian.control.Report.health:type_name -> meridian.control.Health
-	47, // 43: meridian.control.Report.load:type_name -> meridian.control.Load
-	54, // 44: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	38, // 45: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	46, // 46: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	44, // 47: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	45, // 48: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	48, // 49: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	48, // 50: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	44, // 51: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	53, // 52: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	52, // 53: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	51, // 54: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	49, // 55: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	49, // 56: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	49, // 57: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	50, // 58: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	48, // 59: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 60: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 61: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	35, // 35: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	34, // 36: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
+	40, // 37: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	41, // 38: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	42, // 39: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	37, // 40: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	38, // 41: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	5,  // 42: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	44, // 43: meridian.control.Report.health:type_name -> meridian.control.Health
+	48, // 44: meridian.control.Report.load:type_name -> meridian.control.Load
+	55, // 45: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	39, // 46: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	47, // 47: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	45, // 48: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	46, // 49: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	49, // 50: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	49, // 51: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	45, // 52: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	54, // 53: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	53, // 54: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	52, // 55: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	50, // 56: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	50, // 57: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	50, // 58: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	51, // 59: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	49, // 60: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	2,  // 61: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	3,  // 62: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -5247,7 +5316,7 @@ func file_internal_grid_control_control_proto_init() {
 	}
 	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_grid_control_control_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[31].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[32].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -5256,14 +5325,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[44].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/knownbug"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/witness"
+)
+
+// leaveOneHolder moves a service that keeps writing and deleting to group 1, of which a minority can't fetch it. At the commit the
+// source goes down, and so do all holders but the leader. Those that wait are all that it has for a majority.
+func (s *simulation) leaveOneHolder(beforeCommit func(holder *member)) (mover, resident *service, holder *member) {
+	services, g := s.deployOn(0, 1), s.groups[1]
+	mover, resident, holder = services[0], services[1], g.leader()
+	followers := except(g.members, holder)
+	lacking, lost := followers[:len(followers)/2], followers[len(followers)/2:]
+	s.hoard(mover, 30)
+	id, allowFreeze := s.checkWithout(mover, lacking...)
+	for range 20 {
+		s.outcomeOf(s.ask(mover, witness.Task{Keys: 1000, Writes: 4, ValueBytes: 500, Deletes: 4}))
+	}
+	s.watch.promptly = phasePrepared
+	s.when(phasePrepared, func(*sighting) {
+		s.killGroup(s.groups[0])
+		for _, m := range lost {
+			m.kill()
+		}
+		beforeCommit(holder)
+	})
+	allowFreeze()
+	s.awaitPhase(id, phaseCommitted)
+	s.expectEvent("destination took over")
+	s.MendAll()
+	return mover, resident, holder
+}
+
+func (s *simulation) expectAllServedFromAPeer(services ...*service) {
+	s.pass(45 * time.Second)
+	for _, c := range services {
+		s.expectServed(c, witness.Task{Keys: 1000, Writes: 1, Scan: true}, 5*time.Second)
+	}
+	s.expect(s.reached["event: copy fetched from a peer"] > 0, "no replica has needed the holder")
+	s.expect(s.reached["event: catch-up begun"] == 0, "a replica gave up its state")
+}
+
+func TestALoneHolderGivesItsPeersTheCopy(t *testing.T) {
+	for _, replicas := range []int{3, 5, 7} {
+		for _, overwritten := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d replicas, overwritten %t", replicas, overwritten), func(t *testing.T) {
+				shape := calm(2, replicas)
+				if overwritten {
+					shape.tuning = shortLog // with many checkpoints
+				}
+				story(t, shape, func(s *simulation) {
+					mover, resident, _ := s.leaveOneHolder(func(*member) {})
+					for i := 0; overwritten && i < 50; i++ {
+						s.ask(mover, witness.Task{Keys: 1000, Writes: 8, ValueBytes: 1000, Deletes: 4})
+					}
+					s.expectAllServedFromAPeer(mover, resident)
+				})
+			})
+		}
+	}
+}
+
+// Nobody can fetch anything from the holder until it has lost power, before or after the checkpoint that passes the takeover.
+func TestALoneHolderStillHasTheCopyAfterAPowerCut(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Minute} {
+		t.Run(fmt.Sprint("after ", wait), func(t *testing.T) {
+			story(t, calm(2, 5), func(s *simulation) {
+				mover, resident, holder := s.leaveOneHolder(func(*member) {})
+				s.awaitEvents("waited for a copy", 2)
+				s.ask(resident, witness.Task{}) // with whose entry the holder saves that the takeover is committed
+				s.pass(time.Second)
+				s.sever(func(from, to grid.NodeID) bool { return to == holder.id })
+				s.pass(wait)
+				s.expect(wait == 0 || s.reached["event: copy kept for peers"] == 1, "the holder has written no duplicate")
+				holder.cutPower()
+				holder.start()
+				s.MendAll()
+				s.awaitEvents("copy fetched from a peer", 2)
+				s.restart(s.groups[1].members) // it takes a majority of the others to admit the holder again
+				s.pass(10 * time.Second)
+				s.expectServed(resident, witness.Task{Writes: 1}, 5*time.Second)
+				s.expectServed(mover, witness.Task{Keys: 1000, Writes: 1, Scan: true}, 5*time.Second)
+			})
+		})
+	}
+}
+
+func TestALoneHolderWithAFullDiskGivesItsPeersTheCopy(t *testing.T) {
+	story(t, cramped(2, 3), func(s *simulation) {
+		mover, resident, holder := s.leaveOneHolder(func(holder *member) { holder.fill(0, 32) })
+		mend := s.sever(func(from, to grid.NodeID) bool { return to == holder.id })
+		s.pass(time.Minute) // a checkpoint is due, and there is no room for a duplicate
+		mend()
+		s.expectEvent("copy fetched from a peer")
+		holder.disk.SetFree(simdisk.Capacity)
+		s.expectAllServedFromAPeer(mover, resident)
+	})
+}
+
+// The only holder that survives has fallen behind the log, so no replica of the group has the service's final state.
+func TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog(t *testing.T) {
+	if knownbug.Open(t, "S8", `calls have no outcome`) {
+		return
+	}
+	shape := calm(2, 3)
+	shape.tuning = shortLog
+	story(t, shape, func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		mover, resident, lost, lacking := services[0], services[1], g.leader(), s.follower(g)
+		id, allowFreeze := s.checkWithout(mover, lacking)
+		s.cutOff(except(g.members, lost, lacking)[0])
+		s.outrunLog(resident)
+		s.watch.promptly = phasePrepared
+		s.when(phasePrepared, func(*sighting) { s.killGroup(s.groups[0]) })
+		allowFreeze()
+		s.awaitPhase(id, phaseCommitted)
+		s.expectEvent("waited for a copy")
+		lost.kill()
+		s.MendAll()
+		s.pass(45 * time.Second)
+		s.expectServed(resident, witness.Task{}, 5*time.Second)
+	})
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/witness"
+)
+
+// One append can be as large as a small reserve. Disks fill at random under large calls, while replicas fall behind and
+// are then sent much at once. The story fails if a replica stops.
+func TestALogTakesNoMoreThanItsDiskHasLeft(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			storyWithSeed(t, seed, cramped(1, []int{3, 5, 7}[seed%3]), func(s *simulation) {
+				hog, g := s.deployOn(0)[0], s.groups[0]
+				s.hoard(hog, 10)
+				writes := pick(s.Rand, hoard, witness.Task{Keys: 20, Writes: 1, ValueBytes: 1000})
+				large := witness.Task{Path: []string{hog.address, strings.Repeat("x", pick(s.Rand, 10<<10, 30<<10))}}
+				stopWrites := s.keepCalling(hog, s.Between(5*time.Millisecond, 100*time.Millisecond), writes)
+				stopLarge := s.keepCalling(hog, s.Between(5*time.Millisecond, 100*time.Millisecond), large)
+				for _, m := range g.members[:len(g.members)/2] {
+					m.fill(0, 32)
+				}
+				for range 10 {
+					switch m, lasts := pick(s.Rand, g.members...), s.Between(time.Second, 6*time.Second); s.Rand.IntN(7) {
+					case 0, 1, 2:
+						m.fill(pick[uint64](s.Rand, 0, 0, 100<<10, 1<<20), 32)
+					case 3:
+						m.disk.SetFree(simdisk.Capacity)
+					case 4:
+						if restart := s.killOne(m); restart != nil {
+							s.After(lasts, restart)
+						}
+					case 5:
+						s.After(lasts, s.cutOff(m))
+					case 6:
+						s.After(lasts, s.slowApplying(m))
+					}
+					s.pass(s.Between(100*time.Millisecond, 4*time.Second))
+				}
+				stopWrites()
+				stopLarge()
+				s.pass(6 * time.Second)
+				for _, m := range g.members {
+					m.disk.SetFree(simdisk.Capacity)
+				}
+			})
+		})
+	}
+}
