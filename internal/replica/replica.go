@@ -48,6 +48,7 @@ type Replica struct {
 	stopped  atomic.Bool
 	health   atomic.Pointer[control.Health]
 	traces   recentTraces
+	stable   stableIndex
 
 	// These belong to the control lane.
 	node       *consensus.Node
@@ -250,6 +251,7 @@ func (r *Replica) settle() {
 		return
 	}
 	r.node.Drive()
+	r.stable.follow(r.node.Stable(), r.log)
 	r.followLeadership()
 	r.feed()
 	if r.leader != nil && r.leader.propose() {
@@ -374,7 +376,7 @@ func (r *Replica) reopenState(event string, change func(done func())) {
 
 // needCheckpoint is for another replica, or an export. It may be called from any lane.
 func (r *Replica) needCheckpoint(index uint64) {
-	r.applier.needCheckpoint(index)
+	r.applier.askForCheckpoint(index)
 	r.control.Do(func() { r.state.agreement.needed = max(r.state.agreement.needed, index) })
 }
 
