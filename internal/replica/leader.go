@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -34,6 +35,7 @@ type leader struct {
 	backlogged      bool      // the machine has calls waiting
 	urgent          bool      // some input is a request, or a move's message, and gets no gap
 	proposedAt      time.Duration
+	proposedBytes   int
 	crowdedAt       time.Duration // when an input last found another ahead of it
 	commitTime      time.Duration
 	timed           uint64        // an entry whose commit is being timed
@@ -57,12 +59,22 @@ func newLeader(r *Replica) *leader {
 }
 
 // begin takes the streams as the machine has them, and the overtime that earlier leaders have failed to log.
-func (l *leader) begin(streams []stream.Update, overtime []*control.Overtime) {
-	l.courier.begin(streams)
+func (l *leader) begin(index uint64, streams []stream.Update, overtime []*control.Overtime) {
+	l.whenWitnessed(index, func() { l.courier.begin(streams) })
+	l.r.release()
 	l.wake, l.overtime = 0, append(l.overtime, overtime...)
 }
 
-func (l *leader) onOutput(out *machine.Output) {
+// whenWitnessed is the one door by which the results of a leader's entries leave it.
+func (l *leader) whenWitnessed(index uint64, send func()) {
+	l.r.hold(index, func() {
+		if l.r.leader == l {
+			send()
+		}
+	})
+}
+
+func (l *leader) onOutput(index uint64, out *machine.Output, v voucher) {
 	if out == nil {
 		return
 	}
@@ -70,27 +82,42 @@ func (l *leader) onOutput(out *machine.Output) {
 	l.backlogged = out.Wake <= out.Now
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
-	l.courier.update(out.Streams)
-	l.courier.askForMissed()
-	for _, f := range out.Frames {
-		l.r.sendToGateway(f.Gateway, f.Data)
-	}
+	l.whenWitnessed(index, func() {
+		l.courier.update(index, out.Streams)
+		l.courier.askForMissed()
+		for _, f := range out.Frames {
+			l.r.sendToGateway(f.Gateway, f.Data)
+		}
+		l.vouch(v)
+		if slices.Contains(l.r.state.chores.Reached, index) {
+			l.facts.review() // it may have been all that kept the entry from being stable
+		}
+	})
 }
 
 // add queues an input of about this size, and reports false if there is no room.
 func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool {
-	if l.r.limits.MaxQueuedBytes.Reached(l.queuedBytes) {
+	if l.r.limits.MaxQueuedBytes.Reached(l.queuedBytes) || l.wouldBlock(size) {
 		return false
 	}
 	l.enqueue(size, encode)
 	return true
 }
 
+// wouldBlock reports whether an input is too large for what is left of the disk. It would keep out all behind it,
+// and with them whatever is to free space.
+func (l *leader) wouldBlock(size int) bool { return l.r.tooLargeForLog(size) }
+
+// fillsEntry reports whether a batch of this size is too large. On a small disk, that is what the log can't always take.
+func (l *leader) fillsEntry(size int) bool {
+	return l.r.limits.EntryBytes.Exceeded(size) || int64(size) > l.r.space.Usage().Batch()/4
+}
+
 func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	if l.queuedBytes > 0 || l.r.log.Last() > l.r.node.Commit() {
 		l.crowdedAt = l.r.world.Elapsed()
 	}
-	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.r.limits.EntryBytes.Exceeded(len(l.batches[n-1])+size) {
+	if n := len(l.batches); n == 0 || len(l.batches[n-1]) > 0 && l.fillsEntry(len(l.batches[n-1])+size) {
 		l.batches, l.callBytes = append(l.batches, nil), append(l.callBytes, 0)
 	}
 	last := &l.batches[len(l.batches)-1]
@@ -102,9 +129,9 @@ func (l *leader) enqueue(size int, encode func(machine.Inputs) machine.Inputs) {
 	}
 }
 
-// caughtUp reports whether the machine has applied the entries of earlier terms. Until then it isn't known
+// caughtUp reports whether the entries of earlier terms have been applied and witnessed. Until then it isn't known
 // which slices the log holds.
-func (l *leader) caughtUp() bool { return l.r.state.applied >= l.first }
+func (l *leader) caughtUp() bool { return l.r.state.agreement.witnessed.index >= l.first }
 
 // hasSpareRoom reports whether the queue has enough room to be worth asking a peer for a window of slices.
 func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQueuedBytes.Get()*3/4 }
@@ -112,12 +139,12 @@ func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQue
 // onCalls queues a frame of clients' calls. Clients may fill half of the room, so that they can't crowd out the
 // streams. They have that half whatever the streams hold: after an outage, those keep the queue full for seconds.
 func (l *leader) onCalls(gateway uint16, calls []byte) {
-	if l.r.limits.MaxQueuedBytes.Reached(2 * l.queuedCallBytes) {
+	if l.r.limits.MaxQueuedBytes.Reached(2*l.queuedCallBytes) || l.wouldBlock(len(calls)) {
 		if calls = l.refuseCalls(gateway, calls); len(calls) == 0 {
 			return
 		}
 	}
-	if len(l.batches) > 1 && !l.r.limits.SmallCallBytes.Exceeded(len(calls)) && l.callBytes[0] < l.r.limits.EntryBytes.Get() {
+	if len(l.batches) > 1 && !l.r.limits.SmallCallBytes.Exceeded(len(calls)) && !l.fillsEntry(l.callBytes[0]+1) {
 		// A few small calls ride in the next entry. Their services put them in order with any that they pass.
 		before := len(l.batches[0])
 		l.batches[0] = l.batches[0].Calls(calls)
@@ -171,7 +198,11 @@ func (l *leader) propose() bool {
 		l.commitWait += (now - l.timedAt - (l.budget.busy - l.timedBusy) - l.commitWait) / 16
 	}
 	l.recordProgress(last, commit)
-	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull() || l.facts.creditInDoubt {
+	var batch machine.Inputs
+	if len(l.batches) > 0 {
+		batch = l.batches[0]
+	}
+	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull(len(batch)) || l.facts.creditInDoubt {
 		return false
 	}
 	at, due := l.due(now, last)
@@ -179,13 +210,12 @@ func (l *leader) propose() bool {
 		return false
 	}
 	at = max(at, l.proposedAt+l.gap(now, last > commit))
+	if rate := l.facts.logRate(); rate > 0 {
+		at = max(at, l.proposedAt+time.Duration(float64(l.proposedBytes)/rate*float64(time.Second)))
+	}
 	if at > now {
 		l.wakeAt(at)
 		return false
-	}
-	var batch machine.Inputs
-	if len(l.batches) > 0 {
-		batch = l.batches[0]
 	}
 	stamp, facts := l.stamp(l.gatherFacts())
 	if !r.node.Propose(machine.Entry(stamp, facts, l.courier.acks(), batch)) {
@@ -203,7 +233,7 @@ func (l *leader) propose() bool {
 	l.recordProposal(last+1, len(batch))
 	l.dequeue(batch)
 	l.courier.askForMissed()
-	l.proposedAt, l.urgent = now, false
+	l.proposedAt, l.proposedBytes, l.urgent = now, len(batch), false
 	if l.timed == 0 {
 		l.timed, l.timedAt, l.timedBusy = last+1, now, l.budget.busy
 	}
@@ -220,7 +250,8 @@ func (l *leader) obstacle(last, commit uint64) timeline.Kind {
 		return timeline.AwaitCommit
 	case l.r.limits.MaxUnapplied.Reached(commit - min(commit, l.r.state.applied)):
 		return timeline.AwaitApply
-	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)):
+	case l.r.limits.MaxFollowerLag.Exceeded(commit - min(commit, followed)),
+		l.r.limits.MaxUnwitnessed.Reached(last - min(last, l.r.state.agreement.witnessed.index)):
 		return timeline.AwaitFollowers
 	}
 	return 0
@@ -300,29 +331,28 @@ const replaySteps = 64
 
 func (l *leader) gatherFacts() *control.Facts {
 	f := l.facts.news
-	note := func() *control.Facts {
-		if f == nil {
-			f = new(control.Facts)
-		}
-		return f
+	if f == nil {
+		f = new(control.Facts)
 	}
+	witnessed := l.r.state.agreement.witnessed
+	f.Witnessed, f.WitnessedTrace = witnessed.index, witnessed.trace
 	if reach := l.r.state.chores.Reach; len(reach) > 0 {
-		note().Reachable = l.courier.reachable(reach)
+		f.Reachable = l.courier.reachable(reach)
 	}
 	if l.scribes.appointed {
-		note().Scribe = new(uint32(l.scribes.index))
+		f.Scribe = new(uint32(l.scribes.index))
 	}
 	if l.budget.work > l.r.cfg.Limits.Host.DefaultWork.Get() {
-		note().WorkMicros = uint32(l.budget.work.Microseconds())
+		f.WorkMicros = uint32(l.budget.work.Microseconds())
 	}
 	if l.storeBehind {
-		note().StoreBehind = true
+		f.StoreBehind = true
 	}
 	if len(l.overtime) > 0 {
-		note().Overtime = l.overtime
+		f.Overtime = l.overtime
 	}
 	if l.replayCost >= l.r.limits.ReplayTime.Get()/replaySteps {
-		note().ReplayMicros = uint32(min(l.replayCost, time.Hour).Microseconds())
+		f.ReplayMicros = uint32(min(l.replayCost, time.Hour).Microseconds())
 	}
 	return f
 }
