@@ -34,7 +34,7 @@ func TestMovesKeepEveryPromise(t *testing.T) {
 }
 
 func TestEachRuleOfMovesIsNeeded(t *testing.T) {
-	for _, without := range []rule{ordering, parking, holding, consent} {
+	for _, without := range []rule{ordering, parking, holding, consent, sourceWaits, destinationWaits} {
 		m := moves{calls: 3, moves: 1, forgets: 1, without: without}
 		r := model.Search(m, m.start())
 		if t.Logf("without the rule that %s: %v", without, r); r.Finding == "" {
@@ -59,6 +59,10 @@ const (
 	parking  rule = "a message with a newer epoch waits for the registry's change"
 	holding  rule = "a frozen service holds its messages"
 	consent  rule = "a callee forgets its caller only when no call is unanswered"
+
+	// Either end could end a freeze while the registry is down only by breaking one of these, even if the other agrees.
+	sourceWaits      rule = "a sealed service runs on its source again only after the registry's abort"
+	destinationWaits rule = "it runs on its destination only after the registry's commit"
 )
 
 const (
@@ -341,6 +345,12 @@ func (b moves) steps(w *state, offer func(s step, take func(*state))) {
 				offer(step{"a majority of %[1]v shares the frozen state, and %[2]v is sent the seal", end(g), end(s.peer), 0, false}, func(w *state) {
 					w.slots[g][svc].sealDue = false
 					w.streams[g][s.peer].push(message{kind: seal, svc: svc, move: s.leaving, state: s.state})
+				})
+			}
+			if s := &w.slots[g][svc]; s.frozen && !s.sealDue && w.slots[s.peer][svc].arriving == s.leaving && (b.without == sourceWaits || b.without == destinationWaits) {
+				offer(step{"%[1]v and %[2]v agree to end the freeze", end(g), end(s.peer), 0, true}, func(w *state) {
+					w.slots[g][svc].frozen = false
+					w.slots[g][svc].running, w.slots[s.peer][svc].running = b.without == sourceWaits, b.without == destinationWaits
 				})
 			}
 			if s := &w.slots[g][svc]; s.arriving != 0 && !s.readySent && w.slots[s.peer][svc].leaving == s.arriving {
