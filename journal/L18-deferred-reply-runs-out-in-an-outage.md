@@ -5,7 +5,7 @@ or had no majority, or it was frozen for a move that was then aborted, or its ou
 
 **The cause.** The deadline was 2 minutes of the group's steady time, whatever happened in them, and the sweep went before timers and mail.
 
-**The fix** ([`host/tickets.go`](../internal/host/tickets.go)). A service with tickets is swept every 5 s, and the time by which a sweep is late doesn't count. And a ticket waits for the calls and
+**The fix** ([`host/tickets.go`](../internal/host/tickets.go)). Outages are taken out of a service's reply clock (see "The rest"). And a ticket waits for the calls and
 overdue timers that descend from the handler which deferred it. Waiting for *any* unanswered call of the service was the simpler rule, but two services that have each forgotten
 to answer the other would then wait for ever. A client's session, and the record that its call was deferred, last as long as the ticket.
 
@@ -14,11 +14,28 @@ to answer the other would then wait for ever. A client's session, and the record
 `TestAPauseOfItsGroupDoesNotCostAReplyThatATimerIsToGive` on real processes. The simulation's audit accepted "no reply" for any deferred call. It now does so only if the service forgot the call,
 was deleted, or was asked to wait about as long as it may.
 
-**What it costs.** An idle group with a deferred reply makes an entry every 5 s, and up to 6 s of an outage may still count. A service that keeps a chain of calls going keeps its ticket. A reply that is to come from
-*another* handler's call is spared an outage only while that call's group acknowledges nothing. Records have changed: `savedFormat` and `entryFormat`.
+**What it costs.** A service that keeps a chain of calls going keeps its ticket. Records have changed: `savedFormat` and `entryFormat`.
 
 **Attacked.** Broken once, and mended. A timer's lateness was measured by the calendar, which runs a sixteenth slower than the ticket's clock after the wall time has gone back. So a
 ticket ran out under a timer that had been overdue for 16 times `MaxReplyWait`, and seed 997 of the simulation failed. The lateness is now converted
 (`TestADeferredReplyWaitsForItsOverdueTimerWhileTheCalendarIsAhead`). The test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) found the same, and no other ticket that ended under its call or timer.
 That tickets can now last long brought two new bugs, both mended: [L37](L37-old-ticket-answers-a-new-call.md) and [S23](S23-long-ticket-keeps-old-outcomes.md).
 The conversion held in runs with a timer that failed for three hours, after the wall time had gone back a day or a minute, or forward an hour.
+
+## The rest
+
+**How it showed.** Up to 6 s of each outage still counted, so 20 of them used the time up. And a reply that was to come from *another* handler's call ran out if that call's group
+had acknowledged it before it went down, or if the callee was frozen, or waited for a third.
+
+**The cause.** Outages were looked for only at a sweep, every 5 s, and only the time by which that was late was given back. A group with nothing to acknowledge can't be seen to be down.
+
+**The fix.** One rule, `excuse`, takes a span out of the tickets' time. A service with tickets has a step twice a second, and if that is over a second late, all the time since its last step is excused.
+So is every freeze and every election. At each such step it asks after its callees. A group that is down doesn't acknowledge that. One that is up answers if the callee is frozen, can't be routed to,
+or stands still itself, and says for how much longer. That time only shrinks along a chain, so two services that have forgotten to answer each other still end.
+
+**The tests** are in `host/outages_test.go`: 100 outages of each of six kinds, a group that goes down with a call, a chain of six, and a circle. All failed before. In two older tests
+the callee's group now goes on acknowledging while the time runs out, since its silence is an outage.
+
+**What it costs.** An idle group with a deferred reply makes two entries a second, and sends as many small messages for each callee that owes such a service an outcome. "No reply" comes up to 6 s later for each
+outage. A hitch of under 1.5 s with no election is not told from a busy entry, and counts. Word of an outage goes up at least eight services whose calls serve no ticket, and a ticket's own calls are waited for at any depth.
+There are two new kinds of message: the protocol's version, and `entryFormat`.

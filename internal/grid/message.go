@@ -22,6 +22,8 @@ const (
 	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 	KindNoRoom            // caller to the callee's group: I have no room for large replies
+	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run
+	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -131,7 +133,7 @@ func (m *Message) Decode(b []byte) error {
 		m.Status = Status(r.Uint())
 	case KindInquiry, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindAskAfter, KindStandsStill:
 	default:
 		r.Fail()
 	}

@@ -55,8 +55,11 @@ func (h *Host) describeCalendars(at grid.Time) (worst *control.CalendarLead) {
 
 // updateTimes brings the head up to the entry being applied.
 func (s *service) updateTimes() {
-	s.clock, s.calendar = s.times()
-	s.unsaved = true
+	clock, calendar := s.times()
+	if pulse := s.nextPulse(); pulse <= clock && s.crew.limits.ReplyGap.Exceeded(clock.Sub(pulse)) {
+		s.excuse(s.clock, clock)
+	}
+	s.clock, s.calendar, s.unsaved = clock, calendar, true
 }
 
 // wallDeadline turns a deadline in the service's calendar into one in wall time that is as far off. The callee may
@@ -77,7 +80,7 @@ func (s *service) resumeClock() { s.shift, s.unsaved = s.clock.Sub(s.crew.env.No
 type alarm struct{ steady, wall grid.Time }
 
 func (s *service) nextAlarm() (a alarm) {
-	due := s.sweepAt
+	due := min(s.sweepAt, s.nextPulse())
 	if at := min(s.nextTimer().at, s.nextKept().at); at != grid.Never {
 		wait := min(max(at.Sub(s.calendar), 0), grid.MaxSpan)
 		a.wall, due = at, min(due, s.clock.Add(wait+wait/(calendarSlack-1)+1))

@@ -173,6 +173,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	budget := max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond)
 	if h.env.Blank {
 		budget = 0 // nothing paces elections, and a long handler can cause them
+		h.excuseElection()
 	}
 	wake := h.takeTurns(budget)
 	h.merge(h.desk())

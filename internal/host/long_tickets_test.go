@@ -69,7 +69,7 @@ func TestADeferredReplyWaitsWhileACalleesGroupAcknowledgesNothing(t *testing.T) 
 	g.passSeconds(time.Hour)
 	g.expect(g.told(), "")
 	g.acknowledgeAll(1)
-	g.passSeconds(grid.MaxReplyWait * 13 / 12)
+	g.passInTouch(grid.MaxReplyWait * 13 / 12)
 	g.expect(g.told(), "2 no reply")
 }
 

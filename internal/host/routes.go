@@ -27,6 +27,14 @@ func (h *Host) knows(id grid.ServiceID) bool { return int(id) < len(h.rows) && h
 // Deliver implements machine.Logic. It is the one way into a mailbox: calls to self come through it too.
 func (h *Host) Deliver(message []byte) {
 	kind, to, epoch, rest := grid.Header(message)
+	switch kind {
+	case grid.KindAskAfter:
+		h.onAskAfter(message)
+		return
+	case grid.KindStandsStill:
+		h.onStandsStill(message)
+		return
+	}
 	if !h.knows(to) || epoch > h.rows[to].Epoch {
 		if !h.spillsEarly(to, message) {
 			h.park(to, message)

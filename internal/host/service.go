@@ -78,7 +78,7 @@ type head struct {
 	forgotten  grid.Time     // no client's call with a stamp up to this may run: see clients.go
 	sweepAt    grid.Time     // no record expires before this
 	stoodStill time.Duration // of its clock, in which it could give no deferred reply: see tickets.go
-	countedTo  grid.Time     // up to which that is known
+	countedTo  grid.Time     // up to which that has been added, which may be ahead of the clock
 	timersWait grid.Time     // no timer fires before its calendar shows this
 	handled    uint64        // messages, which seeds its randomness
 	chances    uint64        // how often its failures have been made due: see hasten

@@ -105,6 +105,7 @@ func RankOf(slice []byte) (rank diskspace.Rank) {
 	for r := wire.Read(slice); r.More(); {
 		switch message := r.Bytes(); {
 		case len(message) == 0 || grid.Kind(message[0]) == grid.KindControl:
+		case grid.Kind(message[0]) == grid.KindAskAfter || grid.Kind(message[0]) == grid.KindStandsStill: // they are never kept
 		case grid.Kind(message[0]) == grid.KindOutcome:
 			return diskspace.Outcome
 		default:

@@ -20,7 +20,6 @@ func (s *service) sweepBy(at grid.Time) {
 // sweep ends whatever has waited too long in one service, and returns the fuel to charge for finding that.
 func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
-	w.countStandstill(s)
 	idle := w.expireSessions(s)
 	awaited := min(w.expireTickets(s), w.expireHolds(s))
 	next := min(idle, awaited, w.askToForget(s), w.retryBurial(s))

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"meridian/internal/diskspace"
@@ -11,43 +12,115 @@ import (
 
 // MaxReplyWait bounds a service's own delay, so the time for a deferred reply runs only while the service could give it.
 //
-//   - A service with tickets is swept every ReplyTick. If a sweep is far too late, the service could not run meanwhile: it was frozen,
-//     or its group was. That time doesn't count for any of its tickets. Nor does a tick that ends with a callee's group not
-//     answering, or with the service waiting for disk space.
+//   - A service with tickets has a pulse: a step in each half of ReplyGap. If that is far too late, the service could not run, and the
+//     time since its last step doesn't count for any of its tickets. Nor does a freeze or an election, however short.
+//   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
+//     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
+//     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
 //   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
 
 // replyClock is what tickets' deadlines are in.
-func (s *service) replyClock() grid.Time { return s.clock.Add(-s.stoodStill) }
+func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(-s.stoodStill) }
 
-// countStandstill begins a sweep.
-func (w *crew) countStandstill(s *service) {
-	switch late := s.clock.Sub(max(s.sweepAt, s.countedTo)); {
-	case s.tickets.len() == 0:
-	case w.heldUp(s):
-		s.stoodStill += s.clock.Sub(s.countedTo)
-	case w.limits.Stalled.Exceeded(late):
-		s.stoodStill += late
+// excuse takes a span of the service's clock out of its tickets' time. It may end in the future, and overlap earlier ones.
+func (s *service) excuse(from, to grid.Time) {
+	if s.tickets.len() > 0 && to > s.countedTo && !s.frozen() {
+		s.stoodStill += to.Sub(max(from, s.countedTo))
+		s.countedTo, s.unsaved = to, true
 	}
-	s.countedTo = s.clock
 }
 
-func (w *crew) heldUp(s *service) bool {
-	w.charge(s.callees.len()*calleeWork, 0)
+// A callee's trouble is found late, and its callers' callers hear of it a pulse later each. So it excuses this many
+// ReplyGaps before it is found, and after.
+const (
+	gapsBefore = 2
+	gapsAfter  = 4
+)
+
+// standstill is for how long a service stands still once its trouble has been found.
+func (h *Host) standstill() time.Duration { return gapsAfter * h.limits.ReplyGap.Get() }
+
+// standStill excuses the span around some trouble, of which so much is left.
+func (s *service) standStill(left time.Duration) {
+	to := s.crew.env.Now.Add(s.shift + left)
+	s.excuse(to.Add(-(gapsBefore+gapsAfter)*s.crew.limits.ReplyGap.Get()), to)
+}
+
+// nextPulse is at the same steady time for all services, so that they share an entry.
+func (s *service) nextPulse() grid.Time {
+	if s.tickets.len() == 0 || s.deleted {
+		return grid.Never
+	}
+	period := grid.Time(s.crew.limits.ReplyGap.Get() / 2)
+	return s.clock - s.clock.Add(-s.shift)%period + period
+}
+
+// pulse looks for what keeps a service from replying.
+func (w *crew) pulse(s *service) {
+	heldUp := !w.diskAllows(diskspace.Growth) && (s.kept.len() > 0 || s.timersWait > s.calendar.Add(-w.limits.ReplyGap.Get()))
+	w.charge(s.callees.len()*stepWork, 0)
+	var callees []calleeID
 	for id := range s.callees.rows.all {
-		if w.stalled(w.host.rows[id].Owner) {
-			return true
+		callees = append(callees, id)
+	}
+	slices.Sort(callees)
+	for _, id := range callees {
+		if w.host.silent(w.host.rows[id].Owner) {
+			heldUp = true
+		} else {
+			w.send(&grid.Message{Kind: grid.KindAskAfter, To: grid.ServiceID(id), From: s.id})
 		}
 	}
-	return !w.diskAllows(diskspace.Growth) && (s.kept.len() > 0 || s.timersWait > s.countedTo.Add(s.calendar.Sub(s.clock)))
+	if heldUp {
+		s.standStill(w.host.standstill())
+	}
+}
+
+func (h *Host) silent(group grid.GroupID) bool {
+	return h.limits.ReplyGap.Reached(h.env.Streams.Waited(group))
+}
+
+// onAskAfter answers for a callee. The question never waits, since the next pulse brings another.
+func (h *Host) onAskAfter(message []byte) {
+	var m grid.Message
+	if m.Decode(message) != nil || !h.knows(m.From) {
+		return
+	}
+	left := h.standstill()
+	if h.knows(m.To) && m.Epoch <= h.rows[m.To].Epoch {
+		switch r := &h.rows[m.To]; {
+		case r.service == nil && !h.silent(r.Owner):
+			h.forward(r, message)
+			return
+		case r.service != nil && !r.service.frozen() && len(r.service.early) == 0:
+			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift))
+		}
+	}
+	if left > 0 && !h.silent(h.rows[m.From].Owner) {
+		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(left)})
+	}
+}
+
+// onStandsStill is dropped if the caller has moved, for it asks again.
+func (h *Host) onStandsStill(message []byte) {
+	var m grid.Message
+	if m.Decode(message) == nil && h.knows(m.To) && h.rows[m.To].service != nil {
+		h.env.Note("callee stands still")
+		h.rows[m.To].service.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
+	}
+}
+
+// excuseElection is for an election's entry, which has no time of its own. If the next is far off, the pulses will be late.
+func (h *Host) excuseElection() {
+	for s := range h.services {
+		s.excuse(s.clock, h.env.Now.Add(s.shift+2*h.limits.ReplyGap.Get()))
+	}
 }
 
 // addTicket starts the time for a reply.
 func (s *service) addTicket(id ticketID, to asker) {
-	if s.tickets.len() == 0 {
-		s.countedTo = s.clock
-	}
 	wait := s.crew.env.Limits.Client.MaxReplyWait.Get()
 	s.countTicket(to, +1)
 	s.tickets.put(s, id, ticket{to, s.replyClock().Add(wait)})

@@ -234,10 +234,16 @@ func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
 	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || s.mail.len() > 0
 	kept := s.nextKept().at <= calendar
-	if !sweep && !timer && !kept && !mail && s.burial == nil {
+	pulse := s.nextPulse() <= clock
+	if !pulse && !sweep && !timer && !kept && !mail && s.burial == nil {
 		return 0
 	}
-	s.clock, s.calendar, s.unsaved = clock, calendar, true
+	if s.updateTimes(); pulse {
+		w.pulse(s)
+	}
+	if !sweep && !timer && !kept && !mail && s.burial == nil {
+		return stepWork
+	}
 	s.handled++
 	w.steps++
 	switch {

@@ -1,0 +1,142 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/machine"
+	"meridian/internal/sandbox"
+)
+
+// passInTouch is passSeconds in which group 1 acknowledges all that it is sent.
+func (g *bench) passInTouch(d time.Duration) {
+	for end := g.now.Add(d); g.now < end; {
+		g.wait(time.Second)
+		g.acknowledgeAll(1)
+	}
+}
+
+// The service is up for 100 s in all, a little at a time, and an outage follows each. It then gets the rest of its time, and no more than all of it.
+func TestManyOutagesDoNotUseUpTheTimeForAReply(t *testing.T) {
+	move := uint64(0)
+	freezeFor := func(d time.Duration) func(*bench) {
+		return func(g *bench) {
+			move++
+			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: move, Service: uint32(a), Destination: 1}}}).Encode())
+			g.facts = &control.Facts{Reachable: []uint32{1, uint32(grid.Registry)}}
+			for _, stage := range []control.Ready_Stage{control.Ready_NEAR, control.Ready_VERIFIED} {
+				g.stream(1, (&control.Message{Kind: &control.Message_Ready{Ready: &control.Ready{Move: move, Stage: stage}}}).Encode())
+			}
+			g.expect(g.host.rows[a].service.frozen(), "true")
+			g.wait(d)
+			g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Abort{Abort: &control.Abort{Move: move}}}).Encode())
+		}
+	}
+	for name, outage := range map[string]func(*bench){
+		"long pauses":   func(g *bench) { g.wait(time.Minute) },
+		"short pauses":  func(g *bench) { g.wait(1600 * time.Millisecond) },
+		"long freezes":  freezeFor(time.Minute),
+		"short freezes": freezeFor(700 * time.Millisecond),
+		"elections": func(g *bench) {
+			if _, err := g.machine.Apply(machine.Opened{}); err != nil {
+				g.t.Fatal(err)
+			}
+			g.restart()
+			g.wait(700 * time.Millisecond)
+		},
+		"of a callee": func(g *bench) { g.passSeconds(3 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newBench(t)
+			if name == "of a callee" {
+				g.client(1, g.now, "ask")
+				g.told()
+			} else {
+				g.client(1, g.now, "set")
+			}
+			g.client(2, g.now, "defer")
+			for range 100 {
+				g.acknowledgeAll(1)
+				g.passInTouch(time.Second)
+				outage(g)
+			}
+			g.expect(g.told(), "")
+			g.passInTouch(grid.MaxReplyWait * 13 / 12)
+			g.expect(g.told(), "2 no reply")
+		})
+	}
+}
+
+// Group 1 has taken the call, and goes down before it answers. The call was made by another handler, so it doesn't serve the ticket.
+func TestADeferredReplyOutlastsAnOutageOfAGroupThatHasTakenACall(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "ask")
+	g.client(2, g.now, "defer")
+	g.acknowledgeAll(1)
+	g.passSeconds(time.Hour)
+	g.expect(g.told(), "")
+	g.atMost("bytes for the group that is down", g.host.env.Streams.Backlog(1), 100)
+	g.passInTouch(grid.MaxReplyWait * 13 / 12)
+	g.expect(g.told(), "2 no reply")
+}
+
+// chain gives the group the services "4" to "9". A call of a method "defer" is never answered, and any other is the address of a service to call that on.
+func (g *bench) chain() (send func(to grid.ServiceID, method string)) {
+	for id := uint32(4); id <= 9; id++ {
+		g.rows(&control.Row{Service: id, Address: string(rune('0' + id)), Epoch: 1, Module: g.host.rows[a].service.module[:]})
+	}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		if string(m.Method) == "defer" {
+			_, err = h.Defer()
+			return err
+		}
+		return h.Call(m.Method, []byte("defer"), nil, nil, nil, 0)
+	}
+	session := uint64(0)
+	return func(to grid.ServiceID, method string) {
+		session++
+		g.calls(1, func(_ uint64, c *grid.ClientCall) { c.To, c.Session[0], c.Method = to, session, []byte(method) })
+		g.wait(time.Millisecond)
+		g.told()
+	}
+}
+
+// Each service waits for a call that another of its handlers has made, and only the last of those is to the service that can't run.
+func TestADeferredReplyOutlastsAnOutageFarDownAChain(t *testing.T) {
+	for _, last := range []string{"far", "a"} {
+		g := newBench(t)
+		send, end := g.chain(), func() {}
+		if last == "a" {
+			end = g.freezeA()
+		}
+		send(4, "defer")
+		for id, next := range []string{"5", "6", "7", "8", "9", last} {
+			send(grid.ServiceID(4+id), next)
+		}
+		g.acknowledgeAll(1)
+		for range 1200 {
+			if g.wait(500 * time.Millisecond); last == "a" {
+				g.acknowledgeAll(1)
+			}
+		}
+		g.expect(g.told(), "")
+		end()
+		g.passInTouch(grid.MaxReplyWait * 13 / 12)
+		g.expect(g.told(), "1 no reply")
+	}
+}
+
+// They have told each other of an outage, and must not go on doing so.
+func TestServicesThatHaveForgottenToAnswerEachOtherDoNotWaitForEver(t *testing.T) {
+	g := newBench(t)
+	send := g.chain()
+	send(4, "5")
+	send(5, "4")
+	send(5, "far")
+	g.passSeconds(time.Hour)
+	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "2")
+	g.passInTouch(grid.MaxReplyWait * 13 / 12)
+	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "0")
+}
