@@ -18,7 +18,7 @@ A deleted service whose large outcomes don't fit keeps its old space until they 
 `TestDeletingAServiceNeedsNoSpaceForItsLargeOutcomes`, all in `host`. The simulation's audit has lost its excuse for dropped replies.
 
 **What it costs.** With under 256 MiB left, a delete may free its space up to 5 minutes later. An overflow has no fixed bound: it can grow by what is in flight each time that a notice
-lapses, until the disks are so full that the group leaves outcomes in their streams. Outcomes for a service that the group has never heard of stay in memory whatever their size. `savedFormat`, `entryFormat` and the protocol's version change.
+lapses, until the disks are so full that the group leaves outcomes in their streams. `savedFormat`, `entryFormat` and the protocol's version change.
 
 **Attacked.** No reply was changed. In the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) every reply kept its status and size, the overflows matched the store after each restart,
 and every burial that was put off ended. A test on full disks that counted kept outcomes failed one time in three, because the first may still be written: it now waits until no call is
@@ -26,3 +26,12 @@ unanswered.
 But outcomes that had come ahead of their service's move had lost their bound in memory, in a group that doesn't hear the registry. They now overflow too
 (`TestOutcomesThatWaitForTheirCallersRouteOverflowToo`).
 That mend held in six runs of 500 outcomes for three later epochs, among restarts and new rows: as many were passed on, though not in the order in which they had come, and memory was within its bound after the last had come.
+
+## The rest
+
+Outcomes whose caller or callee the group had never heard of stayed in memory whatever their size, since an overflow needs a row. Now every outcome that waits for a row, and has no room, is
+[stowed](../internal/host/stow.go) on the disk like [a call](S16-calls-shed-after-an-outage.md), and keeps its place by a stub. All of them count as one holder, however many rows they wait for. That replaces the special case for later epochs
+(`TestOutcomesOfServicesThatTheGroupHasNeverHeardOfWaitOnTheDisk`). `entryFormat` and `savedFormat` change.
+
+The delete that frees its space late was read against the promises. It takes effect at once, the group goes back to normal by itself, and the guarantees give the 5 minutes. Freeing sooner would
+take back a reply that was given, so it stays.

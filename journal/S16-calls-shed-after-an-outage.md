@@ -13,8 +13,19 @@ hide the bug. `TestCallsThatManyGroupsHeldThroughAnOutageAreNotRejected` (`e2e`)
 **What it costs.** In a grid of more than six groups, calls to one that is down are refused sooner: after 3.4 MiB with 48. So are those of a caller with over
 256 KiB unanswered to a group that is up, while its stream is that long. It changes what an entry does (`entryFormat`).
 
-**What is left.** In the first second of an outage a caller with under 256 KiB unanswered is not refused, as it never is for what others have sent. If dozens
-of callers in every group send that much just then, or the calls are so small that their 48 bytes of overhead matter, the sum can still pass what is lent.
-Refusing them too would let a few services close a healthy stream to all their neighbours. `TestManyCallersInTheFirstSecondOfAnOutageKeepToTheirGroupsPart` is expected to fail.
-
 **Attacked.** The count of groups was read for a difference between a replica that runs and one that was restored, and has none. No new load was tried.
+
+## The rest
+
+**How it showed.** In the first second of an outage a caller with under 256 KiB unanswered is not refused. With 100 such callers in each of 47 groups, 4,700 calls were accepted, and two thirds were shed.
+
+**The cause.** No rule at the senders can keep the sum within the receiver's memory without closing healthy streams: they don't know what else waits there, and crews send side by side.
+
+**The fix** ([`host/stow.go`](../internal/host/stow.go)). A call that has no room in memory is written to the disk, and a stub keeps its place in the mailbox, among the early calls or among the parked ones. So order, inquiries
+and the estimate of the wait are as they were. If the service leaves, its stowed calls follow as the stream has room. A call is shed only on disks so full that no service may grow.
+
+**The tests.** `TestCallsFromTheFirstSecondOfAnOutageAllRun` has the marked test's callers, and demands that each of their calls runs, whole and in order, within the bound on memory.
+`TestCallsThatHaveNoRoomWaitOnTheDisk` has calls that wait for an earlier one, for a row and for a move. `TestCallsThatHaveNoRoomRunInOrder` used to demand rejects. The test of twins counts stubs against the store,
+and the simulation has lost its excuse for calls that were shed for memory.
+
+**What it costs.** Such a call is written once more, and may take disk space up to the point at which services can't grow. Its stub takes about 70 bytes, as a shed call did. `entryFormat` and `savedFormat` change.

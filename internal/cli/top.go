@@ -39,7 +39,7 @@ that is. REFUSED/S counts the calls that were turned away in the last second, by
   gateway   the gateway which is asked refused a client's call
   busy      its group had no room for a client's call; the gateway tries again
   backlog   a call to it was refused in its caller's handler
-  shed      a call or a reply came when it was over its share of memory
+  shed      a call came when it was over its share of memory, and the disks were full
   deadline  a call's deadline had passed when its turn came
   no room   its own call, deferred reply or timer had no room`,
 		Example: `  meridian top --group 0

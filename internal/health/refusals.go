@@ -22,7 +22,7 @@ var refusedBecause = map[string]string{
 	causeName(control.Refused_GATEWAY):  "this gateway has more calls for it than it can take in time",
 	causeName(control.Refused_BUSY):     "its group has no room for its clients' calls",
 	causeName(control.Refused_BACKLOG):  "it has too many calls waiting, so other services may not send more",
-	causeName(control.Refused_SHED):     "it is over its share of memory for waiting messages",
+	causeName(control.Refused_SHED):     "it is over its share of memory for waiting messages, and the disks are full",
 	causeName(control.Refused_DEADLINE): "its calls wait beyond their deadlines",
 	causeName(control.Refused_NO_ROOM):  "there is no room for its own calls, deferred replies or timers",
 }

@@ -8,7 +8,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/knownbug"
 	"meridian/internal/limits"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
@@ -51,30 +50,6 @@ func TestWhatAllGroupsHoldThroughAnOutageIsNotShed(t *testing.T) {
 				t.Fatalf("each group held %d calls of %d bytes, and call %d was shed", held, size, m.Number)
 			}
 		}
-	}
-}
-
-// Until the other group has been silent for a second, a caller that has little unanswered is not refused.
-func TestManyCallersInTheFirstSecondOfAnOutageKeepToTheirGroupsPart(t *testing.T) {
-	if knownbug.Open(t, "S16", `47 groups would hold \d+ MiB`) {
-		return
-	}
-	const groups, callers = 48, 100
-	g := newBench(t)
-	for group := range uint32(groups - 2) {
-		g.rows(&control.Row{Service: 4 + group, Address: fmt.Sprint("other", group), Owner: 2 + group, Epoch: 1})
-	}
-	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
-		return h.Call([]byte("far"), []byte("set"), make([]byte, 128<<10), nil, nil, 0)
-	}
-	for id := uint32(100); id < 100+callers; id++ {
-		g.rows(&control.Row{Service: id, Address: fmt.Sprint("caller", id), Epoch: 1, Module: g.host.rows[a].service.module[:]})
-		c := grid.ClientCall{To: grid.ServiceID(id), Epoch: 1, Number: 1, FirstSent: g.now, Method: []byte("ask")}
-		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
-	}
-	pool := g.host.waitingMemory()
-	if pool.Used = (groups - 1) * g.host.env.Streams.Backlog(1); !pool.Lends() {
-		t.Errorf("47 groups would hold %d MiB, of which some would be shed", pool.Used>>20)
 	}
 }
 

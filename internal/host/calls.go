@@ -58,7 +58,7 @@ func (w *crew) streamFull(to grid.GroupID, sent, unanswered int) bool {
 }
 
 // hasItsPart reports whether this group holds as much for another, with what the running handler has sent, as all may.
-// If that one is down, it gets what they all hold at once when it is back, and must not have to shed any. So they divide
+// If that one is down, it gets what they all hold at once when it is back, and should have memory for that. So they divide
 // a little less than its pool lends.
 func (w *crew) hasItsPart(to grid.GroupID, sent int) bool {
 	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
@@ -117,6 +117,9 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindCall:
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
+		if isStub(&m) && w.unstow(&m) == nil {
+			return 0
+		}
 		if m.Status == grid.Lost {
 			return w.onLost(s, &m)
 		}
@@ -148,11 +151,14 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	switch {
 	case c.skippedCalls() && m.Number <= c.lastRun:
 		w.env.Note("late call dropped")
+		w.discard(message)
 		return 0
 	case c.lastRun < m.After:
 		w.env.Note("early call")
 		w.charge(recordWork, len(message)*readByteWork)
 		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
+		return 0
+	case isStub(m) && w.unstow(m) == nil:
 		return 0
 	}
 	if c.lastRun = m.Number; !c.skippedCalls() {
@@ -161,8 +167,8 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
-	if m.Deadline == shed || m.Deadline == shedForDisks {
-		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s, m.Deadline))
+	if m.Deadline == shed {
+		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s))
 		return 0
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}

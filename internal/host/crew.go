@@ -38,16 +38,17 @@ type crew struct {
 	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.
-	sent    outbox // by group
-	answers outbox // by gateway
-	rearm   []*service
-	holding bool      // some service holds its clients
-	booked  []*notice // once for each call to book
-	freed   []store.SpaceID
-	doubts  []doubt
-	written int64 // bytes to charge to the disk credit
-	trace   uint64
-	wanted  []*residence // modules that services wait for, until the end of the entry
+	sent     outbox // by group
+	answers  outbox // by gateway
+	rearm    []*service
+	holding  bool      // some service holds its clients
+	booked   []*notice // once for each call to book
+	freed    []store.SpaceID
+	unstowed []unstowed
+	doubts   []doubt
+	written  int64 // bytes to charge to the disk credit
+	trace    uint64
+	wanted   []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
 	handler       handler
@@ -131,6 +132,10 @@ func (h *Host) merge(w *crew) {
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)
 	}
+	for _, u := range w.unstowed {
+		h.env.Store.Remove(u.key.Space, u.key.Name, u.bytes)
+	}
+	w.unstowed = nil
 	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
 	h.disk.written += w.written
 	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false

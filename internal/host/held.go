@@ -30,7 +30,7 @@ import (
 func (h *Host) copyHeld(d *departure) {
 	s, sent := d.service, len(d.copied.messages)
 	for _, box := range [...]*mailbox{&s.mail, &s.clients} {
-		for box.len() > 0 && !h.moves.HeldCopyBytes.Exceeded(d.copied.bytes+chargeFor(*box.slot(0))) {
+		for box.len() > 0 && !h.moves.HeldCopyBytes.Exceeded(d.copied.bytes+chargeFor(*box.slot(0))) && !isEncodedStub(*box.slot(0)) {
 			d.copied.add(box.pop()) // it is still charged to the service
 		}
 	}

@@ -31,6 +31,7 @@ const (
 	tableSpace    store.SpaceID = 1
 	moduleSpace   store.SpaceID = 2
 	overflowSpace store.SpaceID = 8
+	stowSpace     store.SpaceID = 9
 )
 
 func bornSpace(id grid.ServiceID) store.SpaceID   { return scatter(1<<48 | store.SpaceID(id)) }
@@ -86,6 +87,7 @@ type Host struct {
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
 	overflows  map[grid.ServiceID]overflow
+	stowage    stowage
 	doubts     doubts
 	residences residences
 	compiling  map[moduleHash]struct{}

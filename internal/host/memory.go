@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meridian/internal/admission"
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/limits"
@@ -15,9 +16,10 @@ import (
 //
 //   - Waiting messages are charged to the service that they are for. When it is over its share, its clients are refused
 //     and its callers' groups are told to stop (backlog.go). Calls that were on their way are still taken, since
-//     other groups may have held many while this one was down. Only when the pool is nearly used up is such a call
-//     shed: it keeps its place in the order, without its body, and is rejected in its turn. Overload is never pushed back,
-//     because two groups that did so could wait for each other. An outcome that has no room waits on the disk (overflow.go).
+//     other groups may have held many while this one was down. When the pool is nearly used up, such a call waits on
+//     the disk (stow.go), and so does an outcome (overflow.go). Only if the disks are full too is a call shed: it keeps its place
+//     in the order, without its body, and is rejected in its turn. Overload is never pushed back, because two groups that did so
+//     could wait for each other.
 //   - Records are what a service remembers: its unanswered calls, with their bodies, and its deferred replies, sessions,
 //     callers and timers. When it is over its share, it gets no new ones.
 //
@@ -117,33 +119,27 @@ func (h *Host) fit(message []byte, held int) []byte {
 	case kind == grid.KindClientCall:
 		h.desk().refuse(message, grid.Busy)
 		return nil
-	case m.Decode(message) != nil:
+	case m.Decode(message) != nil || kind != grid.KindCall && kind != grid.KindOutcome || len(m.Method)+len(m.Body) <= messageBytes:
 		return message
-	case kind != grid.KindCall:
-		if kind == grid.KindOutcome && h.knows(m.From) { // it waits for a row, and no overflow has taken it
+	case kind == grid.KindOutcome: // it waits for a row
+		if h.knows(m.From) {
 			h.desk().refuseLargeReplies(&m)
 		}
-		return message
+		return h.stow(m, message)
+	case h.disk.usage().Spare(diskspace.Growth) >= int64(len(message)):
+		return h.stow(m, message)
 	}
 	h.env.Note("call shed")
-	if m.Method, m.Body, m.Deadline = nil, nil, shed; pool.Size < h.limits.WaitingBytes.Get() {
-		m.Deadline = shedForDisks
-	}
+	m.Method, m.Body, m.Deadline = nil, nil, shed
 	h.desk().countRefusal(m.To, control.Refused_SHED)
 	return m.Append(nil)
 }
 
-// These deadlines mark a call whose body had no room, in memory or on the disks.
-const (
-	shed         grid.Time = -1
-	shedForDisks grid.Time = -2
-)
+// shed is the deadline of a call whose body had no room, in memory or on the disks.
+const shed grid.Time = -2
 
-func (h *Host) reasonShed(s *service, mark grid.Time) []byte {
-	if mark == shedForDisks {
-		return []byte(h.rows[s.id].address + " has more calls waiting than its group's disks have room for: try again later")
-	}
-	return []byte(h.rows[s.id].address + " has reached its share of its group's memory for waiting calls: try again later")
+func (h *Host) reasonShed(s *service) []byte {
+	return []byte(h.rows[s.id].address + " has more calls waiting than its group's disks have room for: try again later")
 }
 
 // mayHold reports whether a client's call may wait for one with a lower number. Such calls get half of the service's

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -151,7 +150,8 @@ func TestWhatFiveGroupsMayHoldForOneServiceIsNotShed(t *testing.T) {
 	g.expect(len(replies), fmt.Sprint(calls))
 }
 
-func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
+// This replaces TestCallsThatHaveNoRoomAreRejectedInOrder.
+func TestCallsThatHaveNoRoomRunInOrder(t *testing.T) {
 	const calls = 250
 	g := newBench(t)
 	g.stream(1, largeCalls(calls)...)
@@ -163,16 +163,13 @@ func TestCallsThatHaveNoRoomAreRejectedInOrder(t *testing.T) {
 	g.expectServed()
 	for g.host.rows[a].service.mail.len() > 0 {
 		g.wait(time.Millisecond)
+		g.acknowledgeAll(1)
 	}
-	g.acknowledgeAll(1)
 	g.sent = slices.DeleteFunc(g.sent, isWarning)
 	g.expect(len(g.sent), fmt.Sprint(calls))
 	for i, m := range g.sent {
-		g.expect(m.Number, fmt.Sprint(i+1))
+		g.expect(fmt.Sprint(m.Number, m.Status), fmt.Sprint(i+1, grid.Replied))
 	}
-	g.expect(g.sent[calls/4].Status, fmt.Sprint(grid.Replied))
-	last := g.sent[calls-1]
-	g.expect(last.Status == grid.Rejected && strings.HasPrefix(string(last.Body), "a has reached its share"), "true")
 	g.expect(g.host.waitingPool().Used, "0")
 }
 

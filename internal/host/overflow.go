@@ -11,7 +11,7 @@ import (
 
 // An outcome can't be had again, so it is never changed. One that has no room in its service's mailbox waits on the disk,
 // in an overflow, and so do the service's later ones. Like a mailbox, an overflow is in the group's custody and not in the
-// service's space, which may be frozen. If the service leaves, it follows as the stream has room.
+// service's space, which may be frozen. If the service leaves, it follows as the stream has room, and so do its stowed messages.
 //
 // What keeps it short is that the callee is told. For a while it then can't give that service a large reply, so those calls
 // are rejected, and have no effect.
@@ -40,29 +40,17 @@ func (h *Host) postOutcome(s *service, message []byte) {
 		h.post(s, message)
 		return
 	}
-	h.spill(&m, message)
-}
-
-// spillsEarly puts a large outcome in the overflow of a service that is on its way here, if too much waits for its row already.
-// The overflow stands still while any of that does.
-func (h *Host) spillsEarly(to grid.ServiceID, message []byte) bool {
-	var m grid.Message
-	if grid.Kind(message[0]) != grid.KindOutcome || !h.knows(to) || h.rows[to].service != nil || h.parked[to].bytes == 0 || h.waitingMemory().Lends() ||
-		m.Decode(message) != nil || len(m.Body) <= keptReplyBytes || !h.knows(m.From) {
-		return false
-	}
-	h.spill(&m, message)
-	return true
-}
-
-func (h *Host) spill(m *grid.Message, message []byte) {
 	h.env.Note("outcome overflowed")
 	h.limits.WaitingBytes.Use()
-	o := h.overflows[m.To]
-	h.env.Store.Insert(overflowSpace, overflowKey(m.To, o.next), message)
-	h.overflows[m.To] = overflow{o.first, o.next + 1}
+	h.addToOverflow(s.id, message)
+	h.desk().refuseLargeReplies(&m)
+}
+
+func (h *Host) addToOverflow(id grid.ServiceID, message []byte) {
+	o := h.overflows[id]
+	h.env.Store.Insert(overflowSpace, overflowKey(id, o.next), message)
+	h.overflows[id] = overflow{o.first, o.next + 1}
 	h.disk.written += int64(len(message))
-	h.desk().refuseLargeReplies(m)
 }
 
 // refuseLargeReplies tells the sender of an outcome, if that is large, that there is no room for more.
@@ -88,11 +76,13 @@ func (h *Host) drainOverflows() grid.Time {
 			}
 			message = slices.Clone(message)
 			h.env.Store.Remove(overflowSpace, key, len(message))
+			if m := new(grid.Message); r.service == nil && m.Decode(message) == nil && isStub(m) {
+				message = h.desk().unstow(m)
+				h.merge(h.desk())
+			}
 			if taken, wake = taken+len(message), h.env.Now; r.service != nil {
 				h.post(r.service, message)
-			} else if _, _, epoch, _ := grid.Header(message); epoch > r.Epoch {
-				h.keepParked(id, message)
-			} else {
+			} else if message != nil {
 				h.forward(r, message)
 			}
 		}
@@ -108,10 +98,10 @@ func (h *Host) takesOverflow(id grid.ServiceID) bool {
 	if s := r.service; s != nil {
 		return !s.frozen() && (s.mail.len() == 0 || h.roomForOutcome(s, grid.MaxBodyBytes))
 	}
-	return h.parked[id].bytes == 0 && h.env.Streams.Waiting(id, r.Owner) == 0
+	return h.env.Streams.Waiting(id, r.Owner) == 0
 }
 
-// forwardsOverflow reports whether outcomes wait here for a service that has left.
+// forwardsOverflow reports whether messages wait here for a service that has left.
 func (h *Host) forwardsOverflow() bool {
 	for id := range h.overflows {
 		if h.rows[id].service == nil {

@@ -127,6 +127,7 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 	for key, message := range s.early {
 		if drop(key) {
 			s.countMail(message, -1)
+			s.crew.discard(message)
 			delete(s.early, key)
 		}
 	}

@@ -36,9 +36,7 @@ func (h *Host) Deliver(message []byte) {
 		return
 	}
 	if !h.knows(to) || epoch > h.rows[to].Epoch {
-		if !h.spillsEarly(to, message) {
-			h.park(to, message)
-		}
+		h.park(to, message)
 		return
 	}
 	r := &h.rows[to]
@@ -94,7 +92,11 @@ func (p *parked) add(message []byte) {
 
 // park keeps a message from a sender that has heard from the registry sooner than we have.
 func (h *Host) park(awaited grid.ServiceID, message []byte) {
-	if message = h.fit(message, h.parked[awaited].bytes); message != nil {
+	held := h.parked[awaited].bytes
+	if grid.Kind(message[0]) == grid.KindOutcome {
+		held = h.parkedBytes // it loses nothing on the disk, and any number of rows may be awaited
+	}
+	if message = h.fit(message, held); message != nil {
 		h.env.Note("parked")
 		h.keepParked(awaited, slices.Clone(message))
 	}
@@ -115,10 +117,14 @@ func (h *Host) forward(r *row, message []byte) {
 		h.desk().refuse(message, grid.Moved)
 		return
 	}
+	_, to, _, _ := grid.Header(message)
+	if isEncodedStub(message) {
+		h.addToOverflow(to, message)
+		return
+	}
 	h.env.Note("forwarded")
 	h.meters.forwarded++
 	h.message = grid.Restamp(h.message[:0], message, r.Epoch)
-	_, to, _, _ := grid.Header(message)
 	h.env.Streams.SendFor(to, r.Owner, h.message)
 	h.env.Streams.Hurry(r.Owner)
 }

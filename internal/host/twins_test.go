@@ -380,6 +380,9 @@ func (p *play) checkSums(r *twin) {
 	if stored != listed {
 		p.t.Fatalf("the overflows list %d outcomes, and the store has %d", listed, stored)
 	}
+	if stowed, stubs := r.host.countStowed(); stowed != stubs {
+		p.t.Fatalf("%d messages are stowed, and %d have stubs", stowed, stubs)
+	}
 	for s := range r.host.services {
 		var sum store.Sum
 		r.store.Scan(s.space, nil, nil, func(key, value []byte) bool {

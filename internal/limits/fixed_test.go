@@ -18,7 +18,7 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		host.outcomeKeyBytes host.savedFormat machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
-		host.shed host.shedForDisks replica.firstSteadyTime`,
+		host.shed host.stowedCall host.stowedOutcome host.stowSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond replica.leastStolen router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,

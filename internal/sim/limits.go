@@ -94,7 +94,6 @@ var rejectingLimits = map[string][]string{
 	"limit of stored bytes":     {"Host.StoredBytes"},
 	"replies have been put off": {"Host.RecordBytes", "Host.MaxSavedBytes"},
 	"too many timers":           {"Host.MaxTimers", "Host.MaxTimerBytes", "Host.RecordBytes"},
-	"memory for waiting calls":  {"Host.WaitingBytes"},
 	"too large":                 {"Host.MaxNoteBytes"},
 	"no room for another":       {"Host.MaxEffectBytes"},
 	"no room for a large reply": {"Host.SmallReplyBytes"},
