@@ -9,7 +9,8 @@ its 600 repeating timers. Nobody was told.
 
 - A reject that follows `ErrNoRoom` is not the handler's own: `return c.Call(...)` is the usual way to write it, and neighbours can cause it.
 - The SDK traps on a timer or an outcome whose handler it doesn't know, so an upgrade that renames one loses nothing. A module that was built with an
-  older SDK still rejects it, until it is built again.
+  older SDK rejects it with `unknown method`, and so does the example in C. The sandbox takes those very words for a trap (`TestAnOlderModulesUnknownTimerOrOutcomeTraps`).
+  If a handler of such a module returns them, with its own name, it is kept and named in `status` too. The SDK now puts other words in front of a handler's own error.
 - A failed timer stays in its table, with the failure. A failed outcome becomes a record of its own in the service's space, with its body in the store, and
   its call is no longer unanswered. Both move with the service, and go when it is deleted.
 - They are tried again after 1 s, doubling to a minute, and at once after an upgrade, a move, or the end of full disks. `status` names the service, the handler

@@ -74,11 +74,11 @@ func handle(size uint32) uint64 {
 		}
 	case kindOutcome:
 		if handler := outcomes.find(method); handler != nil {
-			return finish(nil, handler(c, Outcome{Status(h.status), body, context}))
+			return conclude(handler(c, Outcome{Status(h.status), body, context}))
 		}
 	case kindTimer:
 		if handler := timers.find(method); handler != nil {
-			return finish(nil, handler(c, body))
+			return conclude(handler(c, body))
 		}
 	}
 	if h.kind != kindCall {
@@ -93,6 +93,14 @@ func finish(reply []byte, err error) uint64 {
 		reject(err)
 	}
 	return pack(data(reply), uint32(len(reply)))
+}
+
+// conclude ends a timer or an outcome. Its handler may pass on a callee's "unknown method", which the host would take for a missing handler.
+func conclude(err error) uint64 {
+	if err != nil {
+		hostReject("the handler returned: " + err.Error())
+	}
+	return 0
 }
 
 // reject is apart so that finish is small enough to inline.

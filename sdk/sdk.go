@@ -29,7 +29,7 @@ type Service struct {
 type Calls map[string]func(c *Context, body []byte) (reply []byte, err error)
 
 // Outcomes handle the outcomes of the service's own calls. An outcome is
-// delivered once, even if its handler fails.
+// delivered until its handler has succeeded or returned an error of its own.
 type Outcomes map[string]func(c *Context, o Outcome) error
 
 // Timers handle the service's timers.

@@ -281,3 +281,24 @@ func TestAnInstanceCountsTheMemoryThatItKeeps(t *testing.T) {
 		p.Close()
 	}
 }
+
+// This guest rejects with its body, and so can do what the SDK once did. Any other reason is a handler's own, and so is any that the SDK passes on.
+func TestAnOlderModulesUnknownTimerOrOutcomeTraps(t *testing.T) {
+	const inbox = 1024
+	reject := Code{}.I32(inbox+headerSize+int32(len("gone"))).I32(inbox).Access(I32Load, headerSize-4).Op(Call, 0)
+	older := load(t, guest(reject, func(m *Module) {
+		m.Imports[0].Name, m.Imports[0].Signature = "reject", m.AddSignature(serviceImports["reject"].signature.parse())
+	}))
+	for _, kind := range []Kind{KindCall, KindOutcome, KindTimer} {
+		for reason, unknown := range map[string]bool{"unknown method gone": true, "unknown method": true, "unknown method other": false, "no": false} {
+			_, err := older.Run(newRecorder(), &Message{Kind: kind, Method: []byte("gone"), Body: []byte(reason)}, MaxFuel)
+			if traps := unknown && kind != KindCall; errors.Is(err, ErrTrap) != traps || errors.As(err, new(Reject)) == traps {
+				t.Errorf("kind %d, rejected with %q: %v", kind, reason, err)
+			}
+		}
+	}
+	_, err := probe(t).Run(newRecorder(), &Message{Kind: KindOutcome, Method: []byte("refuse"), Body: []byte("unknown method refuse")}, MaxFuel)
+	if !errors.As(err, new(Reject)) {
+		t.Errorf("a handler's own error became %v", err)
+	}
+}

@@ -160,7 +160,9 @@ func (p *instance) deliver() error {
 		encode(inbox, p.message)
 	}
 	p.args[0] = uint64(size)
-	if err := p.enter(p.handle); err != nil {
+	if err := p.enter(p.handle); lacksHandler(p.message, err) {
+		return fmt.Errorf("%w: %s", ErrTrap, err)
+	} else if err != nil {
 		return err
 	}
 	if p.message.Kind != KindCall || p.deferred {
@@ -176,6 +178,13 @@ func (p *instance) deliver() error {
 		return ErrOutOfFuel
 	}
 	return p.host.Reply(reply)
+}
+
+// lacksHandler reports whether a guest has turned down a timer or an outcome because it doesn't know the method, as the SDK
+// once did. That is not a handler's own error, which would end it.
+func lacksHandler(m *Message, err error) bool {
+	reason, rejected := err.(Reject)
+	return rejected && m.Kind != KindCall && (reason == "unknown method" || string(reason) == readable(append([]byte("unknown method "), m.Method...)))
 }
 
 // enter calls f with p.args, and says why the run must be discarded, if it must.

@@ -34,7 +34,7 @@ func init() {
 			"store":    store,
 			"relay":    relay,
 		},
-		Outcomes: sdk.Outcomes{"relayed": relayed},
+		Outcomes: sdk.Outcomes{"relayed": relayed, "refuse": func(_ *context, o sdk.Outcome) error { return errors.New(string(o.Body)) }},
 		Timers: sdk.Timers{"ring": func(c *context, body []byte) error {
 			c.Put("rang", body)
 			return nil
