@@ -38,10 +38,11 @@ func stepsIn(d time.Duration) int {
 }
 
 // One session offers 300 calls a second, with a timeout of 5 s, to a service that can do 185 at best. However slow the
-// machine is, the service must work only on calls that someone waits for, and the rest must be refused.
+// machine is, the service must work only on calls that someone waits for, and the rest must be refused. A machine that is so fast
+// that the handler would need over two thirds of its fuel gets shorter calls, and as many more.
 func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 	t.Parallel()
-	const rate, capacity, seconds = 300, 185, 20
+	const offered, capacity, seconds, mostSteps = 300, 185, 20, 6_000_000
 	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3})
 	dial := func(timeout time.Duration) *client.Client {
 		c, err := client.Dial(t.Context(), client.Config{Gateways: g.Gateways(), Token: g.Token(), Timeout: timeout})
@@ -64,8 +65,10 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 		calls, _ = strconv.Atoi(string(reply.Body))
 		return calls
 	}
-	body := []byte(strconv.Itoa(stepsIn(time.Second / capacity)))
-	t.Logf("a call has %s steps", body)
+	wanted := stepsIn(time.Second / capacity)
+	steps := min(wanted, mostSteps)
+	body, rate := []byte(strconv.Itoa(steps)), (offered*wanted+steps-1)/steps
+	t.Logf("a call has %d steps, and %d are sent in a second", steps, rate)
 
 	type ending struct {
 		reply int
@@ -76,7 +79,7 @@ func TestAFloodIsRefusedAndLeavesNothingRunning(t *testing.T) {
 	var pending sync.WaitGroup
 	began := time.Now()
 	for i := range endings {
-		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / rate)))
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(rate))))
 		pending.Add(1)
 		session.Go("slow", "unrolled", body, func(reply client.Reply, err error) {
 			n, _ := strconv.Atoi(string(reply.Body))

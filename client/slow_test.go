@@ -43,7 +43,7 @@ func TestStatusNamesAServiceWhoseCallsWaitAtAnotherGateway(t *testing.T) {
 	named := regexp.MustCompile(`group 0: slow has \d+ calls waiting at gateway 1, the first for \d+s`)
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		for range 100 {
-			callers.Go(func() { caller.Call(ctx, "slow", "work", []byte("3000000")) })
+			callers.Go(func() { caller.Call(ctx, "slow", "unrolled", []byte("3000000")) })
 		}
 		status, err := operator.Grid().Status(ctx, connect.NewRequest(new(apiv1.StatusRequest)))
 		must(t, err)

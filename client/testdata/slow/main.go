@@ -21,7 +21,7 @@ func work(c *sdk.Context, body []byte) ([]byte, error) {
 	return count(c, x), err
 }
 
-// unrolled is work for a third of the fuel. A test that asks a faster machine for more steps would not fit otherwise.
+// unrolled is work for a third of the fuel. Millions of steps then fit with room to spare.
 func unrolled(c *sdk.Context, body []byte) ([]byte, error) {
 	steps, err := strconv.Atoi(string(body))
 	x := uint64(1)
