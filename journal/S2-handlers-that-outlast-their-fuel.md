@@ -47,10 +47,15 @@ the templates together pays more still. Single runs on a shared machine:
 That module compiles in 5.6 to 6.9 s (5.7 before) and takes 118 MiB (80), so a group now keeps about ten Go modules loaded, and not twelve. A service that has once stored 1 MiB
 can begin 180 scans in a handler, or use 700 keys, where it could 4,000. It changes what an entry does (`entryFormat`), and a service's head (`savedFormat`).
 
-**Open: a crowd.** Offenders that are not yet known each get one long step, up to seven in an entry. With the worst module, on 4 cores for the whole grid, a neighbour waited 1.2 s beside 7 services
-that began at once, and 13 s beside 70. The group goes on meanwhile, an entry at a time. `TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd` shows it, and is expected to fail.
-The model of code divided the wait by three, and no price can do much more. Suspecting a whole module would punish its honest services, and other modules would escape. What is left to try is to
-run an unknown service's handler with a tenth of its fuel first, and put its message back if that is not enough; today a message can't be put back once its handler has begun.
+**A crowd.** Offenders that were not yet known each got one long step, up to seven in an entry. With the worst module, on 4 cores for the whole grid, a neighbour waited 1.2 s beside 7 services
+that began at once, and 13 s beside 70. No price can do much about that, and suspecting a whole module would punish its honest services.
+
+So a group that has lately had a long step, and has over eight services waiting, runs handlers on trial ([`host/trials.go`](../internal/host/trials.go)): with the fuel of 0.2 ms, then 0.75, then 3. A run that needs more is undone, and its
+call, outcome or timer is put back as it was. After three the service counts as slow, and gets all of its fuel when it is a slow service's turn. Only fuel decides, so replicas agree.
+`TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd` has lost its mark, `TestEveryKindOfHandlerOfACrowdIsPutBackAndRunsOnce` tries calls, clients, timers and outcomes through restarts, and half of the twins' seeds now run on trial.
+A neighbour still waits for the first entry's seven, for one trial of each of the crowd, and for the long steps that get their half of the time meanwhile.
+On real processes and 4 cores, beside 140 services, its longest wait fell from 9.5 s to 0.4 s, and the crowd took 15 s for 9.7 (`TestACrowdOfLongHandlersDoesNotHoldUpANeighbour`).
+While a group is wary, an honest handler of over 0.2 ms may take up to 2.3 times its fuel. It changes `entryFormat`, `savedFormat`, and transcripts (the protocol's version).
 
 Waiting for a slow disk also has only its fixed price.
 
@@ -64,7 +69,7 @@ gave what a fresh instance gave (`TestARunIsTheSameHoweverEarlierOnesEnded` keep
 | links followed by `memory.copy` | 0.2 s |
 | the first scan after 3,000 values of 1 MiB were deleted, on real processes | 0.7 s |
 
-They were left: such a service then rests, and a test at each store would slow every honest one. A crowd of them would make a neighbour wait that much longer.
+They were left: such a service then rests, and a test at each store would slow every honest one.
 
 The new prices could have failed `TestAFloodIsRefusedAndLeavesNothingRunning`. It asks for as many steps as take 5.4 ms, and all of a message's fuel lasted only 4.1 ms on a quiet
-core. Its handler now takes the same time for a third of the fuel. The other handlers of tests that use over nine tenths of their fuel vary by under 1%, and not with the machine.
+core. Its handler now takes the same time for a third of the fuel. [P30](P30-a-flood-that-was-measured-too-early.md) has the other handlers of tests that were near their limit.

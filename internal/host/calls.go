@@ -147,7 +147,8 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 }
 
 func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
-	c, _ := s.callers.get(callerID(m.From))
+	before, known := s.callers.get(callerID(m.From))
+	c := before
 	switch {
 	case c.skippedCalls() && m.Number <= c.lastRun:
 		w.env.Note("late call dropped")
@@ -172,7 +173,13 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 		return 0
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
-	return w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
+	used := w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
+	if w.cutShort && known {
+		s.callers.put(s, callerID(m.From), before)
+	} else if w.cutShort {
+		s.callers.remove(s, callerID(m.From))
+	}
+	return used
 }
 
 func (s *service) keepEarly(key earlyKey, message []byte) {
@@ -198,14 +205,19 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 		return 0
 	}
 	s.pending.remove(s, callNumber(m.Number))
-	w.observeOutcome(s, m)
 	c, _ := s.callees.get(calleeID(p.callee))
 	w.owe(s, p, c, -1)
-	if p.handler == 0 {
-		return 0
+	used, ended := int64(0), true
+	if p.handler > 0 {
+		used, ended = w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
 	}
-	used, ended := w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
-	if !ended {
+	if w.cutShort {
+		c.add(tally{-1, -int(p.bytes)})
+		w.owe(s, p, c, +1)
+		s.pending.put(s, callNumber(m.Number), p)
+		return used
+	}
+	if w.observeOutcome(s, m); !ended {
 		w.keepBody(s, m)
 	}
 	return used

@@ -19,7 +19,8 @@ import (
 //     step is timed. If a service takes far longer than it is charged, the leader logs that. The service then
 //     owes the difference, and for a few seconds its charges are multiplied.
 //  3. Long steps. A handler can't be interrupted. So a service that has had a long step counts as slow for a while, only
-//     one crew runs slow services in a round, and none does until the entries have made up for the last overrun.
+//     one crew runs slow services in a round, and none does until the entries have made up for the last overrun. Others
+//     may be as long, so meanwhile they run on trial (trials.go).
 
 // The prices of the host's work, in fuel.
 const (
@@ -53,14 +54,16 @@ type conduct struct {
 	factor    int64     // that its charges were multiplied by at factorAt, or 0
 	factorAt  grid.Time
 	writtenBy grid.Time // when its recent writes will have been paid for: see chargeWrite
+	trials    int       // that have been cut short: see trials.go
 }
 
 func (c *conduct) append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.slowUntil), c.restUntil), c.factor), c.factorAt), c.writtenBy)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.slowUntil), c.restUntil), c.factor), c.factorAt), c.writtenBy)
+	return wire.Uint(b, c.trials)
 }
 
 func readConduct(r *wire.Reader) conduct {
-	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())}
+	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), int(min(r.Uint(), maxTrials))}
 }
 
 // chargeWrite accounts for the disk's time. When a replica has too much unwritten state, it applies no entry until a
@@ -109,13 +112,13 @@ func (h *Host) isLong(fuel int64) bool {
 
 const longShare = 4
 
-func (s *service) slow() bool { return s.crew.env.Now < s.slowUntil }
+func (s *service) slow() bool { return s.crew.env.Now < s.slowUntil || s.suspect() }
 
 // chooseSlowCrew returns the one crew that may run slow services in the next round, if any may. They take turns at that.
 func (h *Host) chooseSlowCrew() *crew {
 	for i := 1; i <= len(h.crews) && h.overrun == 0; i++ {
 		next := (h.lastSlowCrew + i) % len(h.crews)
-		if w := h.crews[next]; h.env.Now < w.slowUntil && w.hasSlowService() {
+		if w := h.crews[next]; (h.env.Now < w.slowUntil || w.suspects > 0) && w.hasSlowService() {
 			h.lastSlowCrew = next
 			return w
 		}

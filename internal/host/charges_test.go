@@ -11,7 +11,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/knownbug"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
@@ -394,11 +393,8 @@ func TestHandlersAreToldOfTheLargestValueThatTheirServiceHasStored(t *testing.T)
 	g.expect(told, "[0 500 500 500]")
 }
 
-// A service counts as slow only once it has had a long step, so each of a crowd that begins at once gets one.
+// A service counts as slow only once it has had a long step, and each of this crowd begins at once.
 func TestANeighbourDoesNotWaitForALongStepOfEachOfACrowd(t *testing.T) {
-	if knownbug.Open(t, "S2", `the neighbour waited for \S+ of others' handlers`) {
-		return
-	}
 	const offenders, first = 280, 10
 	g := newBench(t)
 	hash := sha256.Sum256([]byte("code"))

@@ -122,7 +122,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 }
 
 func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int64 {
-	id := sessionID(c.Session)
+	id, before := sessionID(c.Session), known
 	known.latest, known.newestStamp = s.clock, max(known.newestStamp, c.FirstSent)
 	if known.ran == known.dropped {
 		known.checkAt = known.latest.Add(w.env.Limits.Client.OutcomeLife.Get())
@@ -143,6 +143,12 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	used := w.runCall(s, call, &asker{gateway: c.Gateway, session: id, number: c.Number}, c.Deadline)
 	if _, deferred := s.tickets.get(ticket); deferred {
 		w.taken(s, c)
+	}
+	if w.cutShort && before.ran > 0 {
+		s.sessions.put(s, id, before)
+	} else if w.cutShort {
+		s.subjects.add(id, -1, 0)
+		s.sessions.remove(s, id)
 	}
 	return used
 }

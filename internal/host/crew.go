@@ -35,6 +35,8 @@ type crew struct {
 	budget, spent int64      // of fuel, in this round
 	charged       int64      // of fuel, in this step, beside its handler: see charges.go
 	slowUntil     grid.Time  // none of its services is slow after this
+	suspects      int        // but for so many
+	cutShort      bool       // in this step, a handler has outlasted its trial
 	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.

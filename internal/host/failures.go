@@ -29,11 +29,14 @@ const (
 	decided  verdict = iota // it succeeded, or turned its message down
 	stopped                 // it trapped, ran into a limit, or gave up when it was refused room
 	diskFull                // it was stopped for full disks
+	cutShort                // it outlasted its trial, and is to run again as if it never had
 )
 
 // judge is for a handler that has really run. A transcript has the result.
-func (t *handler) judge(err error) verdict {
+func (t *handler) judge(err error, allowed int64) verdict {
 	switch {
+	case allowed < sandbox.MaxFuel && (err == sandbox.ErrOutOfFuel || err == sandbox.ErrTooDeep):
+		return cutShort
 	case errors.Is(err, errDiskFull) || errors.Is(err, errReadOnly) || errors.Is(err, errLargeReply):
 		return diskFull
 	case err == nil || errors.As(err, new(sandbox.Reject)) && !t.refusedRoom:
@@ -176,7 +179,8 @@ func (s *service) nextKept() keptSlot {
 	return slot
 }
 
-// hear runs an outcome's handler, and reports whether that is the end of the outcome. If not, it keeps the record.
+// hear runs an outcome's handler, and reports whether that is the end of the outcome. If not, it keeps the record,
+// unless the run was cut short.
 func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int64, ended bool) {
 	used, err := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: k.note[:k.handler], Context: k.note[k.handler:],
@@ -186,15 +190,21 @@ func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int
 	case decided:
 		s.giveBack(k.serves, s.replyClock().Sub(k.sentAt))
 		return used, true
+	case cutShort:
+		return used, false
 	case diskFull:
 		w.env.Note("outcome put off by a full disk")
 	}
 	k.failure = s.fail(k.failure, err)
+	w.keep(s, id, k)
+	return used, false
+}
+
+func (w *crew) keep(s *service, id keptID, k keptOutcome) {
 	s.sortedKept().Set(s.slotOf(id, k))
 	s.kept.put(s, id, k)
 	s.countKept(k, +1)
 	w.charge(recordWork, 0)
-	return used, false
 }
 
 // keepBody can't be refused: the outcome has come, and can't be had again. But its callee can be told to send no more.
@@ -221,6 +231,8 @@ func (w *crew) hearAgain(s *service) int64 {
 	used, ended := w.hear(s, slot.id, k, body)
 	if ended {
 		s.erase(key, store.SumOf(key, body))
+	} else if w.cutShort {
+		w.keep(s, slot.id, k)
 	}
 	return used
 }

@@ -76,7 +76,8 @@ type Host struct {
 	round        round
 	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
 	lastSlowCrew int
-	storeBehind  bool // in this entry
+	slowUntil    grid.Time // no service has been found slow beyond this
+	storeBehind  bool      // in this entry
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy

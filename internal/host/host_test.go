@@ -86,7 +86,7 @@ func (g *bench) restart() {
 }
 
 // Run is every service's handler. It writes the body and replies with what was there before.
-func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) {
+func (g *bench) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, error) {
 	if g.handler != nil {
 		return 1, g.handler(h, m)
 	}
@@ -117,7 +117,7 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) 
 	case "large":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(make([]byte, grid.MaxBodyBytes))
 	case "endless":
-		return sandbox.MaxFuel, sandbox.ErrOutOfFuel
+		return allowed, sandbox.ErrOutOfFuel
 	case "slow":
 		return 1000 * sandbox.FuelPerMicrosecond, h.Reply(old)
 	}

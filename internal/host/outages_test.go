@@ -140,3 +140,40 @@ func TestServicesThatHaveForgottenToAnswerEachOtherDoNotWaitForEver(t *testing.T
 	g.passInTouch(grid.MaxReplyWait * 13 / 12)
 	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "0")
 }
+
+// The callee passes back what it is told in the same entry, and each message takes half a second. The test of twins found this.
+func TestWordOfAnOutageDoesNotGoRoundForEver(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "ask")
+	g.client(2, g.now, "defer")
+	for left, rounds := uint64(g.host.standstill()), 0; left > 0; rounds++ {
+		g.atMost("rounds", rounds, 100)
+		g.acknowledgeAll(1)
+		g.now, g.sent = g.now.Add(500*time.Millisecond), nil
+		g.stream(1, (&grid.Message{Kind: grid.KindStandsStill, To: a, Epoch: 1, From: far, Number: left}).Append(nil),
+			(&grid.Message{Kind: grid.KindAskAfter, To: a, Epoch: 1, From: far}).Append(nil))
+		left = 0
+		for _, m := range g.sent {
+			if m.Kind == grid.KindStandsStill {
+				left = m.Number
+			}
+		}
+	}
+}
+
+// The stream carries less than the questions need, but never falls silent. The test of twins found this too.
+func TestQuestionsAfterCalleesDoNotPileUpOnASlowStream(t *testing.T) {
+	lower(t, &defaults.Machine.LongStreamBytes, 1)
+	lower(t, &defaults.Machine.SliceBytes, 1)
+	g := newBench(t)
+	send, streams := g.chain(), &g.host.env.Streams
+	for id := grid.ServiceID(4); id <= 9; id++ {
+		send(id, "far")
+		send(id, "defer")
+	}
+	for range 100 {
+		g.now = g.now.Add(500 * time.Millisecond)
+		g.apply(machine.Inputs{}.Ack(1, streams.Acked(1)+1))
+	}
+	g.atMost("bytes on the stream", streams.Backlog(1), 100)
+}

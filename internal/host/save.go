@@ -56,7 +56,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
-	b = wire.Uint(wire.Uint(b, h.stranded), h.strandedAt)
+	b = wire.Uint(wire.Uint(wire.Uint(b, h.stranded), h.strandedAt), h.slowUntil)
 	b = wire.Uint(h.residences.append(b), len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
@@ -153,7 +153,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.readNotices(&r)
 	h.overrun, h.lastSlowCrew = int64(r.Uint()), int(r.Uint()%store.Parts)
-	h.stranded, h.strandedAt = int(r.Uint()), grid.Time(r.Uint())
+	h.stranded, h.strandedAt, h.slowUntil = int(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
 	h.readResidences(&r)
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}

@@ -154,6 +154,9 @@ func (h *Host) adopt(s *service) {
 	}
 	s.chargeRecords(s.recordBytes())
 	s.crew.unanswered += s.unanswered.calls
+	if s.suspect() {
+		s.crew.suspects++
+	}
 	h.arm(s)
 }
 

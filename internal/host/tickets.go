@@ -37,6 +37,7 @@ func (s *service) excuse(from, to grid.Time) {
 const (
 	gapsBefore = 2
 	gapsAfter  = 4
+	hopsPerGap = 16 // each takes a little off, for word may be passed on in the entry in which it came
 )
 
 // standstill is for how long a service stands still once its trouble has been found.
@@ -67,9 +68,9 @@ func (w *crew) pulse(s *service) {
 	}
 	slices.Sort(callees)
 	for _, id := range callees {
-		if w.host.silent(w.host.rows[id].Owner) {
+		if owner := w.host.rows[id].Owner; w.host.silent(owner) {
 			heldUp = true
-		} else {
+		} else if w.host.flows(s.id, owner) {
 			w.send(&grid.Message{Kind: grid.KindAskAfter, To: grid.ServiceID(id), From: s.id})
 		}
 	}
@@ -79,7 +80,12 @@ func (w *crew) pulse(s *service) {
 }
 
 func (h *Host) silent(group grid.GroupID) bool {
-	return h.limits.ReplyGap.Reached(h.env.Streams.Waited(group))
+	return h.limits.ReplyGap.Exceeded(h.env.Streams.Waited(group))
+}
+
+// flows reports whether a service's message to a group would get its place on the stream next. Questions and answers must not pile up.
+func (h *Host) flows(from grid.ServiceID, to grid.GroupID) bool {
+	return !h.silent(to) && h.env.Streams.Waiting(from, to) == 0
 }
 
 // onAskAfter answers for a callee. The question never waits, since the next pulse brings another.
@@ -92,13 +98,15 @@ func (h *Host) onAskAfter(message []byte) {
 	if h.knows(m.To) && m.Epoch <= h.rows[m.To].Epoch {
 		switch r := &h.rows[m.To]; {
 		case r.service == nil && !h.silent(r.Owner):
-			h.forward(r, message)
+			if h.flows(m.To, r.Owner) {
+				h.forward(r, message)
+			}
 			return
 		case r.service != nil && !r.service.frozen() && len(r.service.early) == 0:
-			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift))
+			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift)) - h.limits.ReplyGap.Get()/hopsPerGap
 		}
 	}
-	if left > 0 && !h.silent(h.rows[m.From].Owner) {
+	if left > 0 && h.flows(m.To, h.rows[m.From].Owner) {
 		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(left)})
 	}
 }

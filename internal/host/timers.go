@@ -83,6 +83,8 @@ func (w *crew) fireTimer(s *service) int64 {
 	case diskFull:
 		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)
+	case cutShort:
+		s.setTimer(name, t)
 	case stopped:
 		t.failure = s.fail(t.failure, err)
 		s.setTimer(name, t)

@@ -77,16 +77,16 @@ func (t *handler) runProgram() (used int64, err error) {
 	if mode == reading {
 		return t.read(&w.reading)
 	}
-	start := len(w.transcript)
+	start, allowed := len(w.transcript), t.service.allowedFuel()
 	program, err := w.program(&t.service.module)
 	if err == nil {
 		t.recording = mode == recording
-		used, err = program.Run(t, &t.message, sandbox.MaxFuel)
+		used, err = program.Run(t, &t.message, allowed)
 		if t.recording = false; err != sandbox.ErrTooDeep { // which takes all the fuel, however far the handler got here
 			used += int64(t.replaced) * undoByteWork
 		}
 	}
-	switch t.verdict = t.judge(err); {
+	switch t.verdict = t.judge(err, allowed); {
 	case mode != recording:
 	case err != nil:
 		w.transcript = wire.Bytes(wire.Uint(wire.Uint(append(w.transcript[:start], opFailed), t.verdict), used), err.Error())
@@ -151,7 +151,10 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 		case opCancelTimer:
 			t.timers = append(t.timers, stagedTimer{name: timerName(r.Bytes()), cancel: true})
 		case opFailed:
-			t.verdict = min(verdict(r.Uint()), diskFull)
+			if t.verdict = min(verdict(r.Uint()), cutShort); t.verdict == cutShort && t.service.allowedFuel() == sandbox.MaxFuel {
+				t.verdict = stopped
+				r.Fail()
+			}
 			return max(0, int64(r.Uint())), sandbox.Reject(r.Bytes())
 		case opDone:
 			used, t.ticket, t.reply = max(0, int64(r.Uint())), ticketID(r.Uint()), r.Bytes()

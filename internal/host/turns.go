@@ -58,6 +58,7 @@ func (s *service) enlistIn(q *queue[*service]) {
 }
 
 func (s *service) delist() {
+	s.setTrials(0)
 	if s.inTurns {
 		s.inTurns = false
 		s.crew.turns.remove(s)
@@ -72,6 +73,7 @@ type round struct {
 	services, messages           int        // that are waiting
 	budget                       int64      // of the whole entry
 	slowCrew                     *crew      // the one that may run slow services, or nil
+	wary                         bool       // handlers run on trial
 	full                         []*service // those with work whose mailboxes are over their share
 }
 
@@ -80,12 +82,13 @@ type round struct {
 func (h *Host) takeTurns(budget int64) grid.Time {
 	h.dropLapsedNotices()
 	h.countStranded()
+	h.noteSlowSteps()
 	whole := budget
 	for budget > 0 {
 		waiting := h.waitingPool()
 		h.round = round{
 			waiting: waiting, records: h.unstrandedPool(), allRecords: h.recordPool(), unanswered: h.unansweredPool(), streams: h.streamPool(),
-			budget: whole, full: h.fullMailboxes(waiting), slowCrew: h.chooseSlowCrew(),
+			budget: whole, full: h.fullMailboxes(waiting), slowCrew: h.chooseSlowCrew(), wary: h.wary(),
 		}
 		var all [store.Parts]*crew
 		busy := all[:0]
@@ -106,6 +109,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 			w.budget = max(1, budget*int64(h.weight(w.turns.len(), w.messages))/int64(weights))
 		}
 		h.runRound(busy)
+		h.noteSlowSteps()
 		for _, w := range busy {
 			budget -= w.spent
 			if h.merge(w); h.overrun == 0 {
@@ -206,10 +210,11 @@ func (s *service) sitsOut() bool {
 // turn runs a service until its turn or the round is over, and reports whether it has nothing left that it may do.
 func (w *crew) turn(s *service, more int64) (idle bool) {
 	held := false
-	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) {
+	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) && (!s.suspect() || w == w.host.round.slowCrew) {
 		held = held || s.clientsNext() && s.holdsClients()
-		w.charged = 0
+		w.charged, w.cutShort = 0, false
 		used := w.step(s, !held && s.clientsNext())
+		w.countTrial(s, used)
 		if w.limits.MaxUnsavedRecords.Exceeded(s.unsavedRecords) {
 			s.save()
 		}
@@ -263,10 +268,25 @@ func (w *crew) step(s *service, client bool) int64 {
 
 // takeMessage handles the next message of one of a service's mailboxes, and returns its cost in fuel.
 func (w *crew) takeMessage(s *service, client bool) (used int64) {
+	box, unstowed := &s.mail, len(w.unstowed)
 	if client {
-		used = stepWork + w.onClientCall(s, s.take(&s.clients))
+		box = &s.clients
+	}
+	estimate, movedAt := box.estimate, box.movedAt
+	message := s.take(box)
+	if client {
+		used = stepWork + w.onClientCall(s, message)
+	} else {
+		used = stepWork + w.onMessage(s, message)
+	}
+	switch {
+	case w.cutShort:
+		w.unstowed, box.estimate, box.movedAt = w.unstowed[:unstowed], estimate, movedAt
+		box.pushFront(message)
+		s.countMail(message, +1)
+	case client:
 		s.clientsAhead += used
-	} else if used = stepWork + w.onMessage(s, s.take(&s.mail)); s.clientsAhead > 0 {
+	case s.clientsAhead > 0:
 		s.clientsAhead -= used // clients that are held save up no time
 	}
 	if s.mail.len() == 0 {

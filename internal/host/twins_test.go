@@ -111,6 +111,10 @@ func newPlay(t *testing.T, seed uint64) *play {
 	l.WaitingBytes.Set(1 << (10 + p.IntN(8)))
 	l.ReserveBytes.Set(256 << p.IntN(4))
 	l.DefaultWork.Set(time.Microsecond << p.IntN(6))
+	if seed%2 == 0 { // handlers run on trial
+		l.Crowd.Set(1)
+		l.LongStep.Set(20 * time.Microsecond << (seed / 2 % 3))
+	}
 	p.limits.Move.SmallBytes.Set(1 << 30)
 	hash := sha256.Sum256([]byte("code"))
 	for id := range grid.GroupID(playGroups) {
@@ -362,7 +366,7 @@ func (p *play) entry(g *twins) {
 // describe returns what the trace doesn't cover, much of which is derived anew after a restart.
 func (r *twin) describe() string {
 	h := r.host
-	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.overflows, h.doubts.append(nil))
+	b := fmt.Appendln(nil, h.disk, h.waitingMemory(), h.recordPool(), h.unansweredPool(), h.stranded, h.overrun, h.slowUntil, h.overflows, h.doubts.append(nil))
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
 		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.unanswered, s.timerBytes, s.clientTickets, s.failedTimers, s.keptCharge, s.keptBytes,
@@ -445,9 +449,13 @@ func (e errand) append(b []byte) []byte {
 func readErrand(r *wire.Reader) errand { return errand{r.Uint(), r.Uint(), r.Uint()} }
 
 // Run is every service's handler. It stores a key for each outcome and timer that it waits for.
-func (p *play) Run(h sandbox.Host, m *sandbox.Message, _ int64) (int64, error) {
+func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, error) {
 	random := rand.New(rand.NewPCG(m.Seed, 0))
 	fuel := sandbox.FuelPerMicrosecond * int64(1+random.IntN(100))
+	if fuel > allowed {
+		_ = h.Put([]byte("latest"), nil)
+		return allowed, sandbox.ErrOutOfFuel
+	}
 	if m.Kind == sandbox.KindCall {
 		return fuel, p.runErrand(h, m, random)
 	}

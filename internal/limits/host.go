@@ -103,6 +103,8 @@ type Host struct {
 	LongStep Duration `default:"3ms" draw:"1us.."`
 	// SlowSteps is for how long it does: this many times the step's charge.
 	SlowSteps Count `default:"100" draw:"1.."`
+	// Crowd is how many services may wait, while one counts as slow, before the others' handlers run on trial.
+	Crowd Count `default:"8" draw:"1.."`
 	// LeastOvertime is how much time a service must have taken beyond twice its charge, for the leader to log that.
 	LeastOvertime Duration `default:"5ms" draw:"10us.."`
 	// FactorHalfLife is the time after which the factor that overtime puts on a service's charges is halved.

@@ -112,6 +112,9 @@ type run struct {
 
 func (p program) Run(h sandbox.Host, m *sandbox.Message, fuel int64) (int64, error) {
 	r := run{program: p, host: h, m: m, fuel: 2 * sandbox.FuelPerMicrosecond}
+	if r.fuel > fuel {
+		return fuel, sandbox.ErrOutOfFuel
+	}
 	r.random.Seed(m.Seed, 0)
 	r.loadHead()
 	p.observer.Saw(m.Self, m.Now)

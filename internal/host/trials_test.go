@@ -1,0 +1,118 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
+)
+
+// A costly program does all that its bench's handler does, and then finds whether it had the fuel for that.
+type costly struct {
+	*bench
+	needs func(*sandbox.Message) time.Duration
+	done  func(*sandbox.Message)
+}
+
+func (p costly) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, error) {
+	err := p.handler(h, m)
+	if fuel(p.needs(m)) > allowed {
+		return allowed, sandbox.ErrOutOfFuel
+	} else if err == nil {
+		p.done(m)
+	}
+	return fuel(p.needs(m)), err
+}
+
+func (p costly) install() {
+	p.restart()
+	p.host.programs.load = func([]byte) (sandbox.Program, error) { return p, nil }
+}
+
+// Whatever starts the crowd's handlers, a neighbour waits for few of them. Each still has its effect once, and in order, through restarts.
+func TestEveryKindOfHandlerOfACrowdIsPutBackAndRunsOnce(t *testing.T) {
+	const crowd, long = 140, 15 * time.Millisecond
+	for _, kind := range []string{"calls", "clients", "outcomes", "kept outcomes", "timers"} {
+		t.Run(kind, func(t *testing.T) {
+			g, done, broken, longDone := newBench(t), map[string][]string{}, kind == "kept outcomes", 0
+			first := g.addServices(crowd)
+			g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+				switch {
+				case string(m.Method) == "prepare" && kind == "timers":
+					at := m.Now + int64(time.Minute)
+					return errors.Join(h.SetTimer([]byte("1"), at, []byte("long"), []byte("1")), h.SetTimer([]byte("2"), at, []byte("long"), []byte("2")))
+				case string(m.Method) == "prepare":
+					return errors.Join(h.Call([]byte("far"), nil, nil, []byte("long"), nil, 0), h.Call([]byte("far"), nil, nil, []byte("long"), nil, 0))
+				case broken:
+					return sandbox.ErrTrap
+				}
+				old, _ := h.Get([]byte("k"))
+				return h.Put([]byte("k"), slices.Concat(old, m.Body))
+			}
+			p := costly{g, func(m *sandbox.Message) time.Duration {
+				if string(m.Method) == "long" && !broken {
+					return long
+				}
+				return 150 * time.Microsecond
+			}, func(m *sandbox.Message) {
+				if done[m.Self] = append(done[m.Self], string(m.Method)); string(m.Method) == "long" {
+					longDone++
+				}
+			}}
+			p.install()
+			toEach := func(message func(id grid.ServiceID, n uint64) []byte) {
+				for _, n := range []uint64{2, 1} {
+					for id := range grid.ServiceID(crowd) {
+						g.host.Deliver(message(first+id, n))
+					}
+				}
+			}
+			switch kind {
+			case "calls":
+				toEach(func(id grid.ServiceID, n uint64) []byte { return call(id, n, n-1, "long") })
+			case "clients":
+				toEach(func(id grid.ServiceID, n uint64) []byte {
+					return (&grid.ClientCall{To: id, Epoch: 1, Number: n, FirstSent: g.now, Method: []byte("long"), Body: fmt.Append(nil, n)}).Append(nil)
+				})
+			default:
+				g.calls(crowd, func(i uint64, c *grid.ClientCall) { c.To, c.Method = first+grid.ServiceID(i), []byte("prepare") })
+				g.drain(nil)
+				if kind == "timers" {
+					g.now = g.now.Add(time.Minute)
+					break
+				}
+				toEach(func(id grid.ServiceID, n uint64) []byte {
+					return (&grid.Message{Kind: grid.KindOutcome, To: id, Epoch: 1, From: far, Number: 3 - n, Body: fmt.Append(nil, 3-n)}).Append(nil)
+				})
+				if broken {
+					g.drain(nil)
+					broken, g.now = false, g.now.Add(time.Minute)
+				}
+			}
+			g.answers, g.sent = nil, nil
+			g.wait(time.Millisecond)
+			for g.stream(1, call(b, 1, 0, "short")); len(done["b"]) == 0; {
+				g.wait(time.Millisecond)
+			}
+			g.atMost("long handlers that the neighbour waited for", longDone, crowd/10)
+			for entry := 0; longDone < 2*crowd; entry++ {
+				if g.wait(time.Millisecond); entry%97 == 0 {
+					p.install()
+				}
+				g.atMost("entries", entry, 10_000)
+			}
+			g.drain(nil)
+			for id := range grid.ServiceID(crowd) {
+				s := g.host.rows[first+id].service
+				value, _ := g.store.Get(s.space, []byte{tagData, 'k'})
+				g.expect(fmt.Sprint(string(value), s.pending.len(), s.kept.len(), s.timers.len(), s.trials, s.crew.suspects), "120 0 0 0 0")
+			}
+			g.expect(fmt.Sprint(longDone, g.host.waitingMemory().Used, g.host.unansweredPool().Used, g.host.describeLoad(new(control.LoadQuestion)).Rejects), fmt.Sprint(2*crowd, 0, 0, 0))
+		})
+	}
+}
