@@ -30,7 +30,7 @@ had acknowledged it before it went down, or if the callee was frozen, or waited 
 **The cause.** Outages were looked for only at a sweep, every 5 s, and only the time by which that was late was given back. A group with nothing to acknowledge can't be seen to be down.
 
 **The fix.** One rule, `excuse`, takes a span out of the tickets' time. A service with tickets has a step twice a second, and if that is over a second late, all the time since its last step is excused.
-So is every freeze and every election. At each such step it asks after its callees. A group that is down doesn't acknowledge that. One that is up answers if the callee is frozen, can't be routed to,
+So is every freeze and every election. At each such step it asks after its callees. A group that is down doesn't acknowledge that. One that is up answers if the callee is frozen, can't be routed to, lacks a call,
 or stands still itself, and says for how much longer. That time only shrinks along a chain, so two services that have forgotten to answer each other still end.
 
 **The tests** are in `host/outages_test.go`: 100 outages of each of six kinds, a group that goes down with a call, a chain of six, and a circle. All failed before. In two older tests

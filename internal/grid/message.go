@@ -22,7 +22,7 @@ const (
 	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 	KindNoRoom            // caller to the callee's group: I have no room for large replies
-	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run
+	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number
 	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more
 )
 

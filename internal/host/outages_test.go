@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
@@ -176,4 +177,23 @@ func TestQuestionsAfterCalleesDoNotPileUpOnASlowStream(t *testing.T) {
 		g.apply(machine.Inputs{}.Ack(1, streams.Acked(1)+1))
 	}
 	g.atMost("bytes on the stream", streams.Backlog(1), 100)
+}
+
+// A group that a has left is down, and has the call.
+func TestACalleeThatLacksACallSaysThatItStandsStill(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 1, 0, "defer"))
+	for lacking := range uint64(2) {
+		g.stream(1, (&grid.Message{Kind: grid.KindAskAfter, To: a, Epoch: 1, From: far, Number: 1 + lacking}).Append(nil))
+		g.expect(uint64(len(g.sent)) == lacking, "true")
+	}
+}
+
+func TestADeferredReplyWaitsWhileFullDisksLeaveOutcomesInTheirStreams(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "ask")
+	g.client(2, g.now, "defer")
+	g.grant(diskspace.Outcome, -1)
+	g.passInTouch(time.Hour)
+	g.expect(g.told(), "")
 }

@@ -61,6 +61,7 @@ func (s *service) nextPulse() grid.Time {
 // pulse looks for what keeps a service from replying.
 func (w *crew) pulse(s *service) {
 	heldUp := !w.diskAllows(diskspace.Growth) && (s.kept.len() > 0 || s.timersWait > s.calendar.Add(-w.limits.ReplyGap.Get()))
+	heldUp = heldUp || s.callees.len() > 0 && !w.diskAllows(diskspace.Outcome) // they are left in their streams
 	w.charge(s.callees.len()*stepWork, 0)
 	var callees []calleeID
 	for id := range s.callees.rows.all {
@@ -71,7 +72,8 @@ func (w *crew) pulse(s *service) {
 		if owner := w.host.rows[id].Owner; w.host.silent(owner) {
 			heldUp = true
 		} else if w.host.flows(s.id, owner) {
-			w.send(&grid.Message{Kind: grid.KindAskAfter, To: grid.ServiceID(id), From: s.id})
+			c, _ := s.callees.get(id)
+			w.send(&grid.Message{Kind: grid.KindAskAfter, To: grid.ServiceID(id), From: s.id, Number: c.last})
 		}
 	}
 	if heldUp {
@@ -102,13 +104,19 @@ func (h *Host) onAskAfter(message []byte) {
 				h.forward(r, message)
 			}
 			return
-		case r.service != nil && !r.service.frozen() && len(r.service.early) == 0:
+		case r.service != nil && !r.service.frozen() && !r.service.misses(m.From, m.Number):
 			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift)) - h.limits.ReplyGap.Get()/hopsPerGap
 		}
 	}
 	if left > 0 && h.flows(m.To, h.rows[m.From].Owner) {
 		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(left)})
 	}
+}
+
+// misses reports whether a caller's latest call is held up on its way, or by one before it. A group that the service has left may have it.
+func (s *service) misses(from grid.ServiceID, latest uint64) bool {
+	c, _ := s.callers.get(callerID(from))
+	return c.lastRun < latest && (s.mail.len() == 0 || len(s.early) > 0)
 }
 
 // onStandsStill is dropped if the caller has moved, for it asks again.
