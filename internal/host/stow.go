@@ -54,14 +54,14 @@ type unstowed struct {
 	bytes int
 }
 
-// unstow turns a stub into its message, which it returns. That is nil only if the store has failed, and then so does the entry.
+// unstow turns a stub into its message, which it returns. That is nil if the stub was forged, or if the store has failed, and the entry with it.
 func (w *crew) unstow(m *grid.Message) []byte {
 	key := store.Key{Space: stowSpace, Name: slices.Clone(m.Body)}
 	w.host.programs.mu.Lock() // for the store's first part
 	message, _ := w.store.Get(key.Space, key.Name)
 	message = slices.Clone(message)
 	w.host.programs.mu.Unlock()
-	if m.Decode(message) != nil {
+	if stub := *m; m.Decode(message) != nil || m.Kind != stub.Kind || m.To != stub.To || m.From != stub.From || m.Number != stub.Number {
 		return nil
 	}
 	w.unstowed = append(w.unstowed, unstowed{key, len(message)})
