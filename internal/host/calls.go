@@ -58,7 +58,7 @@ func (w *crew) streamFull(to grid.GroupID, sent, unanswered int) bool {
 }
 
 // hasItsPart reports whether this group holds as much for another, with what the running handler has sent, as all may.
-// If that one is down, it gets what they all hold at once when it is back, and must not have to shed any. So they divide
+// If that one is down, it gets what they all hold at once when it is back, and should have memory for that. So they divide
 // a little less than its pool lends.
 func (w *crew) hasItsPart(to grid.GroupID, sent int) bool {
 	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
@@ -118,6 +118,9 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindCall:
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
+		if isStub(&m) && w.unstow(&m) == nil {
+			return 0
+		}
 		if m.Status == grid.Lost {
 			return w.onLost(s, &m)
 		}
@@ -150,30 +153,41 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 }
 
 func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
-	c, _ := s.callers.get(callerID(m.From))
+	before, known := s.callers.get(callerID(m.From))
+	c := before
 	switch {
 	case c.skippedCalls() && m.Number <= c.lastRun:
 		w.env.Note("late call dropped")
+		w.discard(message)
 		return 0
 	case c.lastRun < m.After:
 		w.env.Note("early call")
 		w.charge(recordWork, len(message)*readByteWork)
 		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
 		return 0
+	case isStub(m) && w.unstow(m) == nil:
+		return 0
 	}
 	if c.lastRun = m.Number; !c.skippedCalls() {
 		c.askAt = s.clock.Add(s.remembersCallers())
 	}
 	w.confirmGiven(s, m.From, &c, m.Received)
+	before.given = c.given // those copies are gone, even if the handler is cut short
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
-	if m.Deadline == shed || m.Deadline == shedForDisks {
-		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s, m.Deadline))
+	if m.Deadline == shed {
+		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s))
 		return 0
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
-	return w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
+	used := w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
+	if w.cutShort && known {
+		s.callers.put(s, callerID(m.From), before)
+	} else if w.cutShort {
+		s.callers.remove(s, callerID(m.From))
+	}
+	return used
 }
 
 func (s *service) keepEarly(key earlyKey, message []byte) {
@@ -199,14 +213,19 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 		return 0
 	}
 	s.pending.remove(s, callNumber(m.Number))
-	w.observeOutcome(s, m)
 	c, _ := s.callees.get(calleeID(p.callee))
 	w.owe(s, p, c, -1)
-	if p.handler == 0 {
-		return 0
+	used, ended := int64(0), true
+	if p.handler > 0 {
+		used, ended = w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
 	}
-	used, ended := w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
-	if !ended {
+	if w.cutShort {
+		c.add(tally{-1, -int(p.bytes)})
+		w.owe(s, p, c, +1)
+		s.pending.put(s, callNumber(m.Number), p)
+		return used
+	}
+	if w.observeOutcome(s, m); !ended {
 		w.keepBody(s, m)
 	}
 	return used

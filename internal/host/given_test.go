@@ -66,3 +66,21 @@ func TestACallSaysWhichOutcomesItsCallerHasHad(t *testing.T) {
 		g.expect(g.sent[len(g.sent)-1].Received, fmt.Sprint(step.received))
 	}
 }
+
+func TestAHandlerThatIsCutShortBringsNoDroppedCopyBack(t *testing.T) {
+	g, cut := newBench(t), false
+	g.host.env.Event = func(name string) { cut = cut || name == "trial cut short" }
+	g.stream(1, callHaving(1, 0), callHaving(2, 0))
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		if !cut {
+			return sandbox.ErrOutOfFuel
+		}
+		return h.Reply(nil)
+	}
+	g.host.slowUntil = g.now.Add(time.Minute)
+	g.stream(1, callHaving(3, 2))
+	g.passSeconds(5 * time.Second)
+	g.expect(cut, "true")
+	g.expectGiven(1)
+	g.expectShelvesCounted()
+}

@@ -20,7 +20,6 @@ func (s *service) sweepBy(at grid.Time) {
 // sweep ends whatever has waited too long in one service, and returns the fuel to charge for finding that.
 func (w *crew) sweep(s *service) int64 {
 	read := s.tickets.len() + s.callers.len() + s.sessions.len() + len(s.earlyClients)
-	w.countStandstill(s)
 	w.trimShelves(s)
 	idle := min(w.expireSessions(s), w.nextTrim(s, &s.marks), w.nextTrim(s, &s.overdueOutcomes))
 	awaited := min(w.expireTickets(s), w.expireHolds(s))

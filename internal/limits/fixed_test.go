@@ -18,7 +18,7 @@ var simulated = strings.Fields("consensus host machine registry replica router s
 var fixed = map[string]string{
 	"a name, a version or part of a format": `consensus.learnerIDs host.deferred host.tableSpace host.moduleSpace host.overflowSpace host.modulePartBytes
 		host.outcomeKeyBytes host.savedFormat host.shelfKeyBytes stream.nameBytes machine.entryFormat machine.FirstIndex machine.stateFormat registry.stateFormat registry.partBytes
-		host.shed host.shedForDisks replica.firstSteadyTime`,
+		host.shed host.stowedCall host.stowedOutcome host.stowSpace replica.firstSteadyTime`,
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond replica.leastStolen replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
@@ -28,7 +28,7 @@ var fixed = map[string]string{
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
-		host.minorShare host.writeMemory host.loadedPerByte host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
+		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.minorShare host.writeMemory host.loadedPerByte host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
 		registry.passingRelief registry.addressShare registry.moduleShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps
 		replica.stealMemory replica.stealFloor replica.stealRatio replica.slowestLogShare`,
 	"the price of an item, in a pool whose size seeds draw": `host.messageBytes host.holdBytes host.peerBytes host.sessionBytes host.ticketBytes

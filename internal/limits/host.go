@@ -110,6 +110,8 @@ type Host struct {
 	LongStep Duration `default:"3ms" draw:"1us.."`
 	// SlowSteps is for how long it does: this many times the step's charge.
 	SlowSteps Count `default:"100" draw:"1.."`
+	// Crowd is how many services may wait, while one counts as slow, before the others' handlers run on trial.
+	Crowd Count `default:"8" draw:"1.."`
 	// LeastOvertime is how much time a service must have taken beyond twice its charge, for the leader to log that.
 	LeastOvertime Duration `default:"5ms" draw:"10us.."`
 	// FactorHalfLife is the time after which the factor that overtime puts on a service's charges is halved.
@@ -136,8 +138,10 @@ type Host struct {
 	SweepGrain Duration `default:"100ms" draw:"1us..1s"`
 	// SweepRest is the time between the sweeps of one service, each of which reads all its records.
 	SweepRest Duration `default:"2s" draw:"1ms.."`
-	// ReplyTick is the longest time between them while it has put off a reply. So much of an outage may count toward MaxReplyWait.
+	// ReplyTick is the longest time between them while it has put off a reply.
 	ReplyTick Duration `default:"5s" draw:"100ms.."`
+	// ReplyGap is the delay, of such a service's step or of an acknowledgement by its callee's group, that is taken for an outage.
+	ReplyGap Duration `default:"1s" draw:"500ms.."`
 	// SweepItems is how many records of one kind a sweep deals with before it lets calls run.
 	SweepItems Count `default:"1024" draw:"1.."`
 	// TidyRecords is how many records are written back in one step before a checkpoint.
