@@ -68,6 +68,7 @@ func TestACallSaysWhichOutcomesItsCallerHasHad(t *testing.T) {
 }
 
 func TestAHandlerThatIsCutShortBringsNoDroppedCopyBack(t *testing.T) {
+	lower(t, &defaults.Host.Crowd, 0)
 	g, cut := newBench(t), false
 	g.host.env.Event = func(name string) { cut = cut || name == "trial cut short" }
 	g.stream(1, callHaving(1, 0), callHaving(2, 0))
