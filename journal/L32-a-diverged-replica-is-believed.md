@@ -28,7 +28,12 @@ The trace now also covers answers, responses, acknowledgements, calls within a g
 So a replica learns that it has diverged at the next entry, and in any replay. The leader makes no entry while 15 wait for witnesses, which bounds what is held.
 
 **The only state.** Every disk now holds a state that a majority had. A replica that is asked for a newer one, and finds no witnesses, drops its memory, replays up to the last witnessed entry, and serves that.
-The receiver runs the rest itself, and so is a real witness. [A dispute](L31-a-dispute-is-settled-by-a-guess.md) ends in the same way.
+A replica is only ever asked for a stable state, and an entry is stable only once a later one says that it is witnessed. So whoever is asked can find that in the log, even after a restart.
+Replicas that wait for a copy no longer give up their states before the takeover is stable: they fetch [the copy from a peer](S8-waiting-replicas-stop-their-group.md). The receiver runs the rest itself, and so is a real witness. [A dispute](L31-a-dispute-is-settled-by-a-guess.md) ends in the same way.
+
+**The tests.** Those above; `TestAMinorityThatGoesWrongAlikeGivesNoWrongAnswer`, `TestALoneStateIsCopiedOnlyAsFarAsAMajorityHasHadIt` and `TestAReplicaAnswersNoQuestionFromAStateWithoutWitnesses`; and
+`machine`: `TestTheTraceCoversEveryAnswer`. In half of the seeds a diverged replica now gives other replies and makes other calls, so that the audit would find any that got out.
+Stories that needed a diverged source to spoil a copy or a seal now forge the frames.
 
 **What can't be done.** If a majority goes wrong alike, every frame that anyone sees is the same as in a run in which they are right and the rest are wrong. No rule can tell the two apart. A group of one is such a majority.
 

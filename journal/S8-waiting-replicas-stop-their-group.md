@@ -26,6 +26,8 @@ In two stories the destination's own services stopped, with a majority up and in
 
    The model has the duplicate, and a search in which the source goes down with the lost minority. It finds nothing in 1.7 million states of three replicas, and a wait without the duplicate. It also found what is open.
 
+The rule of ranks (2) has since been taken out: it needed a state that no majority has had, which [L32](L32-a-diverged-replica-is-believed.md) forbids, and the copy from a peer does its work.
+
 ## Open
 
 If the source is down, and every holder is lost *or behind the log*, no replica of the group has the service's final state: the laggard's copy lacks writes that the log no longer has. The group's services wait until a lost

@@ -4,7 +4,8 @@ package consensus
 // may need data from outside the log, such as the copy of a service that is moving in. So the log alone doesn't say
 // which states a group can do without. The stable index does. It is an index that a majority of the replicas have
 // applied, and have in their logs on disk, so that each of them could reach it again from its own disk. What an entry
-// has needed from outside the log counts only once it has been read from that disk after the entry.
+// has needed from outside the log counts only once it has been read from that disk after the entry. And an entry counts only
+// once a later one says that it is witnessed (replica/agreement.go).
 //
 // Three rules make sure that the state survives the loss of any minority:
 //
@@ -12,7 +13,6 @@ package consensus
 //     leader's log is given it as its new base.
 //  2. A replica gives up a healthy state only if that is older than the stable index, and others have reached that index.
 //     The index alone doesn't say so: a replica that has restarted may be one of those that have yet to reach it again.
-//     Or else a majority of the others say just now that they have states at least as new, and keep those (replica/witness.go).
 //  3. Whatever an entry needs from outside the log is kept until the stable index has passed that entry.
 //
 // By the second rule, some survivor has a state at the stable index or later. By the first, a survivor that holds

@@ -65,6 +65,46 @@ func TestAStoreThatHasFailedGivesNoAnswer(t *testing.T) {
 	}
 }
 
+// An answerer writes and sends nothing, and only answers.
+type answerer struct {
+	echo
+	say func(*Env)
+}
+
+func (a answerer) Advance(*control.Facts) grid.Time { a.say(a.env); return grid.Never }
+
+func TestTheTraceCoversEveryAnswer(t *testing.T) {
+	seen := map[uint64]string{}
+	for name, say := range map[string]func(*Env){
+		"nothing":            func(*Env) {},
+		"an answer":          func(e *Env) { e.Answer(0, []byte("a")) },
+		"another answer":     func(e *Env) { e.Answer(0, []byte("b")) },
+		"to another gateway": func(e *Env) { e.Answer(1, []byte("a")) },
+		"a response":         func(e *Env) { e.Respond(Request{ID: 1}, []byte("a")) },
+		"another response":   func(e *Env) { e.Respond(Request{ID: 1}, []byte("b")) },
+		"to another request": func(e *Env) { e.Respond(Request{ID: 2}, []byte("a")) },
+		"a message":          func(e *Env) { e.Streams.Send(1, []byte("m")) },
+		"to another group":   func(e *Env) { e.Streams.Send(2, []byte("m")) },
+	} {
+		var traces []uint64
+		for _, leading := range []bool{false, true} {
+			m, err := Open(0, newStore(t), &defaults.Shared, func(env *Env, _ []byte) (Logic, error) { return answerer{echo{env}, say}, nil })
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.Lead(leading)
+			if _, err := m.Apply(Opened{}); err != nil {
+				t.Fatal(err)
+			}
+			traces = append(traces, m.Trace())
+		}
+		if other, taken := seen[traces[0]]; taken || traces[0] != traces[1] {
+			t.Errorf("%s: a follower and a leader have the traces %x, and %q had the first", name, traces, other)
+		}
+		seen[traces[0]] = name
+	}
+}
+
 // FuzzEntry holds that an entry which opens also applies, and does the same after a restart as without one.
 func FuzzEntry(f *testing.F) {
 	f.Add(sampleEntry())

@@ -367,8 +367,7 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 	}
 	// A source that is out of touch can't be told from one that has freed its copy, so this step doesn't ask.
 	newer := m.count(w, func(peer *holder) bool { return m.vouched(peer) >= takeover })
-	asNew := m.count(w, func(peer *holder) bool { return peer != h && min(m.vouched(peer), peer.last) >= h.applied })
-	outdated := newer > 0 && (stable >= takeover || asNew >= m.majority())
+	outdated := newer > 0 && stable >= takeover
 	if h.waitsAt(takeover) && min(w.commit, h.last) >= takeover && (outdated || !m.has(waitsAtTakeover)) {
 		offer(holdingStep{format: "$r lacks the copy, and gives up its state", replica: i}, func(_ *holdings, h *holder) { h.eraseState() })
 	}

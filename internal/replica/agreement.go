@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/machine"
 )
 
 // A replica that has diverged can't tell. So an entry is *witnessed* only once a majority has run it to the same trace,
@@ -15,7 +16,8 @@ import (
 //     skip the entry's handlers. A replica that reads a transcript therefore never makes a majority.
 //   - So does any replica's answer to a question.
 //   - A checkpoint is cut, but not written. Exports, moves and catch-ups read only checkpoints.
-//   - The stable index doesn't pass it, so no log is cut beyond it, and no source frees a copy for it.
+//   - The stable index passes it only once a later entry says that it is witnessed. So no log is cut beyond it, no source frees a
+//     copy for it, and whoever is asked for a stable state can find out from the log whether it has had that.
 //
 // A disk thus holds a state that a majority has had, and the log since. A replica that can't get witnesses, because its
 // peers differ or are gone, falls back on that: see rerun.
@@ -31,6 +33,7 @@ type mark struct{ index, trace uint64 }
 // witnessing is what a replica knows of how far its state is a majority's. It belongs to the control lane.
 type witnessing struct {
 	witnessed mark
+	logged    uint64 // the last index of which an entry that we have applied says so
 	peers     [grid.MaxReplicas]testimony
 	held      []pending // in order of index
 
@@ -39,9 +42,8 @@ type witnessing struct {
 	told          uint64 // the last witnessed one of which a leader has told its followers
 	stalledTicks  int    // for which something has waited, and nothing has been witnessed
 
-	cut      uint64 // the index of a checkpoint that waits to be written, or 0
-	needed   uint64 // the highest of which a checkpoint has been asked for from outside
-	fallback uint64 // up to which a checkpoint may be written with no majority: see confirmWithoutMajority
+	cut    uint64 // the index of a checkpoint that waits to be written, or 0
+	needed uint64 // the highest of which a checkpoint has been asked for from outside
 }
 
 // A testimony is what one peer has said of its traces.
@@ -215,7 +217,7 @@ func (r *Replica) release() {
 		g.held, g.questionBytes = g.held[1:], g.questionBytes-first.bytes
 		first.release()
 	}
-	if index := g.cut; index != 0 && index <= max(g.witnessed.index, g.fallback) {
+	if index := g.cut; index != 0 && index <= g.witnessed.index {
 		generation := r.state.generation
 		g.cut = 0
 		r.applier.lane.Do(func() { r.applier.writeHeld(generation) })
@@ -247,55 +249,53 @@ func (r *Replica) seekWitnesses() {
 	if !r.limits.WitnessPatience.Reached(time.Duration(g.stalledTicks) * r.tickInterval()) {
 		return
 	}
-	r.inquire()
-	switch {
+	if g.stalledTicks%r.ticksPerSecond() == 0 {
+		r.readAhead()
+	}
+	switch r.inquire(); {
+	case !g.stalled(): // that has helped
 	case s.checkpoint < g.needed && g.needed <= g.witnessed.index && g.cut != 0:
-		r.rerun(g.witnessed, "a peer needs a state, and the latest has no witnesses")
+		r.rerun("a peer needs a state, and the latest has no witnesses")
 	case len(differing) > 0 && r.reranFrom != g.witnessed.index:
-		r.rerun(g.witnessed, "its state differs from a peer's, and no majority can say which is right")
+		r.rerun("its state differs from a peer's, and no majority can say which is right")
 	}
 }
 
 // stalled reports whether something has waited for witnesses for a whole tick.
 func (g *witnessing) stalled() bool { return g.stalledTicks > 1 }
 
-// confirmWithoutMajority is for a peer that needs a newer state than we know to be witnessed, while too few have that
-// state to make a majority: the others are gone, have no state, or wait for a copy. Only a copy of ours can end that.
-// It takes another replica's run, or if no other can be had, a second run of our own.
-func (r *Replica) confirmWithoutMajority() {
-	s, g := &r.state, &r.state.agreement
-	t := r.tally(s.applied)
-	wanted := t.stateless > 0 && max(s.checkpoint, g.witnessed.index, g.fallback) < g.needed && g.needed <= s.applied
-	if !wanted || t.differ+t.behind+t.unheard > 0 || !t.confirms() {
-		return
+// readAhead learns what the entries that aren't known to be committed say is witnessed, which is true whether or not they are.
+func (r *Replica) readAhead() {
+	for index := r.log.Last(); index > r.node.Commit() && !r.state.restoring; index-- {
+		entries, err := r.log.Entries(index, index+1, 0)
+		if err != nil {
+			r.fail(err)
+			return
+		}
+		if entry, err := machine.OpenEntry(entries[0].Data); err == nil {
+			r.learn(loggedIn(entry.Facts))
+		}
 	}
-	if t.agree > 0 {
-		r.cfg.Event("state saved with no majority")
-		g.fallback = s.applied
-		r.release()
-		return
-	}
-	target := mark{s.applied, s.trace}
-	if trace, known := r.traces.at(g.needed); known {
-		target = mark{g.needed, trace}
-	}
-	r.rerun(target, "a peer needs a state, and no other replica can confirm this one")
+	r.release()
+}
+
+func loggedIn(facts *control.Facts) mark {
+	return mark{facts.GetWitnessed(), facts.GetWitnessedTrace()}
 }
 
 // A rerun is a replay of the log from the checkpoint on disk, which a fault that doesn't repeat leaves no trace in.
 type rerun struct {
-	target    mark // where a checkpoint is cut, if the trace is the same again
-	witnessed bool // that trace is
-	former    mark // how far the state that was dropped had got
+	target mark // the last that is witnessed, of which a checkpoint is cut
+	former mark // how far the state that was dropped had got
 }
 
 // rerun drops all that is not on disk. Of two states that differ neither is chosen, so no guess can lose the sound one.
 // If they differ again, the checkpoint lets a third replica run the same entries, and break the tie.
-func (r *Replica) rerun(target mark, why string) {
+func (r *Replica) rerun(why string) {
 	s := &r.state
 	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", s.checkpoint, "index", s.applied)
 	r.reranFrom = s.agreement.witnessed.index
-	again := rerun{target, target == s.agreement.witnessed, mark{s.applied, s.trace}}
+	again := rerun{s.agreement.witnessed, mark{s.applied, s.trace}}
 	r.reopenState("log run again", func(done func()) {
 		if err := r.store.Rewind(); err != nil {
 			r.fail(err)
@@ -316,22 +316,19 @@ func (a *applier) checkRerun(now mark) {
 			r.lastRepair = "its state had diverged, and it ran the log again"
 		})
 	}
-	if now.index != a.rerun.target.index {
-		return
-	}
-	if now != a.rerun.target {
-		a.rerun.target = mark{}
-		return
-	}
-	if a.rerun.witnessed {
+	if now == a.rerun.target {
 		a.witnessed = now
+	} else if now.index == a.rerun.target.index {
+		a.rerun.target = mark{}
+		a.report(nil, nil)
+		a.tellControl(func() { r.onDiverged(now.index) })
 	}
-	a.tellControl(func() { r.state.agreement.fallback = max(r.state.agreement.fallback, now.index) })
 }
 
 // checkLogged reports false if an entry says that a majority has had another trace than ours.
 func (a *applier) checkLogged(facts *control.Facts) bool {
-	logged := mark{facts.GetWitnessed(), facts.GetWitnessedTrace()}
+	logged := loggedIn(facts)
+	a.logged = max(a.logged, logged.index)
 	trace, known := a.r.traces.at(logged.index)
 	if known && trace == logged.trace && logged.index > a.witnessed.index {
 		a.witnessed = logged

@@ -93,7 +93,7 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 		a.hasTurn = true
 		a.awaitTurn(a.r.cfg.Replicas)
 	}
-	if facts.GetPinImage() && a.leader == nil && !a.starved {
+	if facts.GetPinImage() && a.leader == nil && !a.starved && a.rerun.target.index == 0 {
 		a.imageDue = true
 		a.stock()
 	}

@@ -194,7 +194,7 @@ func (f *facts) review() {
 		f.majorityApplied = applied
 	}
 	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
-	f.r.node.LearnStable(min(stable, f.r.state.agreement.witnessed.index))
+	f.r.node.LearnStable(min(stable, f.r.state.agreement.logged))
 	f.quickestFlush = f.r.node.FlushTime()
 	for i, s := range f.standings {
 		if s != nil && f.r.node.Live(i) {

@@ -21,6 +21,7 @@ type leader struct {
 	r       *Replica
 	since   time.Duration
 	first   uint64 // the log's last index when the term began
+	said    uint64 // the last index that an entry of ours has called witnessed
 	courier courier
 	facts   facts
 	scribes scribes
@@ -83,15 +84,13 @@ func (l *leader) onOutput(index uint64, out *machine.Output, v voucher) {
 	l.budget.entries++
 	l.budget.spent = l.budget.spent || l.backlogged
 	l.whenWitnessed(index, func() {
+		l.r.cfg.Timeline.Add(timeline.Span{Kind: timeline.Witnessed, Entry: index})
 		l.courier.update(index, out.Streams)
 		l.courier.askForMissed()
 		for _, f := range out.Frames {
 			l.r.sendToGateway(f.Gateway, f.Data)
 		}
 		l.vouch(v)
-		if slices.Contains(l.r.state.chores.Reached, index) {
-			l.facts.review() // it may have been all that kept the entry from being stable
-		}
 	})
 }
 
@@ -227,7 +226,7 @@ func (l *leader) propose() bool {
 	if facts.GetReplayMicros() > 0 {
 		l.replayCost = 0
 	}
-	l.overtime = nil
+	l.overtime, l.said = nil, facts.Witnessed
 	l.facts.proposed()
 	l.courier.acksProposed()
 	l.recordProposal(last+1, len(batch))
@@ -297,7 +296,7 @@ func (l *leader) gap(now time.Duration, committing bool) time.Duration {
 
 // due says when the next entry is wanted, if at all.
 func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool) {
-	if l.queuedBytes > 0 || l.reads.needEntry(last) || l.facts.news != nil || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
+	if l.queuedBytes > 0 || l.reads.needEntry(last) || l.facts.news != nil || l.owesWord() || l.r.cfg.Limits.Clock.MaxDrift.Exceeded(l.wallChange()) {
 		return now, true
 	}
 	at, due = l.courier.acksDue, len(l.courier.unlogged) > 0
@@ -314,6 +313,12 @@ func (l *leader) due(now time.Duration, last uint64) (at time.Duration, due bool
 		at = wakeAt
 	}
 	return at, true
+}
+
+// owesWord reports whether a takeover can't become stable until an entry says that it is witnessed.
+func (l *leader) owesWord() bool {
+	g := &l.r.state.agreement
+	return slices.ContainsFunc(l.r.state.chores.Reached, func(index uint64) bool { return l.said < index && index <= g.witnessed.index })
 }
 
 // wakeAt has the replica settle at a time that its tick would miss.

@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
+	"meridian/internal/world"
 )
 
 // outvote keeps a service busy until its group has rebuilt the replicas that have diverged.
@@ -121,5 +125,102 @@ func TestSettlingADisputeKeepsTheSoundState(t *testing.T) {
 		}
 		s.outvote(s.services[0])
 		s.expect(!s.keepsStrayValue(s.services[0]), "the group goes on with the wrong state")
+	})
+}
+
+// The largest minority goes wrong alike, the leader among it, and the sound replicas are slow to say otherwise.
+func TestAMinorityThatGoesWrongAlikeGivesNoWrongAnswer(t *testing.T) {
+	story(t, calm(1, 7), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		sound := s.outcomeOf(s.ask(c, witness.Task{Swayed: true}))
+		followers := except(g.members, g.leader())
+		for _, m := range append(followers[:2:2], g.leader()) {
+			m.stray = stray{armed: true, stubborn: true}
+		}
+		for _, m := range followers[2:] {
+			m.hardware.Drag[world.Compute] = time.Second
+		}
+		from := s.newSession(c)
+		s.perform(from, witness.Task{})
+		s.pass(20 * time.Millisecond)
+		o := s.outcomeOf(s.perform(from, witness.Task{Swayed: true}))
+		s.expect(s.reached["replica diverged"] == 3, "%d replicas have diverged", s.reached["replica diverged"])
+		s.expect(len(o.body) == len(sound.body), "a client has a reply that 4 of 7 replicas never gave")
+		for _, m := range followers {
+			m.hardware.Drag[world.Compute] = 0
+		}
+		s.outvote(c)
+	})
+}
+
+// The only state in touch went wrong in the very last entry, and does so whenever it runs that. The check of every trace would find a copy.
+func TestALoneStateIsCopiedOnlyAsFarAsAMajorityHasHadIt(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = shortLog
+	for _, leaderIsOdd := range []bool{false, true} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint("it leads ", leaderIsOdd, ", restarts ", restarts), func(t *testing.T) {
+				story(t, shape, func(s *simulation) {
+					sound, odd, laggard, mend := s.strandLaggard(leaderIsOdd)
+					odd.stray = stray{armed: true, stubborn: true}
+					last := s.ask(s.services[0], witness.Task{Writes: 1})
+					for odd.stray.armed {
+						s.pass(50 * time.Microsecond)
+					}
+					rejoin := s.cutOff(sound)
+					if s.pass(10 * time.Second); restarts { // time enough for a checkpoint
+						s.killOne(odd)()
+					}
+					mend()
+					s.pass(time.Minute)
+					s.expect(restarts || laggard.replica.Health().Applied > 0 && s.reached["event: catch-up done"] > 0, "the laggard has no state")
+					s.expect(last.outcome == nil || s.reached["event: diverged"] > 0, "a call was answered from a disputed state")
+					rejoin()
+					s.expectSoundStateKept()
+				})
+			})
+		}
+	}
+}
+
+// Its peers are deaf to it, so it can't find out that it has diverged. It says how it is, and nothing of its state.
+func TestAReplicaAnswersNoQuestionFromAStateWithoutWitnesses(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		odd := s.follower(g)
+		resolve := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: []string{c.address}}}}
+		s.expect(len(odd.ask(resolve).GetRows().GetRows()) == 1, "a sound follower doesn't answer")
+		s.diverge(odd)
+		mend := s.sever(func(from, to grid.NodeID) bool { return to == odd.id && odd.stray.since != 0 })
+		s.outcomeOf(s.ask(c, witness.Task{}))
+		s.expect(odd.stray.since != 0 && s.reached["event: diverged"] == 0, "the replica is not both diverged and unaware")
+		s.expect(odd.ask(resolve).GetRows() == nil, "a diverged replica has answered from its state")
+		s.expect(odd.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth() != nil, "it doesn't say how it is")
+		mend()
+		s.outvote(c)
+	})
+}
+
+// A leader cuts no image for a catch-up. When it runs that entry again, as a follower, it must not wait to.
+func TestTheLogIsRunAgainPastAnEntryThatAskedForAnImage(t *testing.T) {
+	shape := calm(1, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.CheckpointBytes, t.CheckpointAge = 1<<30, time.Hour
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		former := g.leader()
+		s.diverge(s.follower(g))
+		s.outvote(c)
+		s.expectEvent("shared image pinned")
+		former.replica.HandOver(func() {})
+		s.pass(time.Second)
+		s.cutOff(except(g.members, former, g.leader())[0])
+		s.diverge(former)
+		s.outcomeOf(s.ask(c, witness.Task{}))
+		s.expect(s.reached["event: log run again"] > 0, "there was no tie")
+		s.MendAll()
 	})
 }

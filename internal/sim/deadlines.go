@@ -58,7 +58,7 @@ func (m *member) Missed(caller string, number uint64) {
 // checkDeadlines is called at the end of an entry, with its wall time.
 func (m *member) checkDeadlines(wall grid.Time) {
 	timings, s := m.timings, m.s
-	if m.timings = timings[:0]; !m.running() {
+	if m.timings = timings[:0]; !m.running() || m.raves() {
 		return
 	}
 	s.deadlines.latest = max(s.deadlines.latest, wall)

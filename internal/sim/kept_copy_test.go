@@ -9,11 +9,13 @@ import (
 	"meridian/internal/knownbug"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
+	"meridian/internal/world"
 )
 
 // leaveOneHolder moves a service that keeps writing and deleting to group 1, of which a minority can't fetch it. At the commit the
 // source goes down, and so do all holders but the leader. Those that wait are all that it has for a majority.
-func (s *simulation) leaveOneHolder(beforeCommit func(holder *member)) (mover, resident *service, holder *member) {
+// If it is to write a checkpoint that passes the takeover, the others go down only once they have witnessed that, though before it is stable.
+func (s *simulation) leaveOneHolder(witnessed bool, beforeCommit func(holder *member)) (mover, resident *service, holder *member) {
 	services, g := s.deployOn(0, 1), s.groups[1]
 	mover, resident, holder = services[0], services[1], g.leader()
 	followers := except(g.members, holder)
@@ -27,13 +29,28 @@ func (s *simulation) leaveOneHolder(beforeCommit func(holder *member)) (mover, r
 	s.when(phasePrepared, func(*sighting) {
 		s.killGroup(s.groups[0])
 		for _, m := range lost {
-			m.kill()
+			if m.hardware.Drag[world.Background] = time.Hour; !witnessed { // so it never reads its copy again
+				m.kill()
+			}
+		}
+		for _, m := range lacking {
+			if witnessed {
+				s.cutOff(m) // or it would fetch the copy meanwhile
+			}
 		}
 		beforeCommit(holder)
 	})
 	allowFreeze()
 	s.awaitPhase(id, phaseCommitted)
 	s.expectEvent("destination took over")
+	if witnessed {
+		s.awaitEvents("destination took over", 1+len(lost))
+		s.pass(time.Minute) // for a checkpoint
+	}
+	for _, m := range lost {
+		m.kill()
+		m.hardware.Drag[world.Background] = 0
+	}
 	s.MendAll()
 	return mover, resident, holder
 }
@@ -56,7 +73,7 @@ func TestALoneHolderGivesItsPeersTheCopy(t *testing.T) {
 					shape.tuning = shortLog // with many checkpoints
 				}
 				story(t, shape, func(s *simulation) {
-					mover, resident, _ := s.leaveOneHolder(func(*member) {})
+					mover, resident, _ := s.leaveOneHolder(overwritten, func(*member) {})
 					for i := 0; overwritten && i < 50; i++ {
 						s.ask(mover, witness.Task{Keys: 1000, Writes: 8, ValueBytes: 1000, Deletes: 4})
 					}
@@ -72,7 +89,7 @@ func TestALoneHolderStillHasTheCopyAfterAPowerCut(t *testing.T) {
 	for _, wait := range []time.Duration{0, time.Minute} {
 		t.Run(fmt.Sprint("after ", wait), func(t *testing.T) {
 			story(t, calm(2, 5), func(s *simulation) {
-				mover, resident, holder := s.leaveOneHolder(func(*member) {})
+				mover, resident, holder := s.leaveOneHolder(wait > 0, func(*member) {})
 				s.awaitEvents("waited for a copy", 2)
 				s.ask(resident, witness.Task{}) // with whose entry the holder saves that the takeover is committed
 				s.pass(time.Second)
@@ -94,7 +111,7 @@ func TestALoneHolderStillHasTheCopyAfterAPowerCut(t *testing.T) {
 
 func TestALoneHolderWithAFullDiskGivesItsPeersTheCopy(t *testing.T) {
 	story(t, cramped(2, 3), func(s *simulation) {
-		mover, resident, holder := s.leaveOneHolder(func(holder *member) { holder.fill(0, 32) })
+		mover, resident, holder := s.leaveOneHolder(true, func(holder *member) { holder.fill(0, 32) })
 		mend := s.sever(func(from, to grid.NodeID) bool { return to == holder.id })
 		s.pass(time.Minute) // a checkpoint is due, and there is no room for a duplicate
 		mend()

@@ -62,6 +62,9 @@ type stray struct {
 	index, trace uint64 // the last that it has applied
 }
 
+// raves reports whether its handlers make calls that its group doesn't, so that what they say of those means nothing.
+func (m *member) raves() bool { return m.s.setup.swayed && m.stray.since != 0 }
+
 // disarm spares a replica that has yet to diverge.
 func (m *member) disarm() {
 	if m.stray.armed {
@@ -327,7 +330,7 @@ func (m *member) checkLines(drafts []draft) {
 
 // Alarm implements witness.Observer.
 func (m *member) Alarm(service, what string) {
-	if m.running() && m.stop.Load() == nil {
+	if m.running() && !m.raves() && m.stop.Load() == nil {
 		m.s.fail("promise 3: %s on replica %v: %s", service, m.id, what)
 	}
 }

@@ -284,8 +284,8 @@ func (s *simulation) strandWithDivergence(leaderIsOdd bool) (sound, odd, laggard
 	return sound, odd, laggard, mend
 }
 
-// dispute is strandWithDivergence for a fault that repeats. So the last call can't be answered.
-func (s *simulation) dispute(leaderIsOdd bool) (sound, odd, laggard *member, mend func()) {
+// strandLaggard is strandWithDivergence up to the divergence.
+func (s *simulation) strandLaggard(leaderIsOdd bool) (sound, odd, laggard *member, mend func()) {
 	keeper, g := s.deployOn(0)[0], s.groups[0]
 	sound, laggard = g.leader(), s.follower(g)
 	if odd = g.members[3-sound.id.Index-laggard.id.Index]; leaderIsOdd {
@@ -296,8 +296,14 @@ func (s *simulation) dispute(leaderIsOdd bool) (sound, odd, laggard *member, men
 	s.pass(5 * time.Second) // until the log has been cut
 	stop()
 	s.awaitCalls()
+	return sound, odd, laggard, mend
+}
+
+// dispute is strandWithDivergence for a fault that repeats. So the last call can't be answered.
+func (s *simulation) dispute(leaderIsOdd bool) (sound, odd, laggard *member, mend func()) {
+	sound, odd, laggard, mend = s.strandLaggard(leaderIsOdd)
 	odd.stray = stray{armed: true, stubborn: true}
-	last := s.ask(keeper, witness.Task{Writes: 1})
+	last := s.ask(s.services[0], witness.Task{Writes: 1})
 	s.pass(30 * time.Second)
 	s.expect(last.outcome == nil, "a call was answered from a disputed state")
 	s.expect(sound.disputed() && odd.disputed(), "the dispute is not reported:\n%s", s.describe())

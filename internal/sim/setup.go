@@ -16,6 +16,7 @@ type setup struct {
 	groups, replicas, gateways int
 	oneOldDisk                 bool                  // the operator has chosen that, in place of a whole minority
 	stubborn                   bool                  // a replica that diverges does so again each time that it runs the same entry
+	swayed                     bool                  // and it then gives other replies, and makes other calls
 	limits                     func(*limits.Set)     // a story's changes to the defaults, on every node
 	drawn                      draw                  // a seed's
 	tuning                     func() replica.Tuning // each replica has its own
@@ -84,7 +85,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.misled = u.Chance(0.1)
 	s.steal = u.Chance(0.1)
 	s.oneOldDisk = u.Chance(0.5)
-	s.stubborn = u.Chance(0.5)
+	s.stubborn, s.swayed = u.Chance(0.5), u.Chance(0.5)
 	return s
 }
 

@@ -45,6 +45,7 @@ func (s *simulation) drawTask(to *service) witness.Task {
 	t := witness.Task{
 		Ending: pick(r, witness.Reply, witness.Reply, witness.Reply, witness.AfterCalls, witness.AfterCalls, witness.AfterTimer, witness.Reject, witness.LargeReply),
 		Keys:   s.setup.keys, Writes: r.IntN(3), ValueBytes: pick(r, 0, 8, 100, 400), Deletes: r.IntN(5) / 3, Scan: s.Chance(0.05),
+		Swayed: s.setup.swayed,
 	}
 	if s.Chance(s.setup.forgetfulness) {
 		t.Ending = witness.Never

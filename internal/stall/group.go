@@ -64,6 +64,7 @@ type entry struct {
 	index                                          uint64
 	leader                                         *node
 	opened, proposed, committed, applying, applied grid.Time
+	witnessed                                      grid.Time // 0 if that is not on record
 }
 
 // A group joins its replicas' timelines.
@@ -115,9 +116,13 @@ func (g *group) addTerm(leader *node, from, until grid.Time) {
 	for _, s := range term[timeline.Proposed] {
 		proposed[s.Entry] = s
 	}
+	witnessed := map[uint64]grid.Time{}
+	for _, s := range term[timeline.Witnessed] {
+		witnessed[s.Entry] = s.End
+	}
 	commits := term[timeline.Committed]
 	for _, s := range term[timeline.Applied] {
-		e := &entry{index: s.Entry, leader: leader, applying: s.Start, applied: s.End}
+		e := &entry{index: s.Entry, leader: leader, applying: s.Start, applied: s.End, witnessed: witnessed[s.Entry]}
 		g.entries = append(g.entries, e)
 		for len(commits) > 0 && commits[0].Entry < e.index {
 			commits = commits[1:]

@@ -53,6 +53,8 @@ func (p path) charge() []Share {
 	rest := p.outside(p.group, "waiting for other services, or between the gateway and the client", p.wayOut(p.group), "from")
 	if p.lost || p.call.FromService {
 		rest = p.unknown(p.group, nameOf(p.group)+" has no record of the next step")
+	} else {
+		p.waitForWitnesses()
 	}
 	return p.chargeWith(rest)
 }
@@ -134,7 +136,7 @@ func (p *path) stream(to *group) {
 	if p.lost = !ok; p.lost {
 		return
 	}
-	if produced.Entry > e.index {
+	if p.waitForWitnesses(); produced.Entry > e.index {
 		p.add(produced.End, p.unknown(from, nameOf(from)+" sent it in a later entry than expected"))
 	}
 	sending := blame(Stream, produced.node, "waiting to be sent to "+nameOf(to)).exceptAs(to.elections, Election, "").
@@ -165,6 +167,11 @@ func (p *path) through(e *entry) {
 	p.add(e.committed, p.group.committing(e))
 	p.add(e.applied, p.group.applying(e.leader))
 	p.entry = e
+}
+
+// waitForWitnesses is the last leg in a group, for what leaves it.
+func (p *path) waitForWitnesses() {
+	p.add(p.entry.witnessed, blame(Apply, p.entry.leader, "waiting for a majority to get the same result").exceptLeader(p.group, Apply))
 }
 
 // waitFor moves the path to a later entry of its group.

@@ -101,6 +101,9 @@ const (
 	// gateway's getting one from Peer. Number is a digest of the frame.
 	AnswersSent
 	AnswersReceived
+
+	// Witnessed is the leader's learning that a majority has run an Entry to its trace, so that the results may leave.
+	Witnessed
 )
 
 // Each class of spans has its own ring, so that a flood of one doesn't erase the others.
