@@ -230,7 +230,9 @@ func (r *Replica) seekWitnesses() {
 	if s.restoring {
 		return
 	}
-	g.refuseHeld(func(since time.Duration) bool { return r.limits.WitnessPatience.Reached(now - since) })
+	if r.leader == nil { // otherwise there is nobody better to ask
+		g.refuseHeld(func(since time.Duration) bool { return r.limits.WitnessPatience.Reached(now - since) })
+	}
 	if r.leader != nil && g.told < g.witnessed.index && g.witnessed.index == r.log.Last() {
 		g.told = g.witnessed.index // no entry is coming that would say so
 		r.tellPeers(r.testify(s.applied))
@@ -254,11 +256,24 @@ func (r *Replica) seekWitnesses() {
 	}
 	switch r.inquire(); {
 	case !g.stalled(): // that has helped
-	case s.checkpoint < g.needed && g.needed <= g.witnessed.index && g.cut != 0:
+	case g.cut != 0 && s.checkpoint < min(g.needed, g.witnessed.index, r.urgentlyNeeded()):
 		r.rerun("a peer needs a state, and the latest has no witnesses")
 	case len(differing) > 0 && r.reranFrom != g.witnessed.index:
 		r.rerun("its state differs from a peer's, and no majority can say which is right")
 	}
+}
+
+// urgentlyNeeded returns up to which index a checkpoint that is asked for can't wait for witnesses, who may only be slow.
+// A peer with no state may be the very witness that is missing, and with no leader none may come.
+func (r *Replica) urgentlyNeeded() uint64 {
+	stateless := func(w witness) bool { return w.heardAt != 0 && !w.hasState }
+	switch {
+	case !r.known.Known:
+		return r.state.applied
+	case slices.ContainsFunc(r.state.inquiry.witnesses[:], stateless):
+		return r.node.Stable()
+	}
+	return 0
 }
 
 // stalled reports whether something has waited for witnesses for a whole tick.

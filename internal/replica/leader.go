@@ -71,6 +71,7 @@ func (l *leader) whenWitnessed(index uint64, send func()) {
 	l.r.hold(index, func() {
 		if l.r.leader == l {
 			send()
+			l.reads.settle(index)
 		}
 	})
 }

@@ -427,7 +427,6 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
-		r.leader.reads.settle(p.applied)
 	}
 	s.agreement.advance(p.witnessed)
 	if r.leader != nil && len(s.chores.Reached) > 0 && s.agreement.logged < p.logged {

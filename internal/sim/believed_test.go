@@ -224,3 +224,22 @@ func TestTheLogIsRunAgainPastAnEntryThatAskedForAnImage(t *testing.T) {
 		s.MendAll()
 	})
 }
+
+// A group may be retired if its leader confirms that its streams are empty. What waits for witnesses is in no stream yet.
+func TestAConfirmedAnswerKnowsOfSlicesThatWaitedForWitnesses(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[0]
+		s.outcomeOf(s.ask(services[0], witness.Task{}))
+		s.pass(time.Second)
+		mend := s.cutLinks(0, 1)
+		for _, m := range except(g.members, g.leader()) {
+			m.hardware.Drag[world.Compute] = 300 * time.Millisecond
+		}
+		s.pass(100 * time.Millisecond)
+		s.ask(services[0], relay(services[1], 1))
+		s.pass(5 * time.Millisecond)
+		health := g.leader().ask(&control.Question{Kind: &control.Question_Health{Health: true}, Confirmed: true}).GetHealth()
+		s.expect(len(health.GetStreams()) > 0, "the leader confirms that it has nothing to send: %v", health)
+		mend()
+	})
+}
