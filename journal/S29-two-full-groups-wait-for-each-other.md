@@ -7,11 +7,12 @@ of both, and the link came back. Neither took anything from the other again, so 
 
 **The fix.** A group's own streams only have to fit its next checkpoint (`leader.hasSpaceFor`). The same case on real processes now drains.
 
-**With more than half a reserve on each side,** no further checkpoint fitted on either, and to take a slice cost as much log as it freed at the peer. Three things mend that:
+**With more than half a reserve on each side,** no further checkpoint fitted on either, and to take a slice cost as much log as it freed at the peer. Four things mend that:
 
 - A long stream is written once ([S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)), and then takes nothing from the reserve.
 - If the disks fill before it is written, the leader takes the peer's calls without their bodies (`courier.fitted`), and they are rejected as a full mailbox would reject them. That frees far more than it costs.
 - A leader took slices by figures that were up to a measurement old, so a long backlog could overrun a small reserve and stop a replica. It now counts those that it has taken since.
+- The log's last file is freed only by a later entry, and an idle group could refuse slices for want of just that space. Its leader now makes one.
 
 **Tests.** `sim`: `TestTwoFullGroupsTakeWhatEachHasForTheOther` and `TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn`. On real processes two groups with no free byte and a cut link
 went on and drained. But disks small enough for a test never let over half a reserve wait, so they did before, too.

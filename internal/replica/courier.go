@@ -314,18 +314,24 @@ func (c *courier) takeSlices(k *link, h stream.Header, r *wire.Reader) {
 	}
 }
 
-// crowded reports whether our own streams keep a checkpoint from fitting.
-func (c *courier) crowded() bool { return c.r.disk.starved && 2*c.r.disk.streams > c.r.disk.waiting }
+// mutual reports whether much of our own waits for a peer that takes nothing. It may be as full, and be waiting for us.
+func (c *courier) mutual(k *link) bool {
+	batch, bytes := c.r.space.Usage().Batch(), int64(k.waiting)
+	for i := 0; i < len(k.slices) && bytes <= batch; i++ {
+		bytes += int64(len(k.slices[i].Data))
+	}
+	return bytes > batch && c.r.cfg.Limits.Host.Stalled.Reached(c.r.world.Elapsed()-k.ackedAt)
+}
 
 // mayTake reports whether the slice that was last refused, if any, is worth asking for again.
 func (c *courier) mayTake(k *link) bool {
-	return c.l.hasSpaceFor(k.refused) || c.crowded() && !k.triedFitted
+	return c.l.hasSpaceFor(k.refused) || c.mutual(k) && !k.triedFitted
 }
 
-// fitted returns a slice without its calls' bodies, if those are nearly all of it and our own streams keep it out. Otherwise
-// two groups whose disks filled before their streams were written would wait for each other. The calls are rejected.
+// fitted returns a slice without its calls' bodies, if those are nearly all of it and have no space. Otherwise two groups whose
+// own streams have taken their reserves would wait for each other. The calls are rejected.
 func (c *courier) fitted(k *link, slice []byte) (data []byte, shed bool) {
-	if !c.crowded() || c.l.hasSpaceFor(need{diskspace.Message, len(slice)}) {
+	if c.l.hasSpaceFor(need{diskspace.Message, len(slice)}) || !c.mutual(k) {
 		return slice, false
 	}
 	if less := host.Shed(slice); len(less) < len(slice)/8 && c.l.hasSpaceBeside(need{host.RankOf(less), len(less)}, 0) {
@@ -342,9 +348,13 @@ func (c *courier) refuses(k *link, slice []byte) bool {
 		return false
 	}
 	if n := (need{host.RankOf(slice), len(slice)}); !c.l.hasSpaceFor(n) {
-		k.refused, k.triedFitted = n, c.crowded()
+		k.refused, k.triedFitted = n, c.mutual(k)
 	}
 	return k.refused != need{}
+}
+
+func (c *courier) refusing() bool {
+	return slices.ContainsFunc(c.all, func(k *link) bool { return k.refused != need{} })
 }
 
 // askForMissed asks for the slices that were missed, as soon as they can be taken.

@@ -118,6 +118,10 @@ func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	if !usage.Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
 		r.applier.needCheckpoint(r.state.checkpoint + 1)
 	}
+	// The log's last file is freed only once another follows it, and a group that refuses slices may have no other cause for an entry.
+	if base, _ := r.log.Base(); r.leader != nil && r.leader.courier.refusing() && r.state.checkpoint == r.log.Last() && r.log.Bytes(base) > usage.Batch() {
+		r.leader.wake = 0
+	}
 	if differs(r.disk.credit, r.disk.reported) {
 		r.stand()
 	}
