@@ -38,4 +38,17 @@ Stories that needed a diverged source to spoil a copy or a seal now forge the fr
 **What can't be done.** If a majority goes wrong alike, every frame that anyone sees is the same as in a run in which they are right and the rest are wrong. No rule can tell the two apart. A group of one is such a majority.
 
 **What it costs.** A round trip inside the group for each entry that answers or sends. A busy group of 7 runs each handler four times, not twice. A group answers only while a majority can apply the log: after
-a restart it waits for a majority's replay, and a leader that alone has an arriving copy waits for the others. The formats of entries and saved states (the trace) and the protocol change.
+a restart it waits for a majority's replay, and a leader that alone has an arriving copy waits for the others. A takeover becomes stable one entry later. The formats of entries and saved states (the trace) and the protocol change.
+
+Two groups of 7 on four cores of a busy machine, with 1,200 calls a second, most of them between services and with 55 µs of work. Old and new ran alternately, and the new build had that day's other fixes too.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 4.5, 4.5 | 8.8, 7.2 |
+| p99, ms | 10.5, 9.9 | 46.8, 18.9 |
+| CPU a call, µs | 1,361, 1,401 | 1,953, 1,915 |
+
+Entries are nearly empty at that rate, so this is mostly the price of packets. It was not measured at full load.
+
+**Found in the fix.** Each of these has a story in `believed_test.go` or `stale_export_test.go`. A second run stopped for good at an entry that had asked for an image (seed 287). A leader confirmed that its streams were empty while
+slices waited for witnesses, on which a group could have been retired. And a leader whose followers were only slow kept running its log again for an export.

@@ -143,6 +143,11 @@ var mutants = []mutant{
 		"min(r.state.checkpoint, r.node.Stable())",
 		"min(r.state.applied, r.node.Stable())",
 	}}},
+	{"leader-needs-no-witnesses", []edit{{
+		"internal/replica/agreement.go",
+		"agreed[len(agreed)-majority]",
+		"agreed[len(agreed)-1]",
+	}}},
 	{"scribe-speaks-alone", []edit{{
 		"internal/replica/scribe.go",
 		" && own.digest == voucher.digest",
