@@ -25,6 +25,13 @@ type Host struct {
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
 	// off may take as much again, and all of it has to be copied when the service moves.
 	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`
+	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, again of the marks of idle sessions, and
+	// again of copies of the outcomes that it has sent to services.
+	ShelfBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	// GivenOutcomes is how many of those copies it keeps for one caller. An inquiry reads them all.
+	GivenOutcomes Count `default:"16384" draw:"1.."`
+	// ReceivedSearch is how many of its earlier calls it looks at, with each new one, to tell the callee which copies may go.
+	ReceivedSearch Count `default:"64" draw:"1.."`
 	// MaxHeldAttempts is how many attempts at one client's call it holds while it waits for a lower number.
 	MaxHeldAttempts Count `default:"8" draw:"1.."`
 	// HeldOutcomeBytes is the size up to which an outcome waits in memory for a checkpoint, which it will usually not
@@ -103,6 +110,8 @@ type Host struct {
 	LongStep Duration `default:"3ms" draw:"1us.."`
 	// SlowSteps is for how long it does: this many times the step's charge.
 	SlowSteps Count `default:"100" draw:"1.."`
+	// Crowd is how many services may wait, while one counts as slow, before the others' handlers run on trial.
+	Crowd Count `default:"8" draw:"1.."`
 	// LeastOvertime is how much time a service must have taken beyond twice its charge, for the leader to log that.
 	LeastOvertime Duration `default:"5ms" draw:"10us.."`
 	// FactorHalfLife is the time after which the factor that overtime puts on a service's charges is halved.
@@ -129,8 +138,10 @@ type Host struct {
 	SweepGrain Duration `default:"100ms" draw:"1us..1s"`
 	// SweepRest is the time between the sweeps of one service, each of which reads all its records.
 	SweepRest Duration `default:"2s" draw:"1ms.."`
-	// ReplyTick is the longest time between them while it has put off a reply. So much of an outage may count toward MaxReplyWait.
+	// ReplyTick is the longest time between them while it has put off a reply.
 	ReplyTick Duration `default:"5s" draw:"100ms.."`
+	// ReplyGap is the delay, of such a service's step or of an acknowledgement by its callee's group, that is taken for an outage.
+	ReplyGap Duration `default:"1s" draw:"500ms.."`
 	// SweepItems is how many records of one kind a sweep deals with before it lets calls run.
 	SweepItems Count `default:"1024" draw:"1.."`
 	// TidyRecords is how many records are written back in one step before a checkpoint.
