@@ -10,13 +10,13 @@ would do so until it is restarted, and believe the answers.
 - A route in an answer counts only if it comes from the service's owner, as the gateway knows that. Another group's news only starts a lookup.
 - A lookup believes the registry, or two groups that give the same row. A grid's only group is believed alone. An address that one group has is not called unknown without the registry.
 - An outcome or a refusal counts only from a group to which the call was sent. Before, any group could answer any call whose session it knew.
-- A group drops a client's call that comes on a stream. Before, any group could call as any client, also `$import`.
+- A group drops a client's call that comes on a stream, unless it is a move's held call to the service that moves. Before, any group could call as any client, also `$import`.
 
 **What is left.** A group that has owned a service can keep the calls of a gateway that knew it as the owner, so after a theft, replace that replica and restart the gateways.
 Two stolen keys of different groups agree. And groups believe each other about services: that is [H30](H30-a-replicas-key-speaks-for-any-service.md).
 
 **The tests.** `TestOneReplicasKeyCannotDrawAnotherGroupsCalls`, `TestOneReplicasKeyCannotAnswerAnotherGroupsCalls`, `TestOneReplicasKeyCannotDrawCallsByALookup`, `TestAnAddressThatOnlyOneGroupHasIsNotUnknown`
-and `TestAnotherGroupCannotSpeakForAClient`. `TestAReplyMayComeFromTheNextOwner` demanded that such a reply be believed at once. It now demands that it is not, and that the call gets it without waiting for the last owner.
+and, in `internal/host`, `TestAnotherGroupCannotSpeakForAClient` and `TestAMovesSourceCannotSpeakForTheClientsOfOtherServices`. `TestAReplyMayComeFromTheNextOwner` demanded that such a reply be believed at once. It now demands that it is not, and that the call gets it without waiting for the last owner.
 
 **What it costs.** A lookup asks two groups. With the registry down, a gateway finds a new address only if two groups answer. If a move's destination answers a held call before the source has named it,
 that call takes one more round trip and commit. A stream's entry does less (`entryFormat`).

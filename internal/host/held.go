@@ -102,12 +102,25 @@ func (h *Host) deliverCopies(move grid.MoveID) {
 	copies := c.waiting
 	c.waiting, h.parkedBytes = parked{}, h.parkedBytes-copies.bytes
 	for _, message := range copies.messages {
-		h.env.Note("copy delivered")
-		h.Deliver(message)
+		if !isClientCall(message) || !h.strays(move, message) {
+			h.env.Note("copy delivered")
+			h.Deliver(message)
+		}
 	}
 	if c.ended {
 		delete(h.heldCopies, move)
 	}
+}
+
+// strays reports whether a copy could run in a service that the move has not brought. The source doesn't speak for the clients
+// of those. If it is only that the service has left and come back, the gateway sends the call again.
+func (h *Host) strays(move grid.MoveID, message []byte) bool {
+	_, to, epoch, _ := grid.Header(message)
+	if !h.knows(to) || epoch > h.rows[to].Epoch {
+		return true
+	}
+	s := h.rows[to].service
+	return s != nil && s.space != arrivedSpace(move)
 }
 
 // dropCopies is the destination's part after an abort.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/knownbug"
 )
 
@@ -11,6 +12,14 @@ func TestAnotherGroupCannotSpeakForAClient(t *testing.T) {
 	g := newBench(t)
 	c := grid.ClientCall{To: a, Epoch: 1, Number: 1, FirstSent: g.now, Method: []byte("set"), Body: []byte("1")}
 	g.stream(1, c.Append(nil))
+	g.expect(g.ran, "[]")
+}
+
+func TestAMovesSourceCannotSpeakForTheClientsOfOtherServices(t *testing.T) {
+	g := newBench(t)
+	g.host.heldCopies[1] = &heldCopies{source: 1} // as after a commit, while the source has yet to send its last copy
+	c := grid.ClientCall{To: a, Epoch: 1, Number: 1, FirstSent: g.now, Method: []byte("set"), Body: []byte("1")}
+	g.stream(1, (&control.Message{Kind: &control.Message_Held{Held: &control.Held{Move: 1, Messages: [][]byte{c.Append(nil)}}}}).Encode())
 	g.expect(g.ran, "[]")
 }
 
