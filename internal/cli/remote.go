@@ -64,8 +64,7 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 			return nil, err
 		}
 	}
-	endpoints := setting(cmd, "endpoint", "MERIDIAN_ENDPOINT")
-	if endpoints == "" || cmd.Flags().Changed("dir") && !cmd.Flags().Changed("endpoint") {
+	if endpoints := namedEndpoints(cmd); endpoints == "" {
 		if err := r.findLocal(gridDir(cmd)); err != nil {
 			return nil, err
 		}
