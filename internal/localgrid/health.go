@@ -133,6 +133,13 @@ func (g *Grid) Alarms() (lines []string) {
 	return lines
 }
 
+// AlarmsFrom returns every such line of the node's log from an offset on, and the offset at which to go on.
+func (n *Node) AlarmsFrom(offset int) (lines []string, next int) {
+	output, _ := os.ReadFile(n.LogPath())
+	output = output[:bytes.LastIndexByte(output, '\n')+1]
+	return alarm.FindAllString(string(output[min(offset, len(output)):]), -1), len(output)
+}
+
 // WaitReady returns when all nodes are ready, and fails if one isn't running.
 func (g *Grid) WaitReady(ctx context.Context) error { return waitReady(ctx, g.Nodes()) }
 

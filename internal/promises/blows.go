@@ -90,6 +90,9 @@ func (h *havoc) marked(marks map[grid.NodeID]bool, nodes []*node) []*node {
 
 // end takes nodes down until restart.
 func (t *target) end(what string, nodes []*node, do func(*node) error) {
+	for _, n := range nodes {
+		t.revive(n) // or the blow would hide that it has just ended by itself
+	}
 	t.mark(t.held, true, nodes...)
 	t.strike(what, nodes, do)
 }
@@ -119,6 +122,7 @@ func (t *target) restart(nodes ...*node) {
 
 func (t *target) wipe(nodes ...*node) {
 	t.end("wipe", nodes, (*node).Wipe)
+	t.readAlarms(nodes...)
 	t.mark(t.damaged, false, nodes...)
 }
 
@@ -149,8 +153,8 @@ func (t *target) damage(nodes ...*node) {
 	if t.stuck.Load() {
 		return
 	}
+	t.readAlarms(nodes...)
 	t.mark(t.damaged, true, nodes...)
-	t.mark(t.everDamaged, true, nodes...)
 	for _, n := range nodes {
 		var files []string
 		t.must(filepath.WalkDir(n.DataDir(), func(path string, d fs.DirEntry, err error) error {

@@ -126,6 +126,9 @@ var errorRules = map[string]errorRule{
 	"unknown_session": {"refusal", 409, false, Refusal},
 	unknownAddress:    {"refusal", 404, false, Refusal},
 	"bad_stamp":       {"refusal", 400, false, Refusal},
+	"too_large":       {"refusal", 413, false, Refusal},
+	"unauthenticated": {"refusal", 401, false, Refusal},
+	"forbidden":       {"refusal", 403, false, Refusal},
 	"timeout":         {"outcome_unknown", 504, true, Doubt},
 	"expired":         {"outcome_unknown", 410, false, Expired},
 	"no_reply":        {"outcome_unknown", 502, false, NoReply},
@@ -157,6 +160,9 @@ func interpret(resp *http.Response, body []byte, identified bool) Attempt {
 	return a
 }
 
+// A tokenKey is the key of a context's value that is sent in place of the operator's token.
+type tokenKey struct{}
+
 // bearer adds the token to each request.
 type bearer struct {
 	*http.Transport
@@ -165,7 +171,9 @@ type bearer struct {
 
 func (b bearer) RoundTrip(req *http.Request) (*http.Response, error) {
 	req = req.Clone(req.Context())
-	req.Header.Set("Authorization", "Bearer "+b.token)
+	if req.Header.Set("Authorization", "Bearer "+b.token); req.Context().Value(tokenKey{}) != nil {
+		req.Header.Set("Authorization", fmt.Sprint("Bearer ", req.Context().Value(tokenKey{})))
+	}
 	if key, ok := req.Context().Value(commandKey{}).(string); ok {
 		req.Header.Set("Idempotency-Key", key)
 	}

@@ -41,14 +41,14 @@ func (r *run) exportSome(stop context.Context, addresses ...string) {
 	}
 }
 
-// export records an export of a witness if it is complete, and checks that its entries lead up to its head.
-func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address string) {
+// export reports whether an export of a witness is complete. If so it records it, and checks that its entries lead up to its head.
+func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	e := Export{Service: address, Sent: r.now(), Head: witness.Receipt{}.String()}
 	stream, err := api.Export(ctx, connect.NewRequest(&apiv1.ExportRequest{Address: address, DataOnly: true}))
 	if err != nil {
-		return // one that fails shows nothing
+		return false // one that fails shows nothing
 	}
 	defer stream.Close()
 	var chain witness.Receipt
@@ -63,13 +63,14 @@ func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address s
 		}
 	}
 	if stream.Err() != nil || stream.Msg().GetEnd() == nil {
-		return
+		return false
 	}
 	e.Ended = r.now()
 	if !r.Steady && chain.String() != e.Head {
 		r.broken(Whole, "the entries of an export lead to %v: %+v", chain, e)
 	}
 	r.write(func(rec *Record) { rec.Exports = append(rec.Exports, e) })
+	return true
 }
 
 // cutPair reads the first pair of an export's page: two lengths, the key after one byte of the grid's, and the value.
@@ -124,10 +125,10 @@ func (r *run) refusedForSpace(err error) (yes bool) {
 	return yes
 }
 
-// planFresh enters services in the record that no other client knows of.
-func (r *run) planFresh() {
+// planApart enters services in the record that are yet to be deployed, and that no other client knows of.
+func (r *run) planApart(kind string, count int) {
 	known := len(r.addresses)
-	r.plan(kindFresh, freshServices)
+	r.plan(kind, count)
 	r.addresses = r.addresses[:known]
 }
 

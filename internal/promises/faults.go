@@ -61,7 +61,7 @@ var (
 
 // FaultNames returns the names that Options.Faults takes.
 func FaultNames() (names []string) {
-	for _, f := range slices.Concat(groupFaults, []fault{gatewayFault, gridFault}, scenarios, lastScenarios) {
+	for _, f := range slices.Concat(groupFaults, []fault{gatewayFault, gridFault}, drills, scenarios, lastDrills, lastScenarios, []fault{{name: oldCalls}}) {
 		if !slices.Contains(names, f.name) {
 			names = append(names, f.name)
 		}
@@ -241,7 +241,7 @@ func replace(t *target) {
 	t.cure()
 	old := t.shuffled()[0]
 	t.kill(old)
-	t.readAlarms() // its log is set aside
+	t.readAlarms(old) // its log is set aside
 	t.mark(t.copied, false, old)
 	ctx, cancel := context.WithTimeout(t.alive, patience)
 	defer cancel()

@@ -187,11 +187,8 @@ func (t *target) putOffReplies() {
 	t.hold(spell)
 }
 
-// retireDead adds a group, and moves some witnesses there. It cuts that group off from the target, moves them to
-// another so that it is left with their calls, kills it, and retires it while the operators order moves again.
-func retireDead(t *target) {
-	t.orders.Lock() // or a swap would take a bank there
-	t.awaitStatus(patience, func(s *apiv1.StatusResponse) bool { return s.MovesQueued+s.MovesRunning == 0 })
+// addGroup adds a group that has no anchor, and returns nil if that fails.
+func (t *target) addGroup() *target {
 	ctx, cancel := context.WithTimeout(t.alive, patience)
 	defer cancel()
 	for i := range t.Replicas { // they are listed before they run, and revive must not take them for ended
@@ -200,11 +197,26 @@ func retireDead(t *target) {
 	t.sparesUsed++
 	id, err := t.grid.AddGroup(ctx)
 	if err != nil {
-		t.orders.Unlock()
 		t.broken(Recovery, "no group can be added: %v", err)
+		return nil
+	}
+	t.mark(t.held, false, t.grid.Group(id)...)
+	return t.target(id, id.String())
+}
+
+// retireDead adds a group, and moves some witnesses there. It cuts that group off from the target, moves them to
+// another so that it is left with their calls, kills it, and retires it while the operators order moves again.
+func retireDead(t *target) {
+	t.orders.Lock() // or a swap would take a bank there
+	t.awaitStatus(patience, func(s *apiv1.StatusResponse) bool { return s.MovesQueued+s.MovesRunning == 0 })
+	ctx, cancel := context.WithTimeout(t.alive, patience)
+	defer cancel()
+	spare := t.addGroup()
+	if spare == nil {
+		t.orders.Unlock()
 		return
 	}
-	spare := t.target(id, id.String())
+	id := spare.id
 	moveAll := func(to grid.GroupID) {
 		var moves []*apiv1.Move
 		for _, address := range t.byKind[kindWitness][4:7] {
@@ -224,7 +236,10 @@ func retireDead(t *target) {
 	moveAll(t.targets[(int(t.id)+1)%t.Groups].id)
 	spare.kill(spare.nodes()...)
 	t.orders.Unlock()
+	var err error
+	var asked time.Duration
 	for {
+		asked = t.now()
 		// It watches the group for longer than invoke would wait.
 		_, err = t.api[0].RetireGroup(ctx, connect.NewRequest(&apiv1.RetireGroupRequest{Group: uint32(id), Dead: true}))
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition || !sleep(ctx, 200*time.Millisecond) {
@@ -236,7 +251,7 @@ func retireDead(t *target) {
 		t.broken(Recovery, "the dead group %v can't be retired: %v", id, err)
 	}
 	t.write(func(rec *Record) {
-		rec.Retirements = append(rec.Retirements, Period{t.struck, t.now() + t.limit(outcomeLimit)})
+		rec.Retirements = append(rec.Retirements, Retirement{uint32(id), Period{t.struck, t.now() + t.limit(outcomeLimit)}, Period{asked, t.now() + t.limit(failoverLimit)}})
 	})
 	// It comes back, and must swallow nothing. Its replicas stay held, as they are right to end.
 	spare.heal(spare.nodes()...)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,14 +26,13 @@ type havoc struct {
 	close   func()
 	stuck   atomic.Bool // a replica hasn't recovered, so one more blow might be too many
 
-	hoardsUsed, moversUsed, sparesUsed int // by the scenarios so far, which run one at a time
+	hoardsUsed, moversUsed, sparesUsed, crowdUsed int // by the scenarios so far, which run one at a time
 
 	mu      sync.Mutex
 	held    map[grid.NodeID]bool // down on purpose
 	damaged map[grid.NodeID]bool // perhaps in a part of its disk that it hasn't read yet
 	copied  map[grid.NodeID]bool
-
-	everDamaged map[grid.NodeID]bool
+	logRead map[*node]int // how much of each log has been searched for alarms
 }
 
 // The names of the targets that have no number.
@@ -59,7 +57,7 @@ type target struct {
 
 func newHavoc(r *run) *havoc {
 	h := &havoc{run: r, held: map[grid.NodeID]bool{}, damaged: map[grid.NodeID]bool{}, copied: map[grid.NodeID]bool{},
-		everDamaged: map[grid.NodeID]bool{}}
+		logRead: map[*node]int{}}
 	for i := range r.Groups {
 		h.targets = append(h.targets, h.target(grid.GroupID(i), fmt.Sprint(i)))
 	}
@@ -104,16 +102,21 @@ func (h *havoc) revive(n *localgrid.Node) {
 	time.Sleep(300 * time.Millisecond) // one that can't start mustn't flood the report
 }
 
-// readAlarms reports each node whose log tells of a panic, a divergence or a dispute. A replica heals from those within
-// seconds, so no client need see them. As in revive, a damaged disk is reason to panic.
-func (h *havoc) readAlarms() {
-	for _, line := range h.grid.Alarms() {
-		id, text, _ := strings.Cut(strings.TrimPrefix(line, "node "), ": ")
-		wasDamaged := func(n *node) bool { return n.ID.String() == id }
-		if crashLine.MatchString(text) && slices.ContainsFunc(h.marked(h.everDamaged, h.grid.Nodes()), wasDamaged) {
-			h.logf("after damage to its disk: %s", line)
-		} else {
-			h.broken(NoAlarm, "%s", line)
+// readAlarms reports each new line of the nodes' logs that tells of a panic, a divergence or a dispute. A replica heals from
+// those within seconds, so no client need see them. As in revive, a disk is reason to panic while it is damaged, so
+// this is called whenever that changes.
+func (h *havoc) readAlarms(nodes ...*node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, n := range nodes {
+		var lines []string
+		lines, h.logRead[n] = n.AlarmsFrom(h.logRead[n])
+		for _, line := range slices.Compact(lines) {
+			if crashLine.MatchString(line) && h.damaged[n.ID] {
+				h.logf("while its disk was damaged: node %v: %s", n.ID, line)
+			} else {
+				h.broken(NoAlarm, "node %v: %s", n.ID, line)
+			}
 		}
 	}
 }
@@ -166,7 +169,7 @@ func (h *havoc) wants(f fault) bool {
 	if h.DiskBytes == 0 && slices.Contains(diskFaults, f.name) {
 		return false
 	}
-	return len(h.Faults) == 0 && f.name != intolerable && (h.Thorough || !slices.Contains(rareFaults, f.name)) || slices.Contains(h.Faults, f.name)
+	return len(h.Faults) == 0 && f.name != intolerable && (h.Thorough || !slices.Contains(rareFaults, f.name) && !isDrill(f.name)) || slices.Contains(h.Faults, f.name)
 }
 
 // suffer deals one fault, heals it, and waits for the recovery.

@@ -22,6 +22,7 @@ type judge struct {
 	counts     map[Promise]int
 	calls      map[string][]*Call // by service
 	ledgers    map[string]*ledger
+	moving     map[uint64]Period
 }
 
 // Judge checks a record against the promises.
@@ -70,7 +71,7 @@ func (j *judge) responses(c *Call) {
 	}
 	for _, a := range c.Attempts {
 		switch {
-		case a.Result == Garbled:
+		case a.Result == Garbled, a.Code == "too_large", a.Code == "unauthenticated", a.Code == "forbidden": // no call in the record earns these
 			j.broken(HonestError, "a response that the documents don't allow: %+v for %v", a, c)
 		case a.Code == unknownAddress && !service.doomedBy(a.Ended):
 			j.broken(HonestError, "a live service's address was unknown: %v", c)
@@ -103,16 +104,39 @@ func (j *judge) diskExcuses(method, reason string, call Period) bool {
 	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
 }
 
-// retirementExcuses reports whether a call was under way when a dead group was retired, and ended for that reason.
-func (j *judge) retirementExcuses(reason string, call Period) bool {
-	return strings.Contains(reason, "retired") && call.overlapsAny(j.Retirements)
+// retirementExcuses reports whether a call between two services ended because a dead group was retired, and could. It must have
+// been under way then, and one of its ends must have been on that group, or have been moving just then, as the runbook says.
+func (j *judge) retirementExcuses(reason string, call Period, caller, callee string) bool {
+	return caller != "" && strings.Contains(reason, "retired") && slices.ContainsFunc(j.Retirements, func(r Retirement) bool {
+		return call.overlapsAny([]Period{r.Doubt}) && slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
+			return (m.Address == caller || m.Address == callee) && (m.Destination == r.Group || j.seenMoving(m).overlapsAny([]Period{r.Word}))
+		})
+	})
 }
 
-// visitedSpare reports whether a service has been on a group that was added in order to be retired. Those have no anchor.
-func (j *judge) visitedSpare(address string) bool {
+// visitedRetired reports whether a service has been on a group that was retired while it was dead.
+func (j *judge) visitedRetired(address string) bool {
 	return slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
-		return m.Address == address && j.Services[fmt.Sprint(kindAnchor, "-", m.Destination)] == nil
+		return m.Address == address && slices.ContainsFunc(j.Retirements, func(r Retirement) bool { return r.Group == m.Destination })
 	})
+}
+
+// seenMoving returns the time from the first glimpse of a move to the first that showed its end.
+func (j *judge) seenMoving(m *apiv1.Move) Period {
+	if j.moving == nil {
+		j.moving = map[uint64]Period{}
+		for _, g := range j.Glimpses {
+			p, ok := j.moving[g.Move]
+			if !ok {
+				p = Period{g.At, never}
+			}
+			if g.Phase == apiv1.Phase_PHASE_DONE || aborted(g.Phase) {
+				p.To = min(p.To, g.At)
+			}
+			j.moving[g.Move] = p
+		}
+	}
+	return j.moving[m.Id]
 }
 
 // outcomeLife is how long the documents say that an outcome is kept.

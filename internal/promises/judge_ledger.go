@@ -117,12 +117,12 @@ func (j *judge) clientCall(l *ledger, c *Call) (position int, ok bool) {
 		}
 		return position, ok
 	}
-	j.outcome(l, c.ID, c.Method, o.Result, o.Body, Period{c.sent(), o.Ended}, c.Deadline, c)
+	j.outcome("", l, c.ID, c.Method, o.Result, o.Body, Period{c.sent(), o.Ended}, c.Deadline, c)
 	return position, position != 0
 }
 
 // outcome checks what a caller, be it a client or a service, was told against the callee's ledger.
-func (j *judge) outcome(callee *ledger, id, method string, result Result, body string, during Period, deadline time.Duration, call any) {
+func (j *judge) outcome(caller string, callee *ledger, id, method string, result Result, body string, during Period, deadline time.Duration, call any) {
 	position := callee.ran[id]
 	excuse := map[string]string{"fail": witness.Excuse, "trap": witness.Excuse, "spin": "out of fuel"}[method]
 	doomed := excuse != ""
@@ -140,7 +140,7 @@ func (j *judge) outcome(callee *ledger, id, method string, result Result, body s
 		j.broken(Atomic, "a handler that failed left its entry at %d: %v", position, call)
 	case result == Reject && position != 0:
 		j.broken(HonestError, "rejected, and ran at %d: %v", position, call)
-	case result == Reject && !missed && !(doomed && strings.Contains(body, excuse)) && !j.diskExcuses(method, body, during) && !j.retirementExcuses(body, during):
+	case result == Reject && !missed && !(doomed && strings.Contains(body, excuse)) && !j.diskExcuses(method, body, during) && !j.retirementExcuses(body, during, caller, callee.address):
 		j.broken(NoReject, "rejected, and not by the service: %v", call)
 	case result == Reject:
 	case position == 0:
@@ -229,8 +229,8 @@ func (j *judge) departures(l *ledger) {
 			!j.diskExcuses("", e.Detail, Period{j.timeOf(e), j.timeOf(e)}) {
 			j.broken(NoReject, "%s has %q at %d", l.address, e, i+1)
 		}
-		if e.Kind == witness.Lost && !(j.retirementExcuses(e.Detail, Period{j.timeOf(l.at(max(1, l.sent[e.ID]))), j.timeOf(e)}) &&
-			(j.visitedSpare(l.address) || j.visitedSpare(e.Peer))) {
+		if e.Kind == witness.Lost && !(j.retirementExcuses(e.Detail, Period{j.timeOf(l.at(max(1, l.sent[e.ID]))), j.timeOf(e)}, l.address, e.Peer) &&
+			(j.visitedRetired(l.address) || j.visitedRetired(e.Peer))) {
 			j.broken(HonestError, "%s has %q at %d, though that call was in no group that was retired", l.address, e, i+1)
 		}
 		result, isOutcome := results[e.Kind]
@@ -242,7 +242,7 @@ func (j *judge) departures(l *ledger) {
 		} else if callee := j.ledgers[e.Peer]; callee != nil {
 			during := Period{j.timeOf(l.at(sent)), j.timeOf(e)}
 			method, deadline := j.methodAndDeadline(l.at(sent))
-			j.outcome(callee, e.ID, method, result, e.Detail, during, deadline, l.at(sent).String()+", then "+e.String())
+			j.outcome(l.address, callee, e.ID, method, result, e.Detail, during, deadline, l.at(sent).String()+", then "+e.String())
 		}
 	}
 }

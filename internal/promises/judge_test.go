@@ -109,6 +109,22 @@ func (s *story) append(address string, e witness.Entry) {
 	s.Services[address].Ledger = append(s.Services[address].Ledger, e)
 }
 
+// rejectForRetirement has a call from a to b rejected for the retirement of a group, long after a's move has ended.
+func (s *story) rejectForRetirement(group uint32) {
+	s.Glimpses = append(s.Glimpses, Glimpse{1, apiv1.Phase_PHASE_DONE, s.clock})
+	s.Retirements = []Retirement{{group, Period{0, time.Hour}, Period{time.Second, time.Hour}}}
+	s.append("a", witness.Entry{Kind: witness.Sent, ID: "a#99", Peer: "b", Detail: "note"})
+	s.append("a", witness.Entry{Kind: witness.Rejected, ID: "a#99", Peer: "b", Detail: "its group was retired"})
+}
+
+func TestARetirementExcusesARejectIfAnEndWasOnThatGroup(t *testing.T) {
+	s := tell(t)
+	s.rejectForRetirement(1)
+	if got := Judge(s.Record); slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == NoReject }) {
+		t.Error(got)
+	}
+}
+
 // expect gives the calls so far a second.
 func (s *story) expect(d Deadline) {
 	d.Until, d.Limit = s.clock, time.Second
@@ -217,6 +233,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"an export is stale", NeverStale, func(s *story) { s.Exports = []Export{{"a", s.clock, s.clock, s.got("look").Body}} }},
 		{"an export comes from a fork", OneHistory, func(s *story) { s.Exports = []Export{{"a", s.clock, s.clock, "1:abc"}} }},
 		{"an outcome is lost with no retirement", HonestError, func(s *story) { s.entry("a", witness.Replied).Kind = witness.Lost }},
+		{"a call is rejected for a retired group that neither end was on", NoReject, func(s *story) { s.rejectForRetirement(7) }},
 		{"a counter is stale", NeverStale, func(s *story) { s.got("get").Body = "0" }},
 		{"a counter adds twice", NeverStale, func(s *story) { s.got("get").Body = "10" }},
 		{"a call has no outcome", OneOutcome, func(s *story) { s.got("first").Result = Doubt }},

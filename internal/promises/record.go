@@ -22,8 +22,8 @@ type Record struct {
 	Faults   []Fault
 
 	Deadlines   []Deadline
-	FullDisks   []Period      // in which some group's disks were made to be nearly full
-	Retirements []Period      // each from the death of a group until it had been retired
+	FullDisks   []Period // in which some group's disks were made to be nearly full
+	Retirements []Retirement
 	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
 	RightTimes  []Period      // in which every service's time must be right
 	Statuses    []Status      // in the order of asking
@@ -39,6 +39,7 @@ const (
 	kindHoard   = "hoard"  // a witness that fills its group's disks, and is then moved away or deleted
 	kindMover   = "mover"  // a witness that one scenario fills, and moves to a group that has never had it
 	kindFresh   = "fresh"  // a witness that is deployed during the run, and called at once
+	kindCrowd   = "crowd"  // a witness that a drill deploys, and that only it moves
 	kindCounter = "counter"
 	kindBank    = "bank"
 )
@@ -63,7 +64,7 @@ type Service struct {
 
 // hasLedger reports whether the service is a witness whose ledger is read at the end.
 func (s *Service) hasLedger() bool {
-	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard || s.Kind == kindMover || s.Kind == kindFresh
+	return s.Kind == kindWitness || s.Kind == kindAnchor || s.Kind == kindBulk || s.Kind == kindHoard || s.Kind == kindMover || s.Kind == kindFresh || s.Kind == kindCrowd
 }
 
 // mayBeDeleted reports whether the service's ledger may be gone by the end.
@@ -188,6 +189,13 @@ type Fault struct {
 	Began, Healed, Mended time.Duration
 }
 
+// A Retirement is that of a group which was dead.
+type Retirement struct {
+	Group uint32
+	Doubt Period // from when the group was first cut off until the calls that it held must have ended
+	Word  Period // from the request until all groups must have heard of it
+}
+
 // A Period is a part of the run.
 type Period struct{ From, To time.Duration }
 
@@ -246,5 +254,8 @@ const (
 	HonestStatus Promise = "honest-status"
 	NoAlarm      Promise = "no-alarm"
 	Recovery     Promise = "recovery"
+	Commands     Promise = "commands"
+	Access       Promise = "access"
+	Limits       Promise = "limits"
 	Freed        Promise = "copies-freed"
 )

@@ -18,7 +18,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,7 +115,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r.storm(h)
 	r.settle(ctx)
 	h.close()
-	h.readAlarms()
+	h.readAlarms(r.grid.Nodes()...)
 	r.logf("the services' states have been read")
 	r.report.Record = r.record
 	r.report.Violations = append(r.report.Violations, Judge(r.record)...)
@@ -128,6 +132,9 @@ func (r *run) open() (err error) {
 	ctx, cancel := context.WithTimeout(r.alive, patience)
 	defer cancel()
 	o := localgrid.Options{Dir: filepath.Join(r.Dir, "grid"), Binary: r.Binary, Groups: r.Groups, Replicas: r.Replicas, Gateways: 3, Proxied: true, DiskBytes: r.DiskBytes}
+	if o.OldDisks, err = r.defaultOldDisks(ctx); err != nil {
+		return err
+	}
 	if r.tightlyTuned() {
 		if err := json.Unmarshal([]byte(tight), &o.Tuning); err != nil {
 			return err
@@ -142,6 +149,23 @@ func (r *run) open() (err error) {
 		r.api = append(r.api, apiv1connect.NewGridClient(r.http, url))
 	}
 	return nil
+}
+
+// defaultOldDisks asks the program how many old disks its grids tolerate. The grid is made by this build, whose default may differ.
+func (r *run) defaultOldDisks(ctx context.Context) (*int, error) {
+	dir := filepath.Join(r.Dir, "sample")
+	defer os.RemoveAll(dir)
+	hosts := strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz"[:r.Replicas], ""), ",")
+	if output, err := exec.CommandContext(ctx, r.Binary, "provision", "--dir", dir, "--hosts", hosts, "--replicas", fmt.Sprint(r.Replicas)).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, output)
+	}
+	var config struct {
+		Grid struct {
+			OldDisks int `json:"old_disks"`
+		}
+	}
+	text, err := os.ReadFile(filepath.Join(dir, "nodes", "0-0", "node.json"))
+	return &config.Grid.OldDisks, cmp.Or(err, json.Unmarshal(text, &config))
 }
 
 // patiently gives up the run if the step doesn't end.
@@ -160,6 +184,11 @@ func (r *run) storm(h *havoc) {
 	if r.Thorough {
 		all.Go(func() { r.command(load) })
 	}
+	var aging sync.WaitGroup
+	if h.wants(fault{name: oldCalls}) {
+		aging.Go(r.ageCalls)
+	}
+	h.runScenarios(drills)
 	h.runScenarios(scenarios)
 
 	if r.Silences {
@@ -180,11 +209,13 @@ func (r *run) storm(h *havoc) {
 	}
 	h.wreak(faults)
 	r.expectOutcomes("the last fault")
+	aging.Wait()
+	h.runScenarios(lastDrills)
 	h.runScenarios(lastScenarios)
 	endLoad()
 	r.logf("the faults are over")
 	_ = r.patiently(func() error { all.Wait(); return nil }) // Judge reports the calls that were given up
-	for _, address := range r.byKind[kindFresh][r.report.Deploys:] {
+	for _, address := range slices.Concat(r.byKind[kindFresh][r.report.Deploys:], r.byKind[kindCrowd][h.crowdUsed:]) {
 		delete(r.record.Services, address) // it was never deployed
 	}
 }

@@ -72,8 +72,9 @@ func (r *run) deploy() error {
 		}
 	}
 	if r.Thorough {
-		r.planFresh()
+		r.planApart(kindFresh, freshServices)
 	}
+	r.planApart(kindCrowd, crowdServices*r.Rounds)
 	pin := &apiv1.PinRequest{Addresses: slices.Concat(r.byKind[kindAnchor], r.byKind[kindBulk]), Pinned: true}
 	if _, err := invoke(r.alive, r, apiv1connect.GridClient.Pin, pin); err != nil {
 		return err
@@ -106,6 +107,7 @@ func (r *run) storeTwin(code, hash []byte) error {
 
 func (r *run) eachService(do func(address string, s *Service) error) error {
 	var all errgroup.Group
+	all.SetLimit(128) // a token may have only so many requests open
 	for address, s := range r.record.Services {
 		all.Go(func() error { return do(address, s) })
 	}

@@ -254,6 +254,9 @@ func (r *run) attempt(c *Call, q request) Attempt {
 	}
 	a := r.post(r.alive, q)
 	a.Sent, a.Ended = sent, r.now()
+	if c.Method == "shout" && a.Result == Reply {
+		a.Body = witness.Unpad([]byte(a.Body))
+	}
 	r.write(func(*Record) { c.Attempts[n] = a })
 	return a
 }

@@ -34,9 +34,9 @@ func churn(c *sdk.Context, r Receipt) {
 		return
 	}
 	if block, version := Churn(r, blocks); version == Absent {
-		c.Delete(key("b", block))
+		c.Delete(Key("b", block))
 	} else {
-		c.Put(key("b", block), Block(c.Self(), block, version))
+		c.Put(Key("b", block), Block(c.Self(), block, version))
 	}
 }
 
@@ -71,7 +71,7 @@ func Payload(size int) []byte {
 func fill(c *sdk.Context, body []byte) ([]byte, error) {
 	from, to := span(body)
 	for block := from; block < to; block++ {
-		c.Put(key("b", block), Block(c.Self(), block, 0))
+		c.Put(Key("b", block), Block(c.Self(), block, 0))
 	}
 	c.Put("blocks", []byte(strconv.Itoa(to)))
 	return nil, nil
@@ -82,7 +82,7 @@ func audit(c *sdk.Context, body []byte) (reply []byte, _ error) {
 	from, to := span(body)
 	for block := from; block < to; block++ {
 		version := Absent
-		if value, ok := c.Get(key("b", block)); ok {
+		if value, ok := c.Get(Key("b", block)); ok {
 			version = Garbled
 			if len(value) == BlockSize {
 				if v := int(binary.LittleEndian.Uint64(value)); bytes.Equal(value, Block(c.Self(), block, v)) {
@@ -102,5 +102,5 @@ func span(body []byte) (from, to int) {
 	return from, to
 }
 
-// key sorts in the order of the numbers.
-func key(prefix string, n int) string { return prefix + strconv.Itoa(1_000_000_000+n) }
+// Key is that of an entry ("e") or a block ("b"). It sorts in the order of the numbers.
+func Key(prefix string, n int) string { return prefix + strconv.Itoa(1_000_000_000+n) }

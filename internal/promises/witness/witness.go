@@ -15,6 +15,10 @@
 //	bulk   ADDRESS COUNT BYTES           as relay, and each call is a "carry" with a payload of that size
 //	carry  PAYLOAD                       enters the call, and rejects it if the payload has changed on its way
 //	hoard  PAYLOAD                       likewise, and stores the payload
+//	shout  BYTES                         enters the call, and pads its reply to that size
+//	toil   STEPS                         enters the call, and computes for a while
+//	gorge, sink                          write, and take memory or stack until they are stopped
+//	pry                                  changes nothing, and replies with what it finds of the machine and of earlier calls
 package witness
 
 import (
@@ -22,6 +26,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"meridian/sdk"
 )
@@ -30,7 +35,8 @@ import (
 var Service = sdk.Service{
 	Calls: sdk.Calls{
 		"note": note, "peek": peek, "fail": fail, "trap": trap, "later": later, "never": never, "relay": relay,
-		"hurry": hurry, "bulk": bulk, "carry": carry, "hoard": hoard, "stumble": stumble, "spin": spin,
+		"hurry": hurry, "bulk": bulk, "carry": carry, "hoard": hoard, "stumble": stumble, "spin": spin, "shout": shout, "toil": toil,
+		"gorge": gorge, "sink": sink, "pry": pry,
 		"fill": fill, "audit": audit, "read": read, "drop": drop, "pending": pending,
 	},
 	Outcomes: sdk.Outcomes{"outcome": outcome, "limp": limpOutcome},
@@ -49,7 +55,7 @@ func head(c *sdk.Context) Receipt {
 func enter(c *sdk.Context, kind, id, peer, detail string) Receipt {
 	e := Entry{kind, id, peer, c.Now(), c.Random(), strings.ReplaceAll(detail, "\n", " ")}
 	r := head(c).After(e)
-	c.Put(key("e", r.Position), []byte(e.String()))
+	c.Put(Key("e", r.Position), []byte(e.String()))
 	c.Put("head", []byte(r.String()))
 	churn(c, r)
 	return r
@@ -181,8 +187,68 @@ func carry(c *sdk.Context, body []byte) ([]byte, error) {
 	return note(c, body[:len(body)-len(words[2])])
 }
 
+func shout(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, more := begin(c, body)
+	size, _ := strconv.Atoi(more[0])
+	return append([]byte(receipt+padding), Payload(size-len(receipt+padding))...), nil
+}
+
+const padding = " padded "
+
+// Unpad returns a reply without the padding of a shout, or says that the padding has changed.
+func Unpad(reply []byte) string {
+	receipt, payload, padded := bytes.Cut(reply, []byte(padding))
+	if padded && !bytes.Equal(payload, Payload(len(payload))) {
+		return "the padding has changed"
+	}
+	return string(receipt)
+}
+
+func toil(c *sdk.Context, body []byte) ([]byte, error) {
+	_, receipt, more := begin(c, body)
+	steps, _ := strconv.Atoi(more[0])
+	x := c.Random()
+	for range steps {
+		x = x*6364136223846793005 + x>>33
+	}
+	c.Put("toil", strconv.AppendUint(nil, x, 16))
+	return []byte(receipt), nil
+}
+
+var gorged [][]byte
+
+func gorge(c *sdk.Context, body []byte) ([]byte, error) {
+	begin(c, body)
+	for {
+		gorged = append(gorged, make([]byte, 16<<20))
+	}
+}
+
+func sink(c *sdk.Context, body []byte) ([]byte, error) {
+	begin(c, body)
+	var deeper func(int) int
+	deeper = func(depth int) int { return deeper(depth+1) + depth }
+	return []byte{byte(deeper(0))}, nil
+}
+
+var pried bool
+
+func pry(*sdk.Context, []byte) ([]byte, error) {
+	found := syscall.Environ()
+	for _, path := range []string{"/", ".", "/etc/passwd", "node.pem"} {
+		if _, err := syscall.Open(path, syscall.O_RDONLY, 0); err == nil {
+			found = append(found, path)
+		}
+	}
+	if pried {
+		found = append(found, "a variable")
+	}
+	pried = true
+	return []byte(strings.Join(found, " ")), nil
+}
+
 func hoard(c *sdk.Context, body []byte) ([]byte, error) {
-	c.Put(key("h", head(c).Position), body)
+	c.Put(Key("h", head(c).Position), body)
 	return carry(c, body)
 }
 
@@ -214,7 +280,7 @@ func send(c *sdk.Context, receipt, to, method string, count int, args string, de
 func outcome(c *sdk.Context, o sdk.Outcome) error {
 	id, promise, _ := strings.Cut(string(o.Context), " ")
 	kinds := [...]string{sdk.Replied: Replied, sdk.Rejected: Rejected, sdk.NoReply: NoReply, sdk.Lost: Lost}
-	enter(c, kinds[o.Status], id, c.Caller(), string(o.Body))
+	enter(c, kinds[o.Status], id, c.Caller(), Unpad(o.Body))
 	c.Delete("p" + id)
 	answer(c, promise)
 	return nil
@@ -243,7 +309,7 @@ func pending(c *sdk.Context, _ []byte) ([]byte, error) {
 // read takes "FROM TO", and replies with the entries at those positions, a line each.
 func read(c *sdk.Context, body []byte) (reply []byte, _ error) {
 	from, to := span(body)
-	for _, line := range c.Scan(key("e", from), key("e", to)) {
+	for _, line := range c.Scan(Key("e", from), Key("e", to)) {
 		reply = append(append(reply, line...), '\n')
 	}
 	return reply, nil
@@ -253,7 +319,7 @@ func read(c *sdk.Context, body []byte) (reply []byte, _ error) {
 func drop(c *sdk.Context, body []byte) ([]byte, error) {
 	from, to := span(body)
 	for position := from; position < to; position++ {
-		c.Delete(key("e", position))
+		c.Delete(Key("e", position))
 	}
 	return nil, nil
 }
