@@ -87,17 +87,18 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 	address := r.byKind[kindBulk][0]
 	type answer struct {
 		version uint64
-		refused bool // for full disks
+		refused bool // for full disks, or a group that is down
 	}
+	var answers []answer
 	upgrade := func(n int) answer {
 		ctx := context.WithValue(stop, commandKey{}, fmt.Sprint("upgrade-", n))
+		sent := r.now()
 		resp, err := invoke(ctx, r, apiv1connect.GridClient.Upgrade, &apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: r.versions[n%2]}})
-		if err != nil && !r.refusedForSpace(err) && stop.Err() == nil {
+		if first := n == len(answers); first && err != nil && !r.refusedForSpace(err) && !r.refusedForOutage(err, sent) && stop.Err() == nil {
 			r.broken(Recovery, "upgrade %d of %s failed: %v", n, address, err)
 		}
 		return answer{resp.GetVersion(), err != nil}
 	}
-	var answers []answer
 	for rng, module := r.random("keys"), r.versions[0]; sleep(stop, upTo(rng, 2*time.Second)); {
 		n, earlier := len(answers), rng.IntN(len(answers)+1)
 		if answers = append(answers, upgrade(n)); !answers[n].refused {
@@ -121,6 +122,17 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 func (r *run) refusedForSpace(err error) (yes bool) {
 	r.write(func(rec *Record) {
 		yes = connect.CodeOf(err) == connect.CodeResourceExhausted && len(rec.FullDisks) > 0
+	})
+	return yes
+}
+
+// refusedForOutage reports whether an upgrade on group 0 was refused for want of that group, and the probe there has
+// been without an answer for 10 s of its wait.
+func (r *run) refusedForOutage(err error, sent time.Duration) (yes bool) {
+	r.write(func(rec *Record) {
+		yes = connect.CodeOf(err) == connect.CodeFailedPrecondition && slices.ContainsFunc(rec.Calls, func(c *Call) bool {
+			return c.Client == HTTPProbe && c.Service == r.byKind[kindAnchor][0] && min(c.end(), r.now())-max(c.sent(), sent) > outcomeLimit
+		})
 	})
 	return yes
 }

@@ -331,14 +331,17 @@ func floodMover(t *target) {
 // much for the dead group, and have no other call refused. Status, its exit code and the metrics must say what is down.
 func bystanders(t *target) {
 	t.stopOperators()
+	senders := t.deployCrowd(4, t)
+	if senders == nil {
+		return
+	}
 	check := func() bool { _, err := t.meridian("status", "--check"); return err == nil }
 	t.holds(t.await(t.limit(healingLimit), check), HonestStatus, "with no fault, status --check fails")
 	for _, dead := range []*target{t.targets[t.Groups], t.next()} {
 		began := t.now()
 		dead.asPartOf(t, func() { dead.kill(dead.nodes()...) })
-		stop := func() {}
 		if dead.id != grid.Registry {
-			stop = t.flood(dead)
+			t.flood(senders, dead)
 		}
 		down := fmt.Sprintf("meridian_grid_group_up{group=%q} 0\n", dead.name)
 		t.holds(t.await(t.limit(statusLimit), func() bool { _, page := t.get(t.gateways[0] + "/metrics"); return strings.Contains(page, down) }),
@@ -348,18 +351,20 @@ func bystanders(t *target) {
 		t.holds(err == nil, HonestStatus, "status fails while group %s is dead: %v", dead.name, err)
 		t.hold(spell)
 		t.expectServed("bystanders: calls flow while group "+dead.name+" is down", HTTPProbe, began, failoverLimit)
-		stop()
 		t.mend(dead.nodes()...)
 	}
 }
 
-// flood sends a dead group large calls until some are refused, and checks the backlog and a call to a live group.
-func (t *target) flood(dead *target) (stop func()) {
-	const most = 32<<20 + 4<<20 // and what the first second of silence may add
-	bulk := t.byKind[kindBulk]
-	stop = t.startLoad(load{service: bulk[t.id], window: 256, gap: 3 * bulkGap, script: always("bulk", fmt.Sprint(bulk[dead.id], " 1 ", 2*bulkCallBytes))})
+// flood has some services send a dead group large calls until its backlog grows no more. Then one of them calls a live group.
+func (t *target) flood(senders []string, dead *target) {
+	most := int64(32<<20 + len(senders)*(256<<10+2*bulkCallBytes)) // with what the first second of silence may add
+	var stops []func()
+	for _, address := range senders {
+		stops = append(stops, t.startLoad(load{service: address, window: 96, gap: 4 * bulkGap,
+			script: always("bulk", fmt.Sprint(t.byKind[kindBulk][dead.id], " 1 ", 2*bulkCallBytes))}))
+	}
 	// Such a call has an outcome only if its handler was refused.
-	refused := t.awaitCall(t.limit(healingLimit), func(c *Call, _ *Attempt) bool { return c.Service == bulk[t.id] && c.Method == "bulk" })
+	refused := t.awaitCall(t.limit(healingLimit), func(c *Call, _ *Attempt) bool { return c.Method == "bulk" && slices.Contains(senders, c.Service) })
 	t.aimed(refused, "no call to the dead group was refused")
 	held, grown := int64(0), t.now()
 	t.awaitStatus(t.limit(healingLimit), func(s *apiv1.StatusResponse) bool {
@@ -368,16 +373,18 @@ func (t *target) flood(dead *target) (stop func()) {
 		}
 		return t.now()-grown > spell
 	})
-	live := dead.next()
-	relay := t.confirm(bulk[t.id], "relay", t.byKind[kindAnchor][live.id]+" 1 note")
-	if o := relay.outcome(); o != nil {
-		receipt, _ := witness.ParseReceipt(o.Body)
-		c, _ := t.ask(bulk[t.id], "read", fmt.Sprint(receipt.Position+1, " ", receipt.Position+2))
-		t.holds(strings.HasPrefix(c.Attempts[0].Body, witness.Sent), NoReject, "a call to the live group %s gave %v", live.name, c)
+	for _, stop := range stops {
+		stop()
 	}
 	t.logf("%s:   %d KiB wait for group %s", t.name, held>>10, dead.name)
 	t.holds(held <= most, Limits, "%d bytes wait for a group that is down", held)
-	return stop
+
+	live := dead.next()
+	if o := t.confirm(senders[0], "relay", t.byKind[kindAnchor][live.id]+" 1 note").outcome(); o != nil {
+		receipt, _ := witness.ParseReceipt(o.Body)
+		c, _ := t.ask(senders[0], "read", fmt.Sprint(receipt.Position+1, " ", receipt.Position+2))
+		t.holds(strings.HasPrefix(c.Attempts[0].Body, witness.Sent), NoReject, "a call to the live group %s gave %v", live.name, c)
+	}
 }
 
 // stuckMoves holds one move paused for longer than a move may stall, while another's destination is dead. That one must be
@@ -414,6 +421,7 @@ func stuckMoves(t *target) {
 	_, err := invoke(t.alive, t.run, apiv1connect.GridClient.Steer, &apiv1.SteerRequest{Ids: []uint64{paused.move.GetId()}, Paused: proto.Bool(false), BytesPerSecond: proto.Int64(moverRate)})
 	m := t.awaitMove(paused.move, nil)
 	t.holds(m.GetPhase() == apiv1.Phase_PHASE_DONE, Progress, "a move that was paused for long was not done: %v %v", m, err)
+	t.holds(m.GetReceipt().GetFreeze().AsDuration() < t.limit(leaderLimit), Progress, "a service was frozen for long: %v", m)
 }
 
 // rollingRestart restarts every replica in turn, as "meridian restart" does. Calls that are sent once, with no identity, must all get replies.

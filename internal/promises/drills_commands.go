@@ -449,6 +449,7 @@ func drainAndRetire(t *target) {
 		return slices.DeleteFunc(list.GetServices(), func(s *apiv1.Service) bool { return s.Deleted })
 	}
 	spare.fault = t.fault
+	t.struck = t.now()
 	drained := false
 	spare.amid(minorFaults, func() bool {
 		if drained { // it is filled again, so that each fault meets a drain
@@ -466,9 +467,9 @@ func drainAndRetire(t *target) {
 	if _, ok := t.insistOn("retire", spare.id); !ok {
 		return
 	}
-	t.struck = t.now()
+	retired := t.now()
 	spare.kill(spare.nodes()[:t.minority()+1]...)
-	t.expect(Deadline{Name: "drain: calls end without the retired group", From: t.struck, Limit: outcomeLimit})
+	t.expect(Deadline{Name: "drain: calls end without the retired group", From: retired, Limit: outcomeLimit})
 	spare.strike("restart", spare.nodes(), (*node).Restart)
 	ended := func() bool { return !slices.ContainsFunc(spare.nodes(), (*node).Running) }
 	t.holds(t.await(time.Minute+t.limit(healingLimit), ended), Commands, "replicas of the retired group still run")

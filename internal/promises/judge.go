@@ -83,6 +83,8 @@ func (j *judge) responses(c *Call) {
 			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
 		case a.Result == NoReply && c.Method != "never" && !service.doomedBy(a.Ended):
 			j.broken(HonestError, "its reply was lost: %v", c)
+		case a.Result == NoReply && a.Ended-c.sent() < replyLife-clockError && !service.doomedBy(a.Ended):
+			j.broken(Limits, "its service was not given the time to reply: %v", c)
 		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
 		case a.Result.isOutcome() && (a.Result != first.Result || a.Body != first.Body):
@@ -141,6 +143,9 @@ func (j *judge) seenMoving(m *apiv1.Move) Period {
 
 // outcomeLife is how long the documents say that an outcome is kept.
 const outcomeLife = 5 * time.Minute
+
+// replyLife is how long a service may take over a reply that it has put off.
+const replyLife = 2 * time.Minute
 
 // A sighting says that a number which never falls had this value at some moment between two times.
 type sighting struct {

@@ -234,6 +234,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"an export comes from a fork", OneHistory, func(s *story) { s.Exports = []Export{{"a", s.clock, s.clock, "1:abc"}} }},
 		{"an outcome is lost with no retirement", HonestError, func(s *story) { s.entry("a", witness.Replied).Kind = witness.Lost }},
 		{"a call is rejected for a retired group that neither end was on", NoReject, func(s *story) { s.rejectForRetirement(7) }},
+		{"a reply that was put off is given up early", Limits, func(s *story) { s.add("silence", "b", "never", "", Attempt{Result: NoReply}) }},
 		{"a counter is stale", NeverStale, func(s *story) { s.got("get").Body = "0" }},
 		{"a counter adds twice", NeverStale, func(s *story) { s.got("get").Body = "10" }},
 		{"a call has no outcome", OneOutcome, func(s *story) { s.got("first").Result = Doubt }},
