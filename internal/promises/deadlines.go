@@ -33,7 +33,7 @@ func (r *run) expect(d Deadline) {
 	})
 	for late := ""; len(pending) > 0 && sleep(r.alive, 50*time.Millisecond); {
 		r.write(func(*Record) {
-			pending = slices.DeleteFunc(pending, func(c *Call) bool { return c.end() != never })
+			pending = slices.DeleteFunc(pending, func(c *Call) bool { return c.end() != never || !c.awaited() })
 			if len(pending) > 0 && r.now()-max(d.From, pending[0].sent()) > d.Limit { // the first is the oldest
 				late = pending[0].String()
 			}
