@@ -38,8 +38,8 @@ type Config struct {
 
 	// Changed is called on Lane when the node has got on by itself. The owner then calls Drive.
 	Changed func()
-	// LogFull, if set, reports whether the log must take no entries for now. The leader sends them again.
-	LogFull func() bool
+	// LogFull, if set, reports whether the log can't take entries of this size for now. The leader sends them again.
+	LogFull func(bytes int) bool
 	// Failed is called when the log can't be written or read.
 	Failed func(error)
 	Event  func(name string)
@@ -184,8 +184,8 @@ func (n *Node) InTouch(index int) bool {
 	return p.life != 0 && n.World.Elapsed()-p.heardAt < n.Limits.ElectionTimeout.Get()
 }
 
-// SetEager says whether followers should hear of each commit, and apply it, at once. Otherwise they hear
-// with the next entry or heartbeat, which halves the packets.
+// SetEager says whether all followers should hear of each commit, and apply it, at once. Otherwise those that
+// aren't summoned hear with the next entry or heartbeat, which halves their packets.
 func (n *Node) SetEager(eager bool) {
 	n.eager = eager
 	if eager {

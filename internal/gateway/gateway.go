@@ -110,7 +110,7 @@ func New(cfg Config) (*Gateway, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{cfg: cfg}
+	g := &Gateway{cfg: cfg, strangers: strangers{turn: make(chan struct{}, 1)}}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire,
@@ -228,6 +228,8 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "waiting for a group to have a leader", http.StatusServiceUnavailable)
 	case !g.bearers.revoked.known():
 		http.Error(w, "waiting for the registry's list of revoked tokens", http.StatusServiceUnavailable)
+	case g.cfg.Router.Stats().Unleased:
+		http.Error(w, "waiting for the registry, or for more than half of the groups", http.StatusServiceUnavailable)
 	default:
 		g.lastReady.Store(new(time.Now()))
 		g.readyChecks.Add(1)
