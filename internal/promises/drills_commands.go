@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -208,7 +209,7 @@ func (t *target) liveAndDie(succeeds func(args ...any) (string, bool)) {
 // imports are killed. No call may see the copy before it is whole, and it must be the original as of one moment of the export.
 func exportAndImport(t *target) {
 	original := t.byKind[kindWitness][0]
-	t.amid(majorFaults, func() bool {
+	t.interruptAmid(majorFaults, func(interrupt func(func() bool, ...any)) bool {
 		twin := fmt.Sprint("import-", t.asked.Add(1))
 		file := filepath.Join(t.Dir, twin)
 		defer os.Remove(file)
@@ -245,7 +246,7 @@ func exportAndImport(t *target) {
 				}
 			}
 		})
-		t.interrupt(func() bool { return len(t.owners(twin)) > 0 }, "import", file, "--address", twin)
+		interrupt(func() bool { return len(t.owners(twin)) > 0 }, "import", file, "--address", twin)
 		_, ok := t.insistOn("import", file, "--address", twin)
 		cancel()
 		reader.Wait()
@@ -265,12 +266,28 @@ func exportAndImport(t *target) {
 	})
 }
 
-// interrupt kills a command soon after it has begun its work.
-func (t *target) interrupt(begun func() bool, args ...any) {
+// interruptAmid is amid for work that interrupts a command. If each has ended too soon, it goes on without the faults.
+func (t *target) interruptAmid(names []string, work func(interrupt func(begun func() bool, args ...any)) bool) {
+	ok, hit := true, false
+	round := func() bool {
+		ok = work(func(begun func() bool, args ...any) { hit = t.interrupt(begun, args...) || hit })
+		return ok
+	}
+	t.amid(names, round)
+	for tries := 0; ok && !hit && tries < 20; tries++ {
+		round()
+	}
+	t.aimed(hit || !ok, "no command was interrupted")
+}
+
+// interrupt kills a command soon after it has begun its work, and reports whether it was still running.
+func (t *target) interrupt(begun func() bool, args ...any) (killed bool) {
 	ctx, kill := context.WithCancel(t.alive)
 	var command sync.WaitGroup
 	command.Go(func() {
 		_, err := t.meridianUntil(ctx, args...)
+		exit, failed := errors.AsType[*exec.ExitError](err)
+		killed = failed && !exit.Exited()
 		t.logf("%s:   the %v that was to be interrupted ended with: %v", t.name, args[0], err)
 		kill()
 	})
@@ -279,6 +296,7 @@ func (t *target) interrupt(begun func() bool, args ...any) {
 	sleep(ctx, upTo(t.rng, 100*time.Millisecond>>t.rng.IntN(4)))
 	kill()
 	command.Wait()
+	return killed
 }
 
 // readPairs exports a service through the API. It returns nil if that fails.
@@ -357,11 +375,11 @@ func plans(t *target) {
 		}), Progress, "the services can't be moved to group %v", group)
 		return order
 	}
-	t.amid(minorFaults, func() bool {
+	t.interruptAmid(minorFaults, func(interrupt func(func() bool, ...any)) bool {
 		t.insistOn("move", pawns, "--to", there, "--dry-run")
 		t.insistOn("move", pawns, "--to", there, "--save", file)
 		t.holds(count(here) == len(pawns), Commands, "a dry run has moved services")
-		t.interrupt(func() bool { return slices.Contains(slices.Collect(maps.Values(t.owners(pawns...))), there) }, "move", "--plan", file)
+		interrupt(func() bool { return slices.Contains(slices.Collect(maps.Values(t.owners(pawns...))), there) }, "move", "--plan", file)
 		t.insistOn("move", "--plan", file)
 		t.holds(count(there) == len(pawns), Commands, "a plan exited with 0, and left %v", t.owners(pawns...))
 
