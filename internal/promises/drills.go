@@ -352,6 +352,16 @@ func bystanders(t *target) {
 		t.hold(spell)
 		t.expectServed("bystanders: calls flow while group "+dead.name+" is down", HTTPProbe, began, failoverLimit)
 		t.mend(dead.nodes()...)
+		if dead.id != grid.Registry {
+			t.awaitStatus(t.limit(outcomeLimit), func(s *apiv1.StatusResponse) bool { return largestBacklog(s, dead.name) < fullBacklog })
+			flood := Flood{Period: Period{began, t.now()}}
+			for address, owner := range t.owners(t.addresses...) { // which no order has changed meanwhile
+				if owner == dead.id {
+					flood.Services = append(flood.Services, address)
+				}
+			}
+			t.write(func(rec *Record) { rec.Floods = append(rec.Floods, flood) })
+		}
 	}
 }
 

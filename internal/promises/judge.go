@@ -106,6 +106,13 @@ func (j *judge) diskExcuses(method, reason string, call Period) bool {
 	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
 }
 
+// floodExcuses reports whether a handler was refused a call to a service of a dead group whose backlog had been filled.
+func (j *judge) floodExcuses(reason string, call Period, callee string) bool {
+	return strings.Contains(reason, "no room") && slices.ContainsFunc(j.Floods, func(f Flood) bool {
+		return call.overlapsAny([]Period{f.Period}) && slices.Contains(f.Services, callee)
+	})
+}
+
 // retirementExcuses reports whether a call between two services ended because a dead group was retired, and could. It must have
 // been under way then, and one of its ends must have been on that group, or have been moving just then, as the runbook says.
 func (j *judge) retirementExcuses(reason string, call Period, caller, callee string) bool {

@@ -235,6 +235,10 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"an outcome is lost with no retirement", HonestError, func(s *story) { s.entry("a", witness.Replied).Kind = witness.Lost }},
 		{"a call is rejected for a retired group that neither end was on", NoReject, func(s *story) { s.rejectForRetirement(7) }},
 		{"a reply that was put off is given up early", Limits, func(s *story) { s.add("silence", "b", "never", "", Attempt{Result: NoReply}) }},
+		{"a call to a live group is refused during a flood", NoReject, func(s *story) {
+			s.Floods = []Flood{{Period{0, time.Hour}, []string{"b"}}}
+			s.add("refused", "east", "transfer", "main 1 west main", Attempt{Result: Reject, Body: "no room", Epoch: 1})
+		}},
 		{"a counter is stale", NeverStale, func(s *story) { s.got("get").Body = "0" }},
 		{"a counter adds twice", NeverStale, func(s *story) { s.got("get").Body = "10" }},
 		{"a call has no outcome", OneOutcome, func(s *story) { s.got("first").Result = Doubt }},

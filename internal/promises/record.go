@@ -24,6 +24,7 @@ type Record struct {
 	Deadlines   []Deadline
 	FullDisks   []Period // in which some group's disks were made to be nearly full
 	Retirements []Retirement
+	Floods      []Flood
 	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
 	RightTimes  []Period      // in which every service's time must be right
 	Statuses    []Status      // in the order of asking
@@ -194,6 +195,12 @@ type Retirement struct {
 	Group uint32
 	Doubt Period // from when the group was first cut off until the calls that it held must have ended
 	Word  Period // from the request until all groups must have heard of it
+}
+
+// A Flood is a time in which a group was dead, and another was made to hold all that it may for it.
+type Flood struct {
+	Period
+	Services []string // of the dead group
 }
 
 // A Period is a part of the run.
