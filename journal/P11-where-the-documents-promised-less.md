@@ -9,7 +9,7 @@ These are the rest. The tests that are called open are in `internal/sim/weakened
 | W5 | an outcome is kept for 5 minutes | open; it can be narrowed, but not closed |
 | W6 | a fourth outcome, `Lost` | the false reject is mended; the rest is open |
 | W10 | a live majority can wait for an operator | no fix is possible |
-| W11 | a frozen service waits for the registry | open |
+| W11 | a frozen service waits for the registry | narrowed; for the rest no fix is possible |
 | W13 | `expired` for fresh calls after clocks were ahead | open |
 | W15 | a move is aborted for want of room | no fix is possible |
 | | a replica votes before its state has caught up | the other rule was tried, and stopped groups |
@@ -30,9 +30,7 @@ its caller confirmed it, at the cost of a record and a write for each call betwe
 confirmed a call with the two that are merely cut off. Going on loses that call, with only a minority of bad disks. [The full argument](limits-of-the-guarantees.md#recovery) covers any size.
 Telling them apart takes a counter that can't be rolled back, a bound on delays, or an operator.
 
-**W11.** Once the destination has said that it is prepared, the silent registry may have committed the move, or aborted it. If either end guesses, the service can have two owners. So no timeout mends it while the registry decides.
-The source could decide instead, in its own log, and the registry only record that. A freeze would then depend on the two ends alone. But owners would change between the registry's versions, and
-a cancel, a delete and a dead source would all need new rules. Open: `TestAFrozenServiceDoesNotWaitForARegistryThatIsDown`.
+**W11.** A service that is frozen after the registry has gone down now thaws by itself. For one that was sealed first, [no fix is possible](P11-a-frozen-service-and-a-silent-registry.md) while the registry's versions say who may run it.
 
 **W13.** A service that has forgotten a call with a stamp from the future can't tell its resend from a fresh call, and must refuse both. Its watermark refuses far more than those: every earlier stamp too.
 Two things are left to try. It could remember the forgotten stamps as intervals, so that it refuses calls only while the true time passes through one. Or it could keep a small mark on disk for each session that it

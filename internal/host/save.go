@@ -271,7 +271,7 @@ func readOffer(r *wire.Reader) Offer {
 
 func (d *departure) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.stage), d.since)
-	b = d.offer.append(wire.Bool(b, d.paused))
+	b = d.offer.append(wire.Bool(wire.Bool(b, d.paused), d.sealed))
 	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark), d.mirroredAt)
 	b = d.service.crew.host.appendMessages(b, d.copied.messages)
@@ -286,7 +286,7 @@ func (d *departure) append(b []byte) []byte {
 func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	d := &departure{
 		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), stage: departureStage(r.Uint()), since: grid.Time(r.Uint()),
-		paused: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
+		paused: r.Bool(), sealed: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
 		caughtUp: r.Bool(), unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
 	}
 	if d.service == nil {

@@ -341,6 +341,9 @@ func (c *courier) onHint(from grid.NodeID, content []byte) {
 	if k := c.links[from.Group]; err == nil && k != nil && int(hint.Index) < c.r.cfg.Replicas && c.learn(k, from, hint) {
 		c.sendWith(k, stream.Header{})
 	}
+	if from.Group == grid.Registry && len(c.r.state.chores.Frozen) > 0 {
+		c.l.facts.review() // a seal may be waiting for this
+	}
 }
 
 // learn takes a hint, and reports whether it names a new leader, to whom all is then to be sent again.
@@ -406,6 +409,23 @@ func (c *courier) reachable(groups []grid.GroupID) (heard []uint32) {
 		}
 	}
 	return heard
+}
+
+// heardSince reports whether a group's leader has spoken after some time, and otherwise asks it to.
+func (c *courier) heardSince(group grid.GroupID, since time.Duration) bool {
+	if !c.begun {
+		return false
+	}
+	k := c.link(group)
+	if k.heardAt > since {
+		return true
+	}
+	if k.pingedAt < since {
+		k.pingedAt = c.r.world.Elapsed()
+		c.r.world.Send(grid.NodeID{Group: group, Index: k.leader.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+	}
+	c.reachable([]grid.GroupID{group}) // which asks again if that is lost
+	return false
 }
 
 // acks returns the acknowledgements for the next entry.

@@ -112,6 +112,7 @@ type facts struct {
 
 	news        *control.Facts // for the next entry
 	agreed      map[chore]agreement
+	frozenAt    map[uint64]time.Duration // when it first saw each move frozen
 	reported    map[grid.MoveID]int64
 	reportedAt  time.Duration
 	hasReported bool // on a majority's standings
@@ -235,7 +236,12 @@ func (f *facts) review() {
 			f.note().Verified = append(f.note().Verified, uint64(c.Move))
 		}
 	}
+	frozenAt := f.frozenAt
+	f.frozenAt = nil
 	for _, own := range chores.Frozen { // if a majority has another state, the audit has this leader rebuilt
+		if !f.registryOutlasts(own.Move, frozenAt) {
+			continue
+		}
 		shares := func(s *control.Standing) bool {
 			return slices.ContainsFunc(s.Frozen, func(other *control.Frozen) bool { return other.Move == own.Move && other.Digest == own.Digest })
 		}
@@ -254,6 +260,20 @@ func (f *facts) review() {
 		}
 	}
 	f.reportCopies()
+}
+
+// registryOutlasts reports whether the registry has been heard since a move's freeze. It was heard shortly before, but most
+// of the time in which its fall would strand the service lies between the two. Without a seal the source can thaw by itself.
+func (f *facts) registryOutlasts(move uint64, before map[uint64]time.Duration) bool {
+	at, known := before[move]
+	if !known {
+		at = f.r.world.Elapsed()
+	}
+	if f.frozenAt == nil {
+		f.frozenAt = map[uint64]time.Duration{}
+	}
+	f.frozenAt[move] = at
+	return f.r.leader.courier.heardSince(grid.Registry, at)
 }
 
 // reached returns a test of whether a replica has got to a stage with a move's copy.

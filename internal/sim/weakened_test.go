@@ -51,6 +51,24 @@ func TestAFrozenServiceDoesNotWaitForARegistryThatIsDown(t *testing.T) {
 	})
 }
 
+// The registry goes down while the source still takes it for reachable. So the service is frozen, but never sealed.
+func TestAServiceThatIsFrozenJustAfterTheRegistryWentDownThawsByItself(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.fill(c, 100<<10)
+		stop := s.keepCalling(c, 10*time.Millisecond, witness.Task{})
+		var restart func()
+		s.watch.promptly = phaseChecked
+		s.when(phaseChecked, func(*sighting) { restart = s.cutPower(s.registry.members) })
+		id := s.startMove(c, 1)
+		s.expectEvent("source frozen")
+		s.expectServed(c, witness.Task{Writes: 1}, 10*time.Second)
+		stop()
+		restart()
+		s.expectAborted(id)
+	})
+}
+
 // runAhead has some sessions call a service while all clocks are two days ahead, and puts those right after a while.
 func (s *simulation) runAhead(c *service, sessions int, lasting time.Duration) {
 	s.setClocks(twoDays, s.firstClocks(3)...)
