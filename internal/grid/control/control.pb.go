@@ -2254,9 +2254,12 @@ type Facts struct {
 	// Services that took far longer on the leader than they were charged.
 	Overtime []*Overtime `protobuf:"bytes,13,rep,name=overtime,proto3" json:"overtime,omitempty"`
 	// The leader's checkpoints are falling behind what is written.
-	StoreBehind   bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreBehind bool `protobuf:"varint,14,opt,name=store_behind,json=storeBehind,proto3" json:"store_behind,omitempty"`
+	// The last index at which a majority is known to have had the same trace, and that trace.
+	Witnessed      uint64 `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	WitnessedTrace uint64 `protobuf:"fixed64,16,opt,name=witnessed_trace,json=witnessedTrace,proto3" json:"witnessed_trace,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
@@ -2413,6 +2416,20 @@ func (x *Facts) GetStoreBehind() bool {
 		return x.StoreBehind
 	}
 	return false
+}
+
+func (x *Facts) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *Facts) GetWitnessedTrace() uint64 {
+	if x != nil {
+		return x.WitnessedTrace
+	}
+	return 0
 }
 
 // Overtime is time that a service has taken beyond what it was charged.
@@ -2952,6 +2969,7 @@ type Question struct {
 	//	*Question_TrustDisks
 	//	*Question_Registry
 	//	*Question_Timeline
+	//	*Question_Retired
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -3060,6 +3078,15 @@ func (x *Question) GetTimeline() *TimelineQuestion {
 	return nil
 }
 
+func (x *Question) GetRetired() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Retired); ok {
+			return x.Retired
+		}
+	}
+	return false
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -3102,6 +3129,11 @@ type Question_Timeline struct {
 	Timeline *TimelineQuestion `protobuf:"bytes,50,opt,name=timeline,proto3,oneof"`
 }
 
+type Question_Retired struct {
+	// Any group, and the registry, answers with the groups that it knows to have left the grid.
+	Retired bool `protobuf:"varint,8,opt,name=retired,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -3115,6 +3147,8 @@ func (*Question_TrustDisks) isQuestion_Kind() {}
 func (*Question_Registry) isQuestion_Kind() {}
 
 func (*Question_Timeline) isQuestion_Kind() {}
+
+func (*Question_Retired) isQuestion_Kind() {}
 
 type Lives struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3487,6 +3521,7 @@ type Report struct {
 	Load          *Load                  `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
 	Export        *ExportPage            `protobuf:"bytes,5,opt,name=export,proto3" json:"export,omitempty"`
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
+	Retired       []uint32               `protobuf:"varint,8,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3560,6 +3595,13 @@ func (x *Report) GetExport() *ExportPage {
 func (x *Report) GetRegistry() []byte {
 	if x != nil {
 		return x.Registry
+	}
+	return nil
+}
+
+func (x *Report) GetRetired() []uint32 {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -4880,7 +4922,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\x81\x05\n" +
+	"\tVERIFYING\x10\x03\"\xc8\x05\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -4901,7 +4943,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04wall\x18\x1e \x01(\x03H\x01R\x04wall\x88\x01\x01\x12\x1b\n" +
 	"\tpin_image\x18< \x01(\bR\bpinImage\x126\n" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
-	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehindB\t\n" +
+	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12\x1c\n" +
+	"\twitnessed\x18\x0f \x01(\x04R\twitnessed\x12'\n" +
+	"\x0fwitnessed_trace\x18\x10 \x01(\x06R\x0ewitnessedTraceB\t\n" +
 	"\a_scribeB\a\n" +
 	"\x05_wallJ\x04\b\a\x10\b\"R\n" +
 	"\bOvertime\x12\x18\n" +
@@ -4962,7 +5006,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\x9d\x03\n" +
+	"fallBehind\"\xb9\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -4971,7 +5015,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vtrust_disks\x18\a \x01(\v2\x17.meridian.control.LivesH\x00R\n" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
-	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1c\n" +
+	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1a\n" +
+	"\aretired\x18\b \x01(\bH\x00R\aretired\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmedB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\x1d\n" +
 	"\x05Lives\x12\x14\n" +
@@ -4999,14 +5044,15 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xb2\x02\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xcc\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
 	"\x06health\x18\x03 \x01(\v2\x18.meridian.control.HealthR\x06health\x12*\n" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
-	"\bregistry\x18\x06 \x01(\fR\bregistry\x126\n" +
+	"\bregistry\x18\x06 \x01(\fR\bregistry\x12\x18\n" +
+	"\aretired\x18\b \x03(\rR\aretired\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xbc\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
@@ -5324,6 +5370,7 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_TrustDisks)(nil),
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
+		(*Question_Retired)(nil),
 	}
 	file_internal_grid_control_control_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
