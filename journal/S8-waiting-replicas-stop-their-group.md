@@ -24,7 +24,7 @@ In two stories the destination's own services stopped, with a majority up and in
    Until its next checkpoint the holder reads it from its disk and the last of the source's writes. If the takeover isn't stable by that checkpoint, it first writes a duplicate, which is dropped when the move is settled. If there is no room
    for that, the checkpoint waits, unless a peer needs one and none has come for the copy in 15 s. No rule for giving up a state has changed.
 
-   The model has the duplicate, and a search in which the source goes down with the lost minority. It finds nothing in 1.7 million states of three replicas, and a wait without the duplicate. It also found what is open.
+   The model has the duplicate, and a search in which the source goes down with the lost minority. It finds nothing in 1.7 million states of three replicas or 270,000 of five, and a wait without the duplicate. It also found what is open.
 
 ## Open
 

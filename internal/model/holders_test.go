@@ -582,9 +582,9 @@ const maxRecoverySteps = 200
 // deadEnd takes the first step that isn't optional until there is none, and says if the move has not ended by then.
 func (m holders) deadEnd(w holdings) string {
 	// Without the source, a move that isn't verified yet is aborted, and a copy that no survivor has can only be waited for.
-	// Nor is one of use that lacks writes which the log no longer has.
-	leader := w.at[w.leader]
-	if m.sourceDown && (leader.last < verifiedAt || m.count(&w, func(h *holder) bool { return h.copied && h.last >= leader.base }) == 0) {
+	// Nor is one of use that lacks writes which the log of a later leader may no longer have.
+	base := slices.MaxFunc(w.at[:], func(a, b holder) int { return int(a.base - b.base) }).base
+	if m.sourceDown && (w.at[w.leader].last < verifiedAt || m.count(&w, func(h *holder) bool { return h.copied && h.last >= base }) == 0) {
 		return ""
 	}
 	for range maxRecoverySteps {
