@@ -345,13 +345,16 @@ func (c *courier) onHint(from grid.NodeID, content []byte) {
 
 // learn takes a hint, and reports whether it names a new leader, to whom all is then to be sent again.
 func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
-	k.doubt = doubt{answeredAt: c.r.world.Elapsed()}
 	news := k.leader.Learn(hint)
 	if news {
 		k.rewind(0)
 	}
-	if hint == k.leader && from.Index == hint.Index {
+	heard := hint == k.leader && from.Index == hint.Index
+	if heard {
 		k.heardAt = c.r.world.Elapsed()
+	}
+	if heard || news {
+		k.doubt = doubt{answeredAt: c.r.world.Elapsed()}
 	}
 	return news
 }
@@ -365,7 +368,7 @@ func (c *courier) onLost(peer grid.NodeID) {
 // probe asks the group's next replica who leads.
 func (c *courier) probe(k *link) {
 	k.probed = (k.probed + 1) % c.r.cfg.Replicas
-	c.r.world.Send(grid.NodeID{Group: k.group, Index: uint16(k.probed)}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+	c.r.probe(k.group, uint16(k.probed))
 }
 
 func (c *courier) tick() {
@@ -399,7 +402,7 @@ func (c *courier) reachable(groups []grid.GroupID) (heard []uint32) {
 		}
 		if now-max(k.heardAt, k.pingedAt) > lately.Get()/4 {
 			k.pingedAt = now
-			c.r.world.Send(grid.NodeID{Group: group, Index: k.leader.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+			c.r.probe(group, k.leader.Index)
 			if lately.Exceeded(now - k.heardAt) {
 				c.probe(k)
 			}

@@ -8,13 +8,13 @@ import (
 )
 
 // A leader whose followers hear it stays in office, though it may have lost its links to another group, and
-// with them its streams. So when no replica of a group answers, it has a follower try. If the follower gets
-// through, and the leader still doesn't, the fault is the leader's and the follower takes over. A follower
-// also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
+// with them its streams. Those run from leader to leader, so it is no help that the group's other replicas answer. When
+// its leader doesn't, a follower is told to try. If that gets through to a leader, and ours still doesn't, the follower takes over.
+// A follower also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
 
-// A doubt is a leader's inquiry into a group's silence. Any word from that group ends it.
+// A doubt is a leader's inquiry into a group's silence. Any word from that group's leader ends it, and so does news of another.
 type doubt struct {
-	answeredAt time.Duration // by any of its replicas
+	answeredAt time.Duration
 	until      time.Duration
 	askedAt    time.Duration
 	reachedAt  time.Duration // when a follower first got through
@@ -29,6 +29,9 @@ func (c *courier) doubtSelf(k *link) {
 	}
 	if !c.r.limits.DoubtAfter.Reached(now - d.askedAt) {
 		return
+	}
+	if k.leader.Known {
+		c.r.probe(k.group, k.leader.Index)
 	}
 	if d.askedAt = now; d.reachedAt == 0 {
 		d.follower = (d.follower + 1) % c.r.cfg.Replicas
@@ -48,7 +51,9 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 	l, now := r.leader, r.world.Elapsed()
 	if l == nil {
 		if r.known.Known && from == int(r.known.Index) {
-			r.world.Send(grid.NodeID{Group: group, Index: r.cfg.Self.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+			for i := range r.cfg.Replicas {
+				r.probe(group, uint16(i))
+			}
 		}
 		return
 	}
@@ -70,7 +75,12 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 	}
 	if r.limits.DoubtPatience.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
 		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
-		k.doubt = doubt{answeredAt: now}
+		k.doubt = doubt{answeredAt: now, follower: from} // if this one can't be elected, the next is tried
 		l.handOverTo(from)
 	}
+}
+
+// probe asks a replica of another group who leads.
+func (r *Replica) probe(group grid.GroupID, index uint16) {
+	r.world.Send(grid.NodeID{Group: group, Index: index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
 }

@@ -217,7 +217,9 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		if l != nil && from.Group <= grid.Registry {
 			l.courier.onHint(from.NodeID, content)
 		}
-		r.heardAsFollower(from.Group, true)
+		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known && hint.Index == from.Index {
+			r.heardAsFollower(from.Group, true)
+		}
 	case kind == grid.FrameProbe || l == nil:
 		r.tellLeadership(from)
 		r.heardAsFollower(from.Group, false)

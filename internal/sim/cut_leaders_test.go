@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+)
+
+// Streams run from leader to leader. Only that one link is cut, so each leader is still answered by the other's followers.
+func TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups(t *testing.T) {
+	for _, replicas := range []int{3, 7} {
+		for name, cut := range map[string]struct{ there, back bool }{"both ways": {true, true}, "there": {true, false}, "back": {false, true}} {
+			t.Run(fmt.Sprint(replicas, " replicas, ", name), func(t *testing.T) {
+				story(t, calm(2, replicas), func(s *simulation) {
+					services := s.deployOn(0, 1)
+					task := relayAndWait(services[1], 1)
+					s.outcomeOf(s.ask(services[0], task))
+					s.pass(3 * time.Second)
+
+					a, b := s.groups[0].leader().id, s.groups[1].leader().id
+					s.Cut(func(from, to grid.NodeID) bool {
+						return cut.there && from == a && to == b || cut.back && from == b && to == a
+					})
+					o := s.outcomeOf(s.ask(services[0], task))
+					s.expect(o.waited < 3*time.Second, "the call waited %v", o.waited)
+
+					elections := s.reached["event: elected"]
+					for range 20 {
+						s.outcomeOf(s.ask(services[0], task))
+						s.pass(500 * time.Millisecond)
+					}
+					s.expect(s.reached["event: elected"] <= elections+1, "the leaders keep changing")
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# S75: one cut link between two leaders parted their groups
+
+**How it showed.** Wide seeds 2 and 49, the first time that links stayed cut. A group's leader could not reach the registry's leader, though it reached some of that group's
+followers. Its streams stood still for as long as the link was cut, and moves were aborted because the group "doesn't answer". Between two groups of services, no call got through.
+
+**The cause.** A leader [gave way](a-stranded-leader.md) only if *no* replica of the other group answered it. But streams run from leader to leader. The other group's
+followers kept saying who led, and each such answer ended the doubt.
+
+**The fix** (`replica/reach.go`). Only a word from the other leader, or news of a new one, ends a doubt. The follower that is told to try asks all replicas of that group,
+and reports only an answer from one that leads. If that follower then can't be elected, the next is tried.
+
+**The test.** `sim`: `TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups`, in both directions and in each. All six cases failed before.
+
+**What it costs.** Both leaders may give way, where one would have been enough. While a group is silent, each group that waits for it sends one probe to each of its replicas,
+and not just to one, five times a second. No format changes.
