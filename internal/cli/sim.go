@@ -28,7 +28,11 @@ func simCommand() *cobra.Command {
 with calls, moves and faults, and checks every promise. A seed decides all that
 happens, so the same seed on the same build replays a failure exactly. Each
 seed also draws the bounds and timeouts, and a sweep names those that it never
-reached.`,
+reached.
+
+A wide seed also has troubles that last: long outages and pauses, links that
+stay cut, disks that stay full, old disks, and groups that are retired. Its
+handlers may trap or take long.`,
 		Example: `  meridian sim --seeds 1000 --coverage
   meridian sim --seed 42 --log`,
 		Args: cobra.NoArgs,
@@ -40,7 +44,7 @@ reached.`,
 			if log {
 				story = cmd.ErrOrStderr()
 			}
-			result := sim.Run(cmd.Context(), seed, story)
+			result := sweep.RunSeed(cmd.Context(), seed, story)
 			if errors.Is(result.Err, sim.ErrInterrupted) {
 				return cmd.Context().Err()
 			}
@@ -52,6 +56,7 @@ reached.`,
 	f.Uint64Var(&sweep.First, "first", 1, "the first of them")
 	f.IntVar(&sweep.Workers, "workers", runtime.GOMAXPROCS(0), "run this many at once")
 	f.IntVar(&sweep.MaxFailures, "max-failures", 10, "stop when this many have failed; 0 never stops")
+	f.BoolVar(&sweep.Wide, "wide", false, "run wide seeds, whose troubles last")
 	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
 	f.Uint64Var(&seed, "seed", 0, "replay this one seed")
 	f.BoolVar(&log, "log", false, "with --seed, tell its story on standard error")
@@ -108,7 +113,11 @@ func sweepSeeds(cmd *cobra.Command, sweep sim.Sweep, coverage bool) error {
 		return err
 	}
 	if len(summary.Failures) > 0 {
-		return fmt.Errorf("%d seeds failed: replay one with meridian sim --seed %d --log", len(summary.Failures), summary.Failures[0].Seed)
+		kind := ""
+		if sweep.Wide {
+			kind = " --wide"
+		}
+		return fmt.Errorf("%d seeds failed: replay one with meridian sim%s --seed %d --log", len(summary.Failures), kind, summary.Failures[0].Seed)
 	}
 	return cmd.Context().Err()
 }

@@ -13,9 +13,11 @@ import (
 
 // A service is what the outside knows of one.
 type service struct {
-	address string
-	edition uint8 // the last that was ordered
-	doomed  bool  // its deletion has been ordered
+	address   string
+	born      grid.GroupID
+	confirmed uint64 // the highest line that a client's reply has quoted
+	edition   uint8  // the last that was ordered
+	doomed    bool   // its deletion has been ordered
 	// diary is read through a gateway at the end. A deleted service takes its diary with it.
 	diary  []witness.Line
 	route  grid.Route // where it was read
@@ -63,6 +65,10 @@ type audit struct {
 	excusable func(reason string) bool
 	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
 	deadGroupRetired bool
+	// exposed, if set, narrows that to the calls from or to some services.
+	exposed func(*service) bool
+	// handled holds the calls whose handlers were seen to succeed, also in services that have since been deleted.
+	handled map[callID]bool
 
 	ran      map[*service]map[callID]witness.Mark
 	answered map[*service]map[callID]bool
@@ -185,7 +191,7 @@ func (a *audit) checkOutcome(o *outcome) {
 		}
 	case grid.Rejected:
 		asked := o.ending == witness.Reject && string(o.body) == witness.AsAsked
-		if ran {
+		if ran || a.handled[o.callID] {
 			a.broken(1, "%v was rejected (%s), and had an effect", o, o.body)
 		} else if !asked && !o.callee.doomed && !a.excusable(string(o.body)) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
@@ -196,7 +202,8 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:
-		if !a.deadGroupRetired || !strings.Contains(string(o.body), "retired") || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
+		exposed := a.exposed == nil || a.exposed(o.callee) || a.services[o.caller] != nil && a.exposed(a.services[o.caller])
+		if !a.deadGroupRetired || !exposed || !strings.Contains(string(o.body), "retired") || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
 			a.broken(1, "%v was told that its outcome was lost, which isn't so", o)
 		}
 	default:

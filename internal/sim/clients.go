@@ -18,6 +18,7 @@ type clients struct {
 	sessions []*session
 	open     int        // calls that have no outcome yet
 	outcomes []*outcome // of tasks
+	attempts []attempt  // by serial number, in a wide seed
 	forgot   bool       // some deferred reply will never be given
 }
 
@@ -81,6 +82,9 @@ func (s *simulation) performBy(deadline grid.Time, from *session, task witness.T
 	return s.call(from, witness.Method, task.Encode(), func(o *outcome) {
 		o.ending, o.longTimer = task.Ending, task.Timer+task.Timer/8 >= s.shared.Client.MaxReplyWait.Get()
 		s.clients.outcomes = append(s.clients.outcomes, o)
+		if mark, err := witness.DecodeMark(o.body); err == nil && o.status == grid.Replied {
+			o.callee.confirmed = max(o.callee.confirmed, mark.Line)
+		}
 	})
 }
 
@@ -107,12 +111,13 @@ func (s *simulation) attempt(c *call) {
 		from.gateway = pick(s.Rand, s.gateways...)
 	}
 	timeout := s.Between(500*time.Millisecond, 8*time.Second)
+	body, hear := s.numberAttempt(c)
 	from.gateway.router.Call([]router.Call{{
-		Address: []byte(from.service.address), Method: []byte(c.method), Body: c.body, Timeout: timeout,
+		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
 		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
 		Deadline: s.deadlines.of[callID{from.name, c.number}],
 	}}, func(o router.Outcome) {
-		if !s.take(c, o) {
+		if hear(o); !s.take(c, o) {
 			s.After(s.Between(20*time.Millisecond, 500*time.Millisecond), again)
 		}
 	})
@@ -129,7 +134,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
 		mayExpire: s.TrueTime().Sub(c.firstSent) >= s.shared.Client.OutcomeLife.Get(), waited: s.Now() - c.sentAt,
 	}
-	o.mayExpire = o.mayExpire || said.Code == code.Expired && s.wrongTimeMayHaveSettled()
+	o.mayExpire = o.mayExpire || said.Code == code.Expired && (s.wrongTimeMayHaveSettled() || from.service.doomed && s.metDestroyedGroup(from.service))
 	s.count("gateway said " + said.Code.String())
 	switch said.Code {
 	case code.Replied:

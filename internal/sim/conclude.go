@@ -35,7 +35,10 @@ func (s *simulation) conclude() {
 	s.await(patience, s.laggingReplicas)
 
 	s.checkMoves()
-	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired()}
+	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled}
+	if s.setup.wide != nil {
+		a.exposed = s.metDestroyedGroup
+	}
 	if err := a.check(s.services, s.clients.outcomes); err != nil {
 		s.fail("%w", err)
 	}
@@ -45,12 +48,20 @@ func (s *simulation) conclude() {
 // settle waits for all replicas that are not lost to be ready, and for all commands, moves and calls to end.
 func (s *simulation) settle() {
 	s.await(patience, s.unreadyReplicas)
+	s.finishWork()
+}
+
+func (s *simulation) finishWork() {
 	s.readyAt = s.Now()
+	s.finishMoves()
+	s.awaitOutcomes(s.clients.pending)
+	s.readDiaries()
+}
+
+func (s *simulation) finishMoves() {
 	s.await(patience, s.operator.pending)
 	s.resumeMoves()
 	s.awaitMoves(patience)
-	s.awaitOutcomes(s.clients.pending)
-	s.readDiaries()
 }
 
 // attend starts the help that a grid gets once the faults have ended.
@@ -110,19 +121,27 @@ func (s *simulation) awaitOutcomes(pending func() string) {
 // records expire. In a run that has come to that, their lifetime passes whenever a call has waited for seconds.
 // That ends all leases too, so it waits for the catch-ups.
 func (s *simulation) expireRecords() {
+	if !s.operator.expiring {
+		s.operator.expiring = true
+		s.leapForWaitingCalls()
+	}
+}
+
+func (s *simulation) leapForWaitingCalls() {
 	wait := min(3*time.Second, s.shared.Client.OutcomeLife.Get()/2) // or the call would expire first
 	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
 	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
-	s.After(wait, s.expireRecords)
+	s.After(wait, s.leapForWaitingCalls)
 }
 
 // excusable reports whether the run has given the platform this reason to reject a call. A reject for a deadline
 // has been judged when it came, by checkMissed.
 func (s *simulation) excusable(reason string) bool {
 	retired := s.deadGroupRetired() && strings.Contains(reason, "retired")
-	return retired || reason == grid.ReasonDeadline || s.diskFull(reason) || s.overHostLimit(reason)
+	stumbled := s.setup.wide != nil && strings.Contains(reason, errStumble.Error())
+	return retired || stumbled || reason == grid.ReasonDeadline || s.diskFull(reason) || s.overHostLimit(reason)
 }
 
 func (s *simulation) deadGroupRetired() bool { return s.reached["event: dead group retired"] > 0 }
@@ -317,6 +336,9 @@ func (s *simulation) checkMoves() {
 		}
 		s.count("move done")
 		route, moved := routes[m.Address]
+		if s.inherited(m, route, moved) {
+			route, moved = grid.Route{Owner: grid.GroupID(m.Source), Epoch: max(route.Epoch, 1) + 1}, true
+		}
 		if moved && route.Owner != grid.GroupID(m.Source) || (moved || whole) && m.Receipt.GetEpoch() != uint32(max(route.Epoch, 1)+1) {
 			s.fail("promise 3: move %d of %s doesn't continue from its last", m.Id, m.Address)
 		}

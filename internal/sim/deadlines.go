@@ -42,6 +42,7 @@ func (s *simulation) drawDeadline() grid.Time {
 
 // Began implements witness.Observer.
 func (m *member) Began(caller string, number uint64) {
+	m.begun = callID{caller, number}
 	m.timings = append(m.timings, timing{m.s.Steps(), witness.Ran, callID{caller, number}, 0})
 }
 

@@ -309,11 +309,8 @@ const (
 )
 
 func (s *simulation) cutGateway(g *gateway, ways int, members ...*member) (mend func()) {
-	among := func(id grid.NodeID) bool {
-		return slices.ContainsFunc(members, func(m *member) bool { return m.id == id })
-	}
 	return s.sever(func(from, to grid.NodeID) bool {
-		return ways&fromGateway != 0 && from == g.id && among(to) || ways&toGateway != 0 && to == g.id && among(from)
+		return ways&fromGateway != 0 && from == g.id && among(members, to) || ways&toGateway != 0 && to == g.id && among(members, from)
 	})
 }
 
@@ -321,6 +318,9 @@ func (s *simulation) storm(m *member) func() {
 	s.Weather = simworld.Weather{
 		Delay: s.Between(500*time.Microsecond, 100*time.Millisecond),
 		Loss:  pick(s.Rand, 0, 0.02, 0.3), Repeat: pick(s.Rand, 0, 0.02, 0.3), Stray: pick(s.Rand, 0, 0.02, 0.3),
+	}
+	if s.setup.wide != nil {
+		s.Weather.Repeat = 0
 	}
 	s.hangUp(m.id)
 	return func() { s.Weather = s.setup.weather }

@@ -18,6 +18,7 @@ type group struct {
 	members   []*member
 	traces    map[uint64]uint64 // by index
 	committed committed
+	destroyed bool // with whatever it held
 	diverged  bool // one of its replicas has, at any time
 }
 
@@ -64,7 +65,8 @@ func (s *simulation) startGateway(g *gateway) {
 	if g.life == nil || g.life.Ended() {
 		g.life = s.NewLife(g.id, &g.hardware)
 		g.router = router.New(router.Config{
-			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups), Replicas: s.setup.replicas, Repeats: true, Limits: s.newLimits(),
+			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups) + len(s.gone), Replicas: s.setup.replicas,
+			Repeats: s.setup.wide == nil, Limits: s.newLimits(),
 		}, g.life)
 		g.life.Listen(g.router)
 	}
@@ -110,6 +112,9 @@ func (s *simulation) found(id grid.GroupID) *group {
 func (s *simulation) group(id grid.GroupID) *group {
 	if id == grid.Registry {
 		return s.registry
+	}
+	if i := slices.IndexFunc(s.gone, func(g *group) bool { return g.id == id }); i >= 0 {
+		return s.gone[i]
 	}
 	return s.groups[id]
 }

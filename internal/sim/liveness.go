@@ -139,7 +139,11 @@ func (s *simulation) startNewWork() {
 		s.perform(s.newSession(c), witness.Task{Ending: witness.AfterCalls, Path: []string{pick(s.Rand, services...).address}, Fan: 1})
 	}
 	c := pick(s.Rand, services...)
-	destination := (c.route.Owner + 1) % grid.GroupID(len(s.groups))
+	s.moveSurely(c, (c.route.Owner+1)%grid.GroupID(len(s.groups)))
+}
+
+// moveSurely orders a move that only a lowered limit may abort.
+func (s *simulation) moveSurely(c *service, destination grid.GroupID) {
 	var moves []*apiv1.Move
 	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, destination)}}, func(r *apiv1.OrderResponse) { moves = r.Moves })
 	s.awaitMoves(patience)

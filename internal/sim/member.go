@@ -36,6 +36,7 @@ type member struct {
 	stop    atomic.Pointer[error] // what this life has passed to Stopped
 	applied uint64
 	drafts  []draft
+	begun   callID // by the handler that is running, if that is a call's
 	timings []timing
 	held    held
 
@@ -94,13 +95,17 @@ func (m *member) cpuTimes() (used, stolen float64) {
 	return c.used, c.stolen
 }
 
-// A stopwatch finds that steps take no time, as they do here, but for a hitch now and then.
+// A stopwatch finds that steps take no time, as they do here, but for a hitch now and then, or a handler that dawdles.
 type stopwatch struct{ s *simulation }
 
-func (stopwatch) Start() {}
-func (stopwatch) Stop()  {}
+func (w stopwatch) Start() { w.s.unclocked = 0 }
+func (stopwatch) Stop()    {}
 
 func (w stopwatch) Lap(time.Duration) time.Duration {
+	if took := w.s.unclocked; took > 0 {
+		w.s.unclocked = 0
+		return took
+	}
 	if chance := w.s.setup.hitches; chance == 0 || !w.s.Chance(chance) {
 		return 0
 	}
@@ -110,6 +115,8 @@ func (w stopwatch) Lap(time.Duration) time.Duration {
 func (m *member) load(code []byte) (sandbox.Program, error) {
 	if program, ok := witness.Load(code, m); ok && m.s.wrap != nil {
 		return m.s.wrap(program), nil
+	} else if ok && m.s.setup.wide != nil {
+		return watched{program, m}, nil
 	} else if ok {
 		return program, nil
 	}
@@ -296,11 +303,12 @@ type draft struct {
 	step    uint64 // of the universe
 	service string
 	head    witness.Mark
+	call    callID
 }
 
 // Wrote implements witness.Observer.
 func (m *member) Wrote(service string, head witness.Mark) {
-	m.drafts = append(m.drafts, draft{m.s.Steps(), service, head})
+	m.drafts = append(m.drafts, draft{m.s.Steps(), service, head, m.begun})
 }
 
 // checkLines catches a fork in the act, even in a service that is later deleted. It is called at the end of
@@ -311,7 +319,7 @@ func (m *member) checkLines(drafts []draft) {
 		switch first, ok := m.s.lines[id]; {
 		case d.step != m.s.Steps():
 		case !ok:
-			m.s.lines[id] = here
+			m.s.lines[id], m.s.handled[d.call] = here, true
 		case first != here:
 			m.s.fail("promise 3: %s has forked: group %v wrote its line %d, and replica %v another", d.service, first.group, id.line, m.id)
 		}
@@ -328,7 +336,9 @@ func (m *member) Alarm(service, what string) {
 // Failed implements witness.Observer. A full disk may put a timer or an outcome off, whose handler must then
 // run later: the audit finds any that never did.
 func (m *member) Failed(address string, kind sandbox.Kind, err error) {
-	if kind == sandbox.KindTimer && m.s.diskFull(err.Error()) {
+	if errors.Is(err, errStumble) {
+		m.s.count("timer or outcome put off by a trap")
+	} else if kind == sandbox.KindTimer && m.s.diskFull(err.Error()) {
 		m.s.count("timer put off by a full disk")
 	} else if m.s.diskFull(err.Error()) {
 		m.s.count("outcome put off by a full disk")

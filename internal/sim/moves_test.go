@@ -74,7 +74,7 @@ func TestFiveHundredMovesAtOnceWithSwapsAndCycles(t *testing.T) {
 		}
 		s.awaitCalls()
 		s.lively, s.setup.callGap, s.setup.keys = true, 2*time.Millisecond, 16
-		s.chatter()
+		s.chatter(s.setup.callGap, func() bool { return s.lively })
 
 		order := new(apiv1.OrderRequest)
 		for i := 0; i < 200; i += 2 {

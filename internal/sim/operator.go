@@ -26,6 +26,9 @@ type operator struct {
 	created   int
 	meddling  bool // it gives commands that may be refused
 	attending bool // see simulation.attend
+	expiring  bool // see simulation.expireRecords
+	// amend, if set, changes each order that bustle has drawn.
+	amend func(*apiv1.OrderRequest)
 }
 
 func (o *operator) pending() string {
@@ -103,7 +106,7 @@ func (s *simulation) create(code []byte, on ...grid.GroupID) []*service {
 	for _, id := range on {
 		s.operator.created++
 		address := fmt.Sprint("s", s.operator.created)
-		services = append(services, &service{address: address, edition: 1})
+		services = append(services, &service{address: address, edition: 1, born: id})
 		deploy.Services = append(deploy.Services, &apiv1.NewService{Address: address, Group: proto.Uint32(uint32(id))})
 	}
 	command := &request.Command{Kind: &request.Command_Deploy{Deploy: deploy}}
@@ -277,7 +280,7 @@ func (s *simulation) meddle() {
 		s.upgrade(c)
 	case n < 13 && !c.doomed && c != s.services[0]:
 		s.delete(c)
-	case n == 13 && len(s.groups) < s.setup.groups+1:
+	case n == 13 && len(s.groups) < s.setup.groups+1 && len(s.gone) == 0:
 		s.count("group added")
 		g := s.found(grid.GroupID(len(s.groups)))
 		s.groups = append(s.groups, g)
@@ -313,9 +316,11 @@ func (s *simulation) issueToken() {
 }
 
 // export reads a service's state page by page, as far as it gets. What a whole export has read must have the
-// digest that the service has kept.
+// digest that the service has kept. In a wide seed it must also hold every call that had been confirmed when it began.
 func (s *simulation) export(c *service) {
 	through, sum := pick(s.Rand, s.gateways...).router, store.Sum{}
+	confirmed := c.confirmed
+	var head witness.Mark
 	var read func(owner grid.GroupID, q *control.ExportQuestion)
 	read = func(owner grid.GroupID, q *control.ExportQuestion) {
 		through.Ask(owner, &control.Question{Kind: &control.Question_Export{Export: q}}, 15*time.Second, func(r *control.Report, _ error) {
@@ -325,11 +330,16 @@ func (s *simulation) export(c *service) {
 			}
 			err := store.EachPair(page.Pairs, func(key, value []byte) error {
 				sum = sum.Plus(store.SumOf(key, value))
+				if mark, ok := witness.Head(key[1:], value); ok { // after the host's tag
+					head = mark
+				}
 				return nil
 			})
 			switch {
 			case err != nil || len(page.Next) == 0 && sum.Digest != page.Digest:
 				s.fail("the export of %s doesn't match its digest", c.address)
+			case len(page.Next) == 0 && head.Line < confirmed:
+				s.fail("promise 4: the export of %s ends at line %d, and line %d had been confirmed before it began", c.address, head.Line, confirmed)
 			case len(page.Next) == 0:
 				s.count("service exported")
 			default:
@@ -337,6 +347,16 @@ func (s *simulation) export(c *service) {
 			}
 		})
 	}
+	if s.setup.wide != nil { // as a gateway does: a cached route may lead to an owner that is frozen, and has been succeeded
+		where := new(apiv1.WhereResponse)
+		s.command(&request.Command{Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: c.address}}}, where, func(err error) {
+			if err == nil {
+				read(grid.GroupID(where.Service.Group), &control.ExportQuestion{Service: where.Service.Id})
+			}
+		})
+		return
+	}
+	confirmed = 0
 	through.Resolve(c.address, time.Second, func(row *control.Row, err error) {
 		if err == nil {
 			read(grid.GroupID(row.Owner), &control.ExportQuestion{Service: row.Service})

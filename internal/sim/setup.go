@@ -41,12 +41,19 @@ type setup struct {
 	sieges   int    // groups that suffer short faults, one upon another
 	laggards bool   // the run begins with a move whose holders are left behind
 	misled   bool   // or else with one in which some replicas fetch a wrong copy
+
+	wide *widening // nil in an ordinary seed
 }
 
 func (s setup) String() string {
 	text := fmt.Sprintf("%d groups of %d, %d gateways", s.groups, s.replicas, s.gateways)
 	if s.oneOldDisk {
 		text += ", --old-disks 1"
+	}
+	if s.wide != nil {
+		for _, t := range s.wide.trials {
+			text += ", " + t.name
+		}
 	}
 	return text
 }

@@ -56,12 +56,27 @@ func Run(ctx context.Context, seed uint64, log io.Writer) Result {
 	return s.run()
 }
 
+// RunWide is Run for a wide seed, which also has troubles that last: see wide.go.
+func RunWide(ctx context.Context, seed uint64, log io.Writer) Result {
+	s := newSimulation(seed, log)
+	s.interruption = ctx.Err
+	s.setup = drawSetup(s.Universe)
+	s.widen()
+	return s.runSetup()
+}
+
 func (s *simulation) run() Result {
 	s.setup = drawSetup(s.Universe)
+	return s.runSetup()
+}
+
+func (s *simulation) runSetup() Result {
 	return s.play(func() {
 		s.boot()
 		s.deploy(s.setup.services)
-		if s.setup.laggards {
+		if s.setup.wide != nil {
+			s.undergoTrials()
+		} else if s.setup.laggards {
 			s.leaveHoldersBehind()
 		} else if s.setup.misled {
 			s.misleadFetchers()
@@ -90,6 +105,7 @@ type simulation struct {
 	wrap func(sandbox.Program) sandbox.Program
 
 	groups   []*group // those that run services, by number
+	gone     []*group // those that were the last of them, and have been destroyed or retired
 	registry *group
 	gateways []*gateway
 	services []*service
@@ -107,6 +123,8 @@ type simulation struct {
 	diskShort bool          // a disk has been nearly full
 	readyAt   time.Duration // when settle last found the replicas ready, or 0
 
+	unclocked time.Duration   // that handlers have lasted since a stopwatch was last read
+	handled   map[callID]bool // see audit
 	deadlines deadlines
 	lines     map[lineID]authorship
 	stopped   atomic.Bool // some replica has asked to be stopped
@@ -117,7 +135,7 @@ type simulation struct {
 func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
-		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{},
+		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{}, handled: map[callID]bool{},
 		watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
 	s.Tap = s.overhear

@@ -19,6 +19,18 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestWideSeeds(t *testing.T) {
+	t.Parallel()
+	cores := runtime.GOMAXPROCS(0)
+	sweep := Sweep{First: 1, Seeds: min(8*cores, 200), Wide: true, Workers: cores, MaxFailures: 3}
+	if testing.Short() {
+		sweep.Seeds = cores
+	}
+	for _, r := range sweep.Run(t.Context()).Failures {
+		t.Errorf("meridian sim --wide --seed %d --log\n%v", r.Seed, r.Err)
+	}
+}
+
 // The seed is interrupted by the first line of its own story.
 func TestASeedCanBeInterrupted(t *testing.T) {
 	t.Parallel()
@@ -48,4 +60,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}}
 	sweep.Run(t.Context())
 	sweep.Run(t.Context())
+}
+
+func TestAWideSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	if first, second := RunWide(t.Context(), 1001, nil), RunWide(t.Context(), 1001, nil); first.Trace != second.Trace {
+		t.Error("it ran in two ways")
+	}
 }

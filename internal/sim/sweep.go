@@ -23,7 +23,8 @@ import (
 type Sweep struct {
 	First   uint64
 	Seeds   int
-	Workers int // how many run at once
+	Wide    bool // see RunWide
+	Workers int  // how many run at once
 	// MaxFailures ends the sweep early. The lowest seeds that fail are still the ones reported.
 	MaxFailures int
 	// Done, if set, is called after each seed, one call at a time.
@@ -62,7 +63,7 @@ func (w Sweep) Run(ctx context.Context) Summary {
 				if n > int64(w.Seeds) {
 					return
 				}
-				result := runLabelled(ctx, w.First+uint64(n-1))
+				result := w.runLabelled(ctx, w.First+uint64(n-1))
 				if errors.Is(result.Err, ErrInterrupted) {
 					return
 				}
@@ -84,9 +85,17 @@ func (w Sweep) Run(ctx context.Context) Summary {
 
 // runLabelled labels the seed's goroutines, Pebble's too. A panic on one of those ends the process, and
 // with GODEBUG=tracebacklabels=1 its traceback then names the seed.
-func runLabelled(ctx context.Context, seed uint64) (result Result) {
-	pprof.Do(ctx, pprof.Labels("seed", strconv.FormatUint(seed, 10)), func(ctx context.Context) { result = Run(ctx, seed, nil) })
+func (w Sweep) runLabelled(ctx context.Context, seed uint64) (result Result) {
+	pprof.Do(ctx, pprof.Labels("seed", strconv.FormatUint(seed, 10)), func(ctx context.Context) { result = w.RunSeed(ctx, seed, nil) })
 	return result
+}
+
+// RunSeed runs one seed of the sweep's kind.
+func (w Sweep) RunSeed(ctx context.Context, seed uint64, log io.Writer) Result {
+	if w.Wide {
+		return RunWide(ctx, seed, log)
+	}
+	return Run(ctx, seed, log)
 }
 
 func (s *Summary) add(r Result) {

@@ -23,20 +23,20 @@ func (s *simulation) stream(to *service, mean time.Duration, going func() bool, 
 	})
 }
 
-// chatter has clients call services at random, in bursts.
-func (s *simulation) chatter() {
+// chatter has clients call services at random, in bursts that are mean apart, for as long as going is true.
+func (s *simulation) chatter(mean time.Duration, going func() bool) {
 	sessions := make([]*session, 2*len(s.services))
-	s.often(s.setup.callGap, func() bool {
+	s.often(mean, func() bool {
 		i := s.Rand.IntN(len(sessions))
 		if sessions[i] == nil || sessions[i].over || s.Chance(0.02) {
 			sessions[i] = s.newSession(pick(s.Rand, s.services...))
 		}
 		for range pick(s.Rand, 1, 1, 1, 2, 5) {
-			if from := sessions[i]; len(from.pending) < window && s.lively {
+			if from := sessions[i]; len(from.pending) < window && going() {
 				s.performBy(s.drawDeadline(), from, s.drawTask(from.service))
 			}
 		}
-		return s.lively
+		return going()
 	})
 }
 
@@ -72,16 +72,20 @@ func (s *simulation) fill(to *service, bytes int) {
 	}
 }
 
-// unleash runs the calls, the orders and the faults of the setup.
-func (s *simulation) unleash(d time.Duration) {
+func (s *simulation) fillSome() {
 	for _, to := range s.services {
 		if s.Chance(0.5) {
 			s.fill(to, 1000<<s.Rand.IntN(7))
 		}
 	}
+}
+
+// unleash runs the calls, the orders and the faults of the setup.
+func (s *simulation) unleash(d time.Duration) {
+	s.fillSome()
 	s.hostile, s.lively = true, true
 	lively := func() bool { return s.lively }
-	s.chatter()
+	s.chatter(s.setup.callGap, lively)
 	for range s.setup.writers {
 		s.stream(pick(s.Rand, s.services...), s.setup.callGap*2, lively, func() witness.Task {
 			return witness.Task{Keys: 500, Writes: 12, ValueBytes: 200, Deletes: 2}

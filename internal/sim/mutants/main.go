@@ -28,6 +28,10 @@ type mutant struct {
 	edits []edit
 }
 
+func (m mutant) wide() bool {
+	return slices.ContainsFunc(wideMutants, func(w mutant) bool { return w.name == m.name })
+}
+
 // An edit replaces text that occurs exactly once in a file.
 type edit struct{ file, old, new string }
 
@@ -46,7 +50,7 @@ func main() {
 func huntAll(ctx context.Context, names []string, seeds, workers int) error {
 	var errs []error
 	fmt.Println("| mutant | seeds to catch it | how |\n|---|---|---|")
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, wideMutants) {
 		if len(names) > 0 && !slices.Contains(names, m.name) {
 			continue
 		}
@@ -77,7 +81,7 @@ func (m mutant) hunt(ctx context.Context, seeds, workers int) (failure, error) {
 	if err := m.build(ctx, dir, "-o", binary, "./cmd/meridian"); err != nil {
 		return failure{}, err
 	}
-	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1",
+	out, runErr := exec.CommandContext(ctx, binary, "sim", "--json", "--max-failures=1", "--wide="+strconv.FormatBool(m.wide()),
 		"--seeds="+strconv.Itoa(seeds), "--workers="+strconv.Itoa(workers)).Output()
 	var summary struct{ Failures []failure }
 	if err := json.Unmarshal(out, &summary); err != nil {

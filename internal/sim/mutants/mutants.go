@@ -27,11 +27,6 @@ var mutants = []mutant{
 		" && q.restarted+q.blank >= majority",
 		"",
 	}}},
-	{"vouch-for-any-life", []edit{{
-		"internal/consensus/trust.go",
-		"	if !slices.Contains(lives, n.trust.life) {",
-		"	if slices.Contains(lives, 0) {",
-	}}},
 	{"take-opening-again-for-a-restart", []edit{{
 		"internal/consensus/trust.go",
 		"	if !n.trust.counts() {\n		return Memory{}",
@@ -202,11 +197,6 @@ var mutants = []mutant{
 		"min(r.state.checkpoint, r.node.Stable())",
 		"r.state.checkpoint",
 	}}},
-	{"erase-on-the-stable-index-alone", []edit{{
-		"internal/replica/erase.go",
-		" && f.heldSince(stable, f.requestedAt[i])",
-		"",
-	}}},
 	{"rebase-at-the-commit", []edit{{
 		"internal/consensus/storage.go",
 		"min(s.Stable(), s.commit)",
@@ -225,5 +215,61 @@ var mutants = []mutant{
 		"internal/host/arrival.go",
 		"h.settling[move] <= facts.Applied",
 		"h.settling[move] < h.env.Index",
+	}}},
+}
+
+// wideMutants each take out the fix of a bug that ordinary seeds had missed. Wide seeds hunt them.
+var wideMutants = []mutant{
+	{"erase-on-the-stable-index-alone", []edit{{ // L2
+		"internal/replica/erase.go",
+		" && f.heldSince(stable, f.requestedAt[i])",
+		"",
+	}}},
+	{"tolerate-only-one-old-disk", []edit{{ // L6
+		"internal/consensus/trust.go",
+		"disks >= majority+oldDisks",
+		"disks >= majority+min(oldDisks, 1)",
+	}}},
+	{"vouch-for-any-life", []edit{{ // L7
+		"internal/consensus/trust.go",
+		"	if !slices.Contains(lives, n.trust.life) {",
+		"	if slices.Contains(lives, 0) {",
+	}}},
+	{"believe-lost-at-once", []edit{{ // L15
+		"internal/host/doubts.go",
+		"	if ok && p.handler > 0 &&",
+		"	if false && ok && p.handler > 0 &&",
+	}}},
+	{"count-an-outage-against-a-reply", []edit{{ // L18
+		"internal/host/tickets.go",
+		"	case s.tickets.len() == 0:",
+		"	case true:",
+	}, {
+		"internal/host/tickets.go",
+		"at <= s.clock && at.Add(waits[id]) > s.clock",
+		"false",
+	}}},
+	{"charge-arriving-writes-to-nothing", []edit{{ // S3
+		"internal/host/arrival.go",
+		"	if !h.mayGrowBy(len(m.Pairs)) {",
+		"	if false {",
+	}, {
+		"internal/host/space.go",
+		"a.stage < sealed {",
+		"a.stage < verifying {",
+	}}},
+	{"lead-on-without-commits", []edit{{ // S6
+		"internal/consensus/election.go",
+		"max(p.answeredAt, n.vote.tookOfficeAt) < 2*",
+		"max(p.heardAt, n.vote.tookOfficeAt) < 2*",
+	}, {
+		"internal/consensus/election.go",
+		"	if allAnswer || v.committedAt == now {",
+		"	if true {",
+	}}},
+	{"delete-nothing-that-is-in-a-move", []edit{{ // S9
+		"internal/registry/deploy.go",
+		"r.moving[s.Id] != nil && undecided(r.moving[s.Id]) {\n		_, err = r.still(address)",
+		"r.moving[s.Id] != nil {\n		_, err = r.still(address)",
 	}}},
 }

@@ -2,12 +2,13 @@ package main
 
 import (
 	"path"
+	"slices"
 	"testing"
 )
 
 func TestEveryMutantStillFitsTheCode(t *testing.T) {
 	t.Chdir("../../..")
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, wideMutants) {
 		var packages []string
 		for _, e := range m.edits {
 			packages = append(packages, "./"+path.Dir(e.file))

@@ -17,6 +17,9 @@ func (u *Universe) TrueTime() grid.Time { return Genesis.Add(u.now + u.leapt) }
 // queue of events, and so Now, is not affected.
 func (u *Universe) Leap(d time.Duration) { u.leapt += d }
 
+// Spend keeps the lane whose function is running from its next for d longer.
+func (u *Universe) Spend(d time.Duration) { u.spent += d }
+
 // Hardware outlasts a node's lives. Its fields may be changed at any time.
 type Hardware struct {
 	// Skew is how far the wall clock is ahead.
@@ -123,9 +126,10 @@ type lane struct {
 	life    *Life
 	work    world.Work
 	waiting []func()
-	head    int    // of waiting
-	awake   bool   // a step is due, or running
-	step    func() // runNext, bound once
+	head    int           // of waiting
+	awake   bool          // a step is due, or running
+	busyTo  time.Duration // see Spend
+	step    func()        // runNext, bound once
 }
 
 func (n *lane) Do(f func()) {
@@ -144,7 +148,7 @@ func (n *lane) After(d time.Duration, f func()) {
 func (n *lane) wake(delay time.Duration) {
 	if !n.awake && n.head < len(n.waiting) {
 		n.awake = true
-		n.life.u.After(delay+n.serviceTime(), n.step)
+		n.life.u.After(max(delay, n.busyTo-n.life.u.now)+n.serviceTime(), n.step)
 	}
 }
 
@@ -169,7 +173,10 @@ func (n *lane) runNext() {
 	if n.head++; n.head == len(n.waiting) {
 		n.waiting, n.head = n.waiting[:0], 0
 	}
-	if f(); n.life.AfterStep != nil {
+	u := n.life.u
+	u.spent = 0
+	f()
+	if n.busyTo = u.now + u.spent; n.life.AfterStep != nil {
 		n.life.AfterStep()
 	}
 	n.awake = false

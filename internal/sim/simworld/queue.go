@@ -24,6 +24,7 @@ type Universe struct {
 
 	now    time.Duration
 	leapt  time.Duration // the sum of all Leaps
+	spent  time.Duration // by the function that is running
 	events []event       // a binary heap
 	issued uint64
 	steps  uint64

@@ -97,6 +97,12 @@ type head struct {
 
 func (m Mark) next(line []byte) Mark { return Mark{m.Line + 1, xxh3.HashSeed(line, m.Chain)} }
 
+// Head returns the diary's last line, if this is the pair of a service's store that names it.
+func Head(key, value []byte) (Mark, bool) {
+	mark, err := DecodeMark(value)
+	return mark, string(key) == keyHead && err == nil
+}
+
 func lineKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{prefixLine}, n) }
 
 // A run is the handling of one message. After the host's first error it does nothing more.
@@ -196,7 +202,7 @@ func (r *run) task() {
 		r.err = wire.ErrMalformed
 		return
 	}
-	if t.Swayed && r.hasStrayed() {
+	if t.Swayed && HasStrayed(r.host) {
 		t.Fan, t.Ending = t.Fan+1, LargeReply
 	}
 	r.fuel += t.Work.Microseconds() * sandbox.FuelPerMicrosecond
@@ -254,8 +260,9 @@ func (r *run) maybeStray(t *Task) {
 	}
 }
 
-func (r *run) hasStrayed() bool {
-	stray, _ := r.host.Get([]byte(keyStray))
+// HasStrayed reports whether a service's store holds a value that a replica wrote as it diverged.
+func HasStrayed(h sandbox.Host) bool {
+	stray, _ := h.Get([]byte(keyStray))
 	return slices.ContainsFunc(stray, func(b byte) bool { return b != 0 })
 }
 

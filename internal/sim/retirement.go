@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/registry/request"
+)
+
+// retirement takes the last group out of the grid, as the runbook says: it is drained, or else it is destroyed and its
+// services are given up. The others keep moving services, and hear late of each other and of the registry.
+func (s *simulation) retirement() {
+	g := s.groups[len(s.groups)-1]
+	s.finishMoves()
+	if slices.Contains(s.servicesOn(g), s.services[0]) && !s.evacuate(g) {
+		return
+	}
+	drained := s.Chance(0.25)
+	spared := drained || len(s.servicesOn(g)) == 0 && s.Chance(0.8)
+	s.operator.amend = func(o *apiv1.OrderRequest) { // one service must outlive the group
+		first := s.services[0].address
+		o.Swaps = slices.DeleteFunc(o.Swaps, func(w *apiv1.Swap) bool { return drained || w.A == first || w.B == first })
+		for _, m := range o.Moves {
+			if m.Group == uint32(g.id) && (spared || m.Address == first) {
+				m.Group = 0
+			}
+		}
+	}
+	defer func() { s.operator.amend = nil }()
+	if drained && !s.evacuate(g) {
+		return
+	}
+	defer s.bustle(1)()
+	if drained {
+		s.retireDrained(g)
+		return
+	}
+	defer s.jostle(s.Between(100*time.Millisecond, time.Second), named("cut between groups", "group cut off")...)()
+	defer s.jostle(2*time.Second, named("kill", "pause", "cut off", "gateway killed")...)()
+	s.pass(s.Between(500*time.Millisecond, 2*time.Second))
+	s.atSomePhase(time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
+	s.pass(s.Between(10*time.Millisecond, 3*time.Second))
+
+	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true}}}
+	s.await(patience, func() string {
+		for _, m := range s.listMoves(&apiv1.ListMovesRequest{Active: true}) {
+			if m.Source == uint32(g.id) { // or each would take its turn at waiting for the group
+				s.cancelMove(m.Id)
+			}
+		}
+		for _, c := range s.servicesOn(g) {
+			if !c.doomed {
+				s.delete(c)
+			}
+		}
+		if err := s.obey(retire); err != nil {
+			s.pass(200 * time.Millisecond)
+			return fmt.Sprintf("group %v can't be retired: %v", g.id, err)
+		}
+		return ""
+	})
+	s.count("dead group retired")
+	s.pass(s.Between(time.Second, 4*time.Second))
+}
+
+// obey waits for the response to a command.
+func (s *simulation) obey(c *request.Command) (refusal error) {
+	done := false
+	s.command(c, nil, func(err error) { done, refusal = true, err })
+	s.await(patience, func() string { return unless(done, fmt.Sprintf("%T has no response", c.Kind)) })
+	return refusal
+}
+
+// evacuate moves a group's services away, and reports whether it could: a small limit may abort every move.
+func (s *simulation) evacuate(g *group) bool {
+	for _, c := range s.servicesOn(g) {
+		s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, pick(s.Rand, s.groups[:g.id]...).id)}}, func(*apiv1.OrderResponse) {})
+	}
+	s.finishMoves()
+	return len(s.servicesOn(g)) == 0
+}
+
+// destroy ends a group, which must be the last, for good.
+func (s *simulation) destroy(g *group) {
+	s.say("GROUP %v IS GONE", g.id)
+	g.committed.forfeited = true
+	for _, m := range g.members {
+		m.kill()
+		m.regain = func() {}
+	}
+	s.groups, s.gone = s.groups[:g.id], append(s.gone, g)
+}
+
+// metDestroyedGroup reports whether a service has been on a group that was destroyed, or on its way there. No other
+// service's messages can have been in that group's custody.
+func (s *simulation) metDestroyedGroup(c *service) bool {
+	return slices.ContainsFunc(s.gone, func(g *group) bool {
+		return g.destroyed && (c.born == g.id || slices.ContainsFunc(s.operator.accepted, func(m *apiv1.Move) bool {
+			return m.Address == c.address && m.Destination == uint32(g.id)
+		}))
+	})
+}
+
+// retireDrained waits for what a gateway would, and then the group must be needed no more.
+func (s *simulation) retireDrained(g *group) {
+	drain := &request.Command{Kind: &request.Command_Drain{Drain: &apiv1.DrainRequest{Group: uint32(g.id)}}}
+	if s.pass(s.Between(10*time.Millisecond, time.Second)); s.obey(drain) != nil {
+		return
+	}
+	s.await(2*patience, func() string {
+		survey := new(request.Survey)
+		s.query(&request.Query{Kind: &request.Query_Survey{Survey: &request.SurveyQuery{Services: true, Now: int64(s.TrueTime())}}}, survey)
+		involves := func(m *request.Moving) bool { return m.Source == uint32(g.id) || m.Destination == uint32(g.id) }
+		if len(survey.Behind) > 0 || slices.ContainsFunc(survey.Moving, involves) {
+			return "the registry still needs the drained group"
+		}
+		for _, other := range s.groups {
+			leader := other.leader()
+			if leader == nil {
+				return fmt.Sprintf("group %v has no leader", other.id)
+			}
+			h := leader.ask(&control.Question{Kind: &control.Question_Health{Health: true}}).GetHealth()
+			if h == nil || slices.ContainsFunc(h.Streams, func(b *control.Backlog) bool { return other == g || grid.GroupID(b.Group) == g.id }) {
+				return fmt.Sprintf("group %v has messages to or from the drained group", other.id)
+			}
+		}
+		l := s.loadOf(g)
+		return unless(l != nil && l.Waiting == 0 && l.OldCopies == 0, "the drained group still holds messages or copies")
+	})
+	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id)}}}
+	if s.obey(retire) == nil {
+		s.destroy(g)
+		s.count("drained group retired")
+	}
+}
+
+// inherited reports whether a move is of a deleted service whose last owner was destroyed. The registry has then given it
+// another, with no move.
+func (s *simulation) inherited(m *apiv1.Move, last grid.Route, moved bool) bool {
+	i := slices.IndexFunc(s.services, func(c *service) bool { return c.address == m.Address && c.doomed })
+	if i >= 0 && !moved {
+		last.Owner = s.services[i].born
+	}
+	return i >= 0 && s.group(last.Owner).destroyed && m.Source != uint32(last.Owner)
+}

@@ -1,0 +1,433 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/registry/request"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/witness"
+	"meridian/internal/world"
+)
+
+// A trial is a trouble that lasts, or that takes too many steps in order for single faults to meet by chance. It begins
+// on a grid whose replicas are all ready, so it knows what is promised, and demands that before the trouble ends. Who is
+// struck, when, how and for how long is still the seed's choice, and clients and the operator are busy meanwhile.
+type trial struct {
+	name  string
+	shape func(*simulation) // if set, changes the setup to suit
+	run   func(*simulation)
+}
+
+func allTrials() []trial {
+	return []trial{
+		{"long outage", (*simulation).shortenReplyWait, (*simulation).longOutage},
+		{"links stay cut", (*simulation).keepRoomForRecords, (*simulation).linksStayCut},
+		{"disks stay full", (*simulation).shrinkReserves, (*simulation).disksStayFull},
+		{"starved replicas", nil, (*simulation).starveReplicas},
+		{"long pause", (*simulation).shrinkReserves, (*simulation).longPause},
+		{"old disks", (*simulation).enlargeGroups, (*simulation).oldDisksReturn},
+		{"retirement", (*simulation).addGroup, (*simulation).retirement},
+	}
+}
+
+func (s *simulation) shortenReplyWait() {
+	if s.Chance(0.8) { // or an outage must be long, and dear
+		s.setup.drawn.values["Client.MaxReplyWait"] = int64(s.Between(8*time.Second, 30*time.Second))
+	}
+}
+
+func (s *simulation) enlargeGroups() {
+	s.setup.groups, s.setup.replicas = min(s.setup.groups, 3), pick(s.Rand, 3, 5, 5, 7)
+}
+
+// keepRoomForRecords is for a trial in which some replicas are never ready, so that expireRecords would never help.
+func (s *simulation) keepRoomForRecords() {
+	s.enlargeGroups()
+	delete(s.setup.drawn.values, "Host.RecordBytes")
+	delete(s.setup.drawn.values, "Host.MaxSavedBytes")
+}
+
+func (s *simulation) shrinkReserves() {
+	s.setup.drawn.values["Replica.ReserveBytes"], s.setup.drawn.varied = pick[int64](s.Rand, 1<<20, 1<<20, 2<<20), false
+}
+
+// addGroup adds one that may be retired. If there are few services, it begins with none.
+func (s *simulation) addGroup() {
+	s.setup.groups, s.setup.replicas = max(s.setup.groups, 3)+1, 3
+	s.setup.services = pick(s.Rand, s.setup.services, s.setup.groups-1)
+}
+
+// undergoTrials returns when the last trouble has just ended, so the other faults meet a grid that has yet to recover.
+func (s *simulation) undergoTrials() {
+	s.fillSome()
+	s.expireRecords()
+	for _, t := range s.setup.wide.trials {
+		s.await(patience, s.unreadyReplicas)
+		s.say("TRIAL %s", t.name)
+		s.count("trial: " + t.name)
+		t.run(s)
+		s.watch.ambushes = nil
+		for _, r := range s.repairs {
+			r.make()
+		}
+		for _, m := range s.members() {
+			m.start()
+		}
+		for _, c := range s.services {
+			c.diary = nil // it may yet be deleted
+		}
+	}
+}
+
+// bustle has clients call and export, and the operator move services, until stop is called. They are slower than usual by a factor.
+func (s *simulation) bustle(slower time.Duration) (stop func()) {
+	on := true
+	going := func() bool { return on }
+	s.chatter(slower*max(s.setup.callGap, 30*time.Millisecond), going)
+	s.often(slower*s.setup.orderGap, func() bool {
+		if on && s.Chance(0.3) {
+			s.export(pick(s.Rand, s.services...))
+		} else if on && s.operator.open < 8 {
+			s.operator.meddling = true
+			o := s.drawOrder()
+			if s.operator.amend != nil {
+				s.operator.amend(o)
+			}
+			if len(o.Moves)+len(o.Swaps) > 0 {
+				s.order(o, s.secondThoughts)
+			}
+		}
+		return on
+	})
+	return func() { on = false }
+}
+
+// jostle strikes with brief faults that spoil no disk, until stop is called.
+func (s *simulation) jostle(mean time.Duration, faults ...fault) (stop func()) {
+	on := true
+	s.often(mean, func() bool {
+		if on {
+			s.strike(pick(s.Rand, faults...), pick(s.Rand, s.allGroups()...), s.Between(50*time.Millisecond, 4*time.Second))
+		}
+		return on
+	})
+	return func() { on = false }
+}
+
+func named(names ...string) []fault {
+	return slices.DeleteFunc(allFaults(), func(f fault) bool { return !slices.Contains(names, f.name) })
+}
+
+// untilOver has a fault undone when the trial ends.
+func (s *simulation) untilOver(undo func()) { s.repairAfter(24*time.Hour, undo) }
+
+// someOf returns n members, in any order.
+func (s *simulation) someOf(members []*member, n int) []*member {
+	members = slices.Clone(members)
+	s.Rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members[:n]
+}
+
+func among(members []*member, id grid.NodeID) bool {
+	return slices.ContainsFunc(members, func(m *member) bool { return m.id == id })
+}
+
+// atSomePhase calls f once: as a move reaches a phase, or with nil if none has within d. It returns after that.
+func (s *simulation) atSomePhase(d time.Duration, f func(*sighting)) {
+	done := false
+	once := func(m *sighting) {
+		if !done {
+			done = true
+			f(m)
+		}
+	}
+	s.when(pick(s.Rand, phases...), once)
+	for deadline := s.Now() + d; !done && s.Now() < deadline; {
+		s.pass(time.Millisecond)
+	}
+	once(nil)
+}
+
+// longOutage takes a group away for longer than a reply may be put off, or a move may stand still.
+func (s *simulation) longOutage() {
+	stop := s.bustle(1)
+	s.pass(s.Between(200*time.Millisecond, 2*time.Second))
+	s.atSomePhase(time.Second, func(move *sighting) {
+		g := pick(s.Rand, s.allGroups()...)
+		if move != nil {
+			g = s.group(pick(s.Rand, move.source, move.destination, grid.Registry))
+		}
+		s.say("FAULT group %v is out", g.id)
+		switch m := g.members[0]; s.Rand.IntN(6) {
+		case 0:
+			s.untilOver(s.cutPower(g.members))
+		case 1:
+			s.untilOver(s.killMajority(m))
+		case 2:
+			for _, m := range g.members {
+				s.untilOver(s.pause(m))
+			}
+		case 3:
+			s.untilOver(s.sever(func(from, to grid.NodeID) bool { return from.Group == g.id && to.Group == g.id }))
+		case 4:
+			s.untilOver(s.cutGroupOff(m))
+		default:
+			s.untilOver(s.cutBetweenGroups(m))
+		}
+	})
+	s.pass(s.Between(10*time.Millisecond, time.Second))
+	stop()
+	defer s.bustle(40)()
+	wait := max(s.shared.Client.MaxReplyWait.Get(), 8*time.Second)
+	s.pass(s.Between(wait, wait*3/2))
+}
+
+// linksStayCut leaves a minority of most groups with only some of its links, and perhaps dead, restarted or without space
+// too. The others have stayed up and reach each other, so all work must get done.
+func (s *simulation) linksStayCut() {
+	stop := s.bustle(1)
+	for _, g := range s.allGroups() {
+		if s.Chance(0.25) {
+			continue
+		}
+		victims := s.someOf(g.members, grid.Minority(len(g.members)))
+		if leader := g.leader(); leader != nil && !slices.Contains(victims, leader) && s.Chance(0.8) {
+			victims[0] = leader
+		}
+		s.After(s.Between(100*time.Millisecond, time.Second), func() { s.tangle(victims[0], except(g.members, victims...)) })
+		for _, m := range victims[1:] {
+			s.After(s.Between(500*time.Millisecond, 2*time.Second), func() {
+				s.say("FAULT %v is impaired", m.id)
+				s.untilOver(pick(s.Rand, s.killOne, s.reboot, s.reboot, s.wipeAndStart, s.cutOneWay, s.takeAllSpace, func(m *member) func() {
+					s.tangle(m, g.members)
+					return nil
+				})(m))
+			})
+		}
+	}
+	s.pass(s.Between(2*time.Second, 4*time.Second))
+	stop()
+	s.finishWork()
+	s.startNewWork()
+	s.finishWork()
+	s.await(patience, s.undrainedStreams)
+}
+
+// tangle cuts a replica's links to some of its peers, and at times to other nodes, until the trial is over.
+func (s *simulation) tangle(m *member, peers []*member) {
+	far := s.someOf(peers, min(len(peers), pick(s.Rand, 1, len(m.group.members)/2, len(m.group.members)/2, len(peers))))
+	if s.Chance(0.3) {
+		g := pick(s.Rand, s.allGroups()...)
+		far = append(far, s.someOf(g.members, 1+s.Rand.IntN(len(g.members)))...)
+	}
+	mute, deaf := true, true
+	if s.Chance(0.5) {
+		mute = s.Chance(0.5)
+		deaf = !mute
+	}
+	for _, peer := range far {
+		s.say("FAULT the link of %v and %v is cut: from it %t, to it %t", m.id, peer.id, mute, deaf)
+	}
+	s.untilOver(s.sever(func(from, to grid.NodeID) bool {
+		return mute && from == m.id && among(far, to) || deaf && to == m.id && among(far, from)
+	}))
+	if s.Chance(0.2) {
+		s.untilOver(s.cutGateway(pick(s.Rand, s.gateways...), 1+s.Rand.IntN(3), m))
+	}
+}
+
+func (s *simulation) reboot(m *member) func() { return atOnce(s.killOne(m)) }
+
+func (s *simulation) wipeAndStart(m *member) func() { return atOnce(s.wipe(m)) }
+
+func atOnce(undo func()) func() {
+	if undo != nil {
+		undo()
+	}
+	return undo
+}
+
+func (s *simulation) takeAllSpace(m *member) func() { return s.leaveSpace([]*member{m}, 0, 1) }
+
+// leaveSpace is member.fill for several.
+func (s *simulation) leaveSpace(victims []*member, free uint64, thirtySeconds int64) (undo func()) {
+	for _, m := range victims {
+		s.say("FAULT %v has %d bytes free, and %d/32 of its reserve", m.id, free, thirtySeconds)
+		m.fill(free, thirtySeconds)
+	}
+	return func() {
+		for _, m := range victims {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	}
+}
+
+// servicesOn asks the registry what a group owns.
+func (s *simulation) servicesOn(g *group) []*service {
+	list := new(apiv1.ListServicesResponse)
+	s.query(&request.Query{Kind: &request.Query_Services{Services: &apiv1.ListServicesRequest{Group: new(uint32(g.id))}}}, list)
+	return slices.DeleteFunc(slices.Clone(s.services), func(c *service) bool {
+		return !slices.ContainsFunc(list.Services, func(row *apiv1.Service) bool { return row.Address == c.address && !row.Deleted })
+	})
+}
+
+// disksStayFull has another program take a group's free space, and keep it. Every move must still end, and the group must
+// be able to give a service away, and to delete one.
+func (s *simulation) disksStayFull() {
+	stop, g := s.bustle(1), pick(s.Rand, s.groups...)
+	s.pass(s.Between(100*time.Millisecond, time.Second))
+	s.atSomePhase(time.Second, func(move *sighting) {
+		if move != nil {
+			g = s.group(pick(s.Rand, move.source, move.destination))
+		}
+		victims := s.someOf(g.members, pick(s.Rand, len(g.members), len(g.members), grid.Majority(len(g.members))))
+		s.untilOver(s.leaveSpace(victims, pick[uint64](s.Rand, 0, 0, 64<<10, 512<<10, 2<<20), 32))
+	})
+	calm := s.jostle(s.Between(time.Second, 8*time.Second), named("kill", "power cut", "pause", "cut off", "group power cut", "cut between groups")...)
+	s.pass(s.Between(2*time.Second, 10*time.Second))
+	calm()
+	stop()
+	s.finishMoves()
+	for _, c := range s.servicesOn(g) {
+		if c.doomed {
+			continue
+		} else if c != s.services[0] && s.Chance(0.3) {
+			s.delete(c)
+		} else if s.Chance(0.5) {
+			s.moveSurely(c, (g.id+1)%grid.GroupID(len(s.groups)))
+		}
+	}
+	s.await(patience, s.operator.pending)
+}
+
+// starveReplicas leaves some or all of a group's disks too full for a checkpoint, for long enough that their replicas
+// would erase their states. They restart meanwhile, and replay slowly. Only the check of the holders judges that.
+func (s *simulation) starveReplicas() {
+	stop, g := s.bustle(1), pick(s.Rand, s.groups...)
+	if residents := s.servicesOn(g); len(residents) > 0 {
+		until := s.Now() + s.Between(500*time.Millisecond, 2*time.Second)
+		s.stream(residents[0], 5*time.Millisecond, func() bool { return s.Now() < until }, func() witness.Task { return witness.Task{Keys: 64, Writes: 1} })
+		s.pass(until - s.Now())
+	}
+	victims := s.someOf(g.members, pick(s.Rand, 1+s.Rand.IntN(len(g.members)), len(g.members)))
+	s.untilOver(s.leaveSpace(victims, 0, 3))
+	s.pass(s.Between(100*time.Millisecond, 3*time.Second))
+	s.leaveSpace(victims, 0, pick[int64](s.Rand, 4, 16))
+	stop()
+	defer s.bustle(10)()
+	for range 1 + s.Rand.IntN(3) {
+		s.pass(s.Between(500*time.Millisecond, 4*time.Second))
+		down := s.someOf(g.members, pick(s.Rand, 1+s.Rand.IntN(len(g.members)), len(g.members)))
+		if start := s.cutPower(down); start != nil {
+			s.say("FAULT %d replicas of group %v restart", len(down), g.id)
+			for _, m := range down {
+				m.hardware.Drag[world.Compute] = pick(s.Rand, 0, s.Between(100*time.Millisecond, 2*time.Second))
+				s.untilOver(func() { m.hardware.Drag[world.Compute] = 0 })
+			}
+			start()
+		}
+		s.strike(pick(s.Rand, named("cut off", "pause", "split group", "operator vouches", "wiped disk")...), g, s.Between(time.Second, 10*time.Second))
+		s.pass(s.Between(3*time.Second, 10*time.Second))
+	}
+}
+
+// longPause keeps a move paused while its service grows, perhaps to more than one end has room for. When the move has
+// ended, both must still be able to take part in another.
+func (s *simulation) longPause() {
+	stop := s.bustle(4)
+	mover, g := s.services[0], pick(s.Rand, s.groups...)
+	s.fill(mover, 1000<<s.Rand.IntN(8))
+	if s.Chance(0.7) {
+		s.untilOver(s.leaveSpace(g.members, pick[uint64](s.Rand, 1<<20, 3<<19, 2<<20), 32))
+	}
+	s.pass(s.Between(100*time.Millisecond, time.Second))
+	var order uint64
+	steer := func(paused bool) {
+		s.command(&request.Command{Kind: &request.Command_Steer{Steer: &apiv1.SteerRequest{Order: order, Paused: &paused}}}, nil, func(error) {})
+	}
+	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, g.id)}}, func(r *apiv1.OrderResponse) { order = r.Order })
+	s.await(patience, s.operator.pending)
+	stop()
+	if order == 0 {
+		return
+	}
+	s.atSomePhase(300*time.Millisecond, func(move *sighting) {
+		if steer(true); move != nil && s.Chance(0.7) { // so that the pause comes before the next phase
+			s.repairAfter(100*time.Millisecond, s.sever(func(from, to grid.NodeID) bool { return from.Group == move.destination && to.Group == move.source }))
+		}
+	})
+	stop = s.bustle(20)
+	writes, from := pick(s.Rand, 10, 40, 150), s.newSession(mover)
+	task := witness.Task{Keys: pick(s.Rand, 4, 1<<30, 1<<30), Writes: 8, ValueBytes: 4 << 10}
+	for ; writes > 0 && len(from.pending) < window && !from.over; writes-- {
+		s.perform(from, task)
+		s.pass(30 * time.Millisecond)
+	}
+	s.pass(s.Between(5*time.Second, 150*time.Second))
+	stop()
+	if s.Chance(0.5) {
+		s.cancel(order)
+	}
+	s.finishMoves()
+	s.await(patience, s.undrainedStreams)
+}
+
+// oldDisksReturn has a bare majority commit something, and most of it come back with old disks before the rest does. The
+// operator vouches, truly, again and again, and copies of those requests arrive late.
+func (s *simulation) oldDisksReturn() {
+	defer s.bustle(2)()
+	g := pick(s.Rand, s.allGroups()...)
+	word := s.vouch(g.members[0])
+	vouching := s.Chance(0.5)
+	s.untilOver(func() { vouching = false })
+	s.often(500*time.Millisecond, func() bool {
+		if vouching {
+			word()
+		}
+		return vouching
+	})
+	s.pass(s.Between(100*time.Millisecond, time.Second))
+	leader := g.leader()
+	if leader == nil {
+		return
+	}
+	others := s.someOf(except(g.members, leader), len(g.members)-1)
+	laggards, old := others[:len(others)/2], others[len(others)/2:][:1+s.Rand.IntN(len(others)/2)]
+	late := except(except(g.members, laggards...), old...)
+	for _, m := range old {
+		m.backup = m.disk.Image()
+	}
+	mend := s.sever(func(from, to grid.NodeID) bool { return among(laggards, from) || among(laggards, to) })
+	s.pass(s.Between(300*time.Millisecond, 2*time.Second))
+
+	s.say("FAULT group %v: %d disks are old, and %d replicas late", g.id, len(old), len(late))
+	away := s.Between(time.Second, 8*time.Second)
+	if s.Chance(0.6) && s.cutPower(g.members) != nil {
+		s.restart(except(g.members, late...))
+		s.repairAfter(away, func() { s.restart(late) })
+	} else {
+		s.repairAfter(away, s.sever(func(from, to grid.NodeID) bool { return among(late, from) || among(late, to) }))
+	}
+	for _, m := range old {
+		s.repairAfter(s.Between(time.Millisecond, time.Second), s.rewind(m))
+	}
+	mend()
+	s.pass(away + 4*time.Second)
+
+	// A power cut that some machines don't survive takes an operator, and no more than that.
+	s.await(patience, s.unreadyReplicas)
+	if s.Chance(0.5) || s.cutPower(g.members) == nil {
+		return
+	}
+	survivors := s.someOf(g.members, len(g.members)-1-s.Rand.IntN(grid.Minority(len(g.members))))
+	s.restart(survivors)
+	s.pass(s.Between(4*time.Second, 8*time.Second))
+	s.vouch(survivors[0])
+	s.count("group needed trust-disks")
+	s.await(patience, func() string {
+		return unless(!slices.ContainsFunc(survivors, func(m *member) bool { return !m.replica.Health().Ready }), "trust-disks has not helped")
+	})
+}
