@@ -4,12 +4,13 @@
 followers. Its streams stood still for as long as the link was cut, and moves were aborted because the group "doesn't answer". Between two groups of services, no call got through.
 
 **The cause.** A leader [gave way](a-stranded-leader.md) only if *no* replica of the other group answered it. But streams run from leader to leader. The other group's
-followers kept saying who led, and each such answer ended the doubt.
+followers kept saying who led, and each such answer ended the doubt. So did that group's polls, which is why a leader that heard a group, and
+was heard by none of it, stayed too (wide seed 53).
 
-**The fix** (`replica/reach.go`). Only a word from the other leader, or news of a new one, ends a doubt. The follower that is told to try asks all replicas of that group,
+**The fix** (`replica/reach.go`). Only an answer from the other leader, or news of a new one, ends a doubt. The follower that is told to try asks all replicas of that group,
 and reports only an answer from one that leads. If that follower then can't be elected, the next is tried.
 
-**The test.** `sim`: `TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups`, in both directions and in each. All six cases failed before.
+**The tests.** `sim`: `TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups`, in both directions and in each, and `TestALeaderThatAnotherGroupCannotHearGivesWay`.
 
 **What it costs.** Both leaders may give way, where one would have been enough. While a group is silent, each group that waits for it sends one probe to each of its replicas,
-and not just to one, five times a second. No format changes.
+and not just to one, five times a second, and one more to its last leader at each tick. No format changes.

@@ -277,6 +277,7 @@ func (c *courier) takeAck(k *link, acked uint64) {
 	}
 	flying, now := k.flying, c.r.world.Elapsed()
 	c.drop(k, acked)
+	c.endDoubt(k)
 	if !k.unlogged {
 		k.unlogged, k.freed, c.unlogged = true, 0, append(c.unlogged, k)
 		if len(c.unlogged) == 1 {
@@ -338,8 +339,14 @@ func (c *courier) askAgain(k *link) {
 
 func (c *courier) onHint(from grid.NodeID, content []byte) {
 	hint, err := grid.DecodeLeadership(content)
-	if k := c.links[from.Group]; err == nil && k != nil && int(hint.Index) < c.r.cfg.Replicas && c.learn(k, from, hint) {
+	k := c.links[from.Group]
+	if err != nil || k == nil || int(hint.Index) >= c.r.cfg.Replicas {
+		return
+	}
+	if c.learn(k, from, hint) {
 		c.sendWith(k, stream.Header{})
+	} else if hint == k.leader && from.Index == hint.Index {
+		c.endDoubt(k)
 	}
 }
 
@@ -348,13 +355,10 @@ func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
 	news := k.leader.Learn(hint)
 	if news {
 		k.rewind(0)
+		c.endDoubt(k)
 	}
-	heard := hint == k.leader && from.Index == hint.Index
-	if heard {
+	if hint == k.leader && from.Index == hint.Index {
 		k.heardAt = c.r.world.Elapsed()
-	}
-	if heard || news {
-		k.doubt = doubt{answeredAt: c.r.world.Elapsed()}
 	}
 	return news
 }

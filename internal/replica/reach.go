@@ -12,7 +12,8 @@ import (
 // its leader doesn't, a follower is told to try. If that gets through to a leader, and ours still doesn't, the follower takes over.
 // A follower also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
 
-// A doubt is a leader's inquiry into a group's silence. Any word from that group's leader ends it, and so does news of another.
+// A doubt is a leader's inquiry into a group's silence. An answer from that group's leader ends it, and so does news
+// of another. That leader's slices and polls don't: they also come over a link that is cut the other way.
 type doubt struct {
 	answeredAt time.Duration
 	until      time.Duration
@@ -21,17 +22,19 @@ type doubt struct {
 	follower   int
 }
 
+func (c *courier) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
+
 // doubtSelf is called at each tick at which the group owes an answer.
 func (c *courier) doubtSelf(k *link) {
 	d, now := &k.doubt, c.r.world.Elapsed()
+	if k.leader.Known {
+		c.r.probe(k.group, k.leader.Index)
+	}
 	if d.askedAt == 0 {
 		d.askedAt = now
 	}
 	if !c.r.limits.DoubtAfter.Reached(now - d.askedAt) {
 		return
-	}
-	if k.leader.Known {
-		c.r.probe(k.group, k.leader.Index)
 	}
 	if d.askedAt = now; d.reachedAt == 0 {
 		d.follower = (d.follower + 1) % c.r.cfg.Replicas

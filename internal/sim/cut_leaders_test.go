@@ -37,3 +37,19 @@ func TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups(t *testing.T) {
 		}
 	}
 }
+
+// The callee's leader hears all that the caller's group sends, so that group never seems silent to it.
+func TestALeaderThatAnotherGroupCannotHearGivesWay(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		task := relayAndWait(services[1], 1)
+		s.outcomeOf(s.ask(services[0], task))
+		s.pass(3 * time.Second)
+
+		mute, other := s.groups[1].leader().id, s.groups[0].leader().id
+		s.Cut(func(from, to grid.NodeID) bool { return from == mute && to.Group == other.Group })
+		o := s.outcomeOf(s.ask(services[0], task))
+		s.expect(o.waited < 3*time.Second, "the call waited %v", o.waited)
+		s.expect(s.groups[0].leader().id == other, "the leader whose links were sound gave way")
+	})
+}
