@@ -65,8 +65,8 @@ type audit struct {
 	excusable func(reason string) bool
 	// deadGroupRetired says that outcomes may have been lost with a group. Nothing else may lose one.
 	deadGroupRetired bool
-	// exposed, if set, narrows that to the calls from or to some services.
-	exposed func(*service) bool
+	// These, if set, narrow a lost outcome, and a reject for full disks, to the calls from or to some services.
+	metDeadGroup, metFullDisks func(*service) bool
 	// handled holds the calls whose handlers were seen to succeed, also in services that have since been deleted.
 	handled map[callID]bool
 
@@ -195,6 +195,8 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was rejected (%s), and had an effect", o, o.body)
 		} else if !asked && !o.callee.doomed && !a.excusable(string(o.body)) {
 			a.broken(5, "%v was rejected for no fault of its own: %s", o, o.body)
+		} else if !o.callee.doomed && strings.Contains(string(o.body), "disk") && !a.eitherEnd(o, a.metFullDisks) {
+			a.broken(5, "%v was rejected for other groups' disks: %s", o, o.body)
 		}
 	case grid.NoReply:
 		excused := o.ending == witness.Never || o.ending == witness.AfterTimer && o.longTimer || o.ending >= witness.AfterCalls && o.callee.doomed
@@ -202,8 +204,7 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was told that it ran and gave no reply, which isn't so", o)
 		}
 	case grid.Lost:
-		exposed := a.exposed == nil || a.exposed(o.callee) || a.services[o.caller] != nil && a.exposed(a.services[o.caller])
-		if !a.deadGroupRetired || !exposed || !strings.Contains(string(o.body), "retired") || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
+		if !a.deadGroupRetired || !a.eitherEnd(o, a.metDeadGroup) || !strings.Contains(string(o.body), "retired") || known && !ran && o.ending != witness.Reject && !o.callee.doomed {
 			a.broken(1, "%v was told that its outcome was lost, which isn't so", o)
 		}
 	default:
@@ -211,6 +212,10 @@ func (a *audit) checkOutcome(o *outcome) {
 			a.broken(1, "%v was told after only %v that its outcome can't be known (status %d)", o, o.waited, o.status)
 		}
 	}
+}
+
+func (a *audit) eitherEnd(o *outcome, met func(*service) bool) bool {
+	return met == nil || met(o.callee) || a.services[o.caller] != nil && met(a.services[o.caller])
 }
 
 // checkNothingInvented checks that every call that ran was made by someone.

@@ -134,7 +134,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
 		mayExpire: s.TrueTime().Sub(c.firstSent) >= s.shared.Client.OutcomeLife.Get(), waited: s.Now() - c.sentAt,
 	}
-	o.mayExpire = o.mayExpire || said.Code == code.Expired && (s.wrongTimeMayHaveSettled() || from.service.doomed && s.metDestroyedGroup(from.service))
+	o.mayExpire = o.mayExpire || said.Code == code.Expired && (s.wrongTimeMayHaveSettled() || from.service.doomed && len(s.gone) > 0 && s.metDestroyedGroup(from.service))
 	s.count("gateway said " + said.Code.String())
 	switch said.Code {
 	case code.Replied:

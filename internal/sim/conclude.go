@@ -37,7 +37,8 @@ func (s *simulation) conclude() {
 	s.checkMoves()
 	a := audit{excusable: s.excusable, deadGroupRetired: s.deadGroupRetired(), handled: s.handled}
 	if s.setup.wide != nil {
-		a.exposed = s.metDestroyedGroup
+		a.metDeadGroup = s.metDestroyedGroup
+		a.metFullDisks = func(c *service) bool { return s.met(c, func(g *group) bool { return g.diskShort }) }
 	}
 	if err := a.check(s.services, s.clients.outcomes); err != nil {
 		s.fail("%w", err)

@@ -18,6 +18,7 @@ type group struct {
 	members   []*member
 	traces    map[uint64]uint64 // by index
 	committed committed
+	diskShort bool // one of its disks has been nearly full
 	destroyed bool // with whatever it held
 	diverged  bool // one of its replicas has, at any time
 }

@@ -42,6 +42,7 @@ type member struct {
 
 	regain func() // undoes its loss; nil unless it is lost for good
 
+	tangled  bool // some of its links stay cut
 	wasReady bool // in this life
 	admitted bool // it has counted toward commits, in this life
 	steady   bool // its log has caught up, in this life
@@ -201,7 +202,7 @@ func (m *member) fill(free uint64, thirtySeconds int64) {
 	ballast := m.disk.Ballast()
 	_ = ballast.Resize(ballast.Size() / 32 * thirtySeconds) // freeing never fails
 	m.disk.SetFree(free)
-	m.s.diskShort = true
+	m.s.diskShort, m.group.diskShort = true, true
 	m.reserveTaken = m.reserveTaken || thirtySeconds < 32 || ballast.Size() == 0
 }
 

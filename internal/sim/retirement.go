@@ -42,7 +42,7 @@ func (s *simulation) retirement() {
 	defer s.jostle(s.Between(100*time.Millisecond, time.Second), named("cut between groups", "group cut off")...)()
 	defer s.jostle(2*time.Second, named("kill", "pause", "cut off", "gateway killed")...)()
 	s.pass(s.Between(500*time.Millisecond, 2*time.Second))
-	s.atSomePhase(time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
+	s.atPhase(pick(s.Rand, pick(s.Rand, phases...), phaseFrozen, phasePrepared, phaseCommitted), g, 2*time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
 	s.pass(s.Between(10*time.Millisecond, 3*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true}}}
@@ -98,10 +98,12 @@ func (s *simulation) destroy(g *group) {
 // metDestroyedGroup reports whether a service has been on a group that was destroyed, or on its way there. No other
 // service's messages can have been in that group's custody.
 func (s *simulation) metDestroyedGroup(c *service) bool {
-	return slices.ContainsFunc(s.gone, func(g *group) bool {
-		return g.destroyed && (c.born == g.id || slices.ContainsFunc(s.operator.accepted, func(m *apiv1.Move) bool {
-			return m.Address == c.address && m.Destination == uint32(g.id)
-		}))
+	return s.met(c, func(g *group) bool { return g.destroyed })
+}
+
+func (s *simulation) met(c *service, such func(*group) bool) bool {
+	return such(s.group(c.born)) || slices.ContainsFunc(s.operator.accepted, func(m *apiv1.Move) bool {
+		return m.Address == c.address && such(s.group(grid.GroupID(m.Destination)))
 	})
 }
 
@@ -141,6 +143,9 @@ func (s *simulation) retireDrained(g *group) {
 // inherited reports whether a move is of a deleted service whose last owner was destroyed. The registry has then given it
 // another, with no move.
 func (s *simulation) inherited(m *apiv1.Move, last grid.Route, moved bool) bool {
+	if len(s.gone) == 0 {
+		return false
+	}
 	i := slices.IndexFunc(s.services, func(c *service) bool { return c.address == m.Address && c.doomed })
 	if i >= 0 && !moved {
 		last.Owner = s.services[i].born

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -51,7 +52,7 @@ func (s *simulation) keepRoomForRecords() {
 }
 
 func (s *simulation) shrinkReserves() {
-	s.setup.drawn.values["Replica.ReserveBytes"], s.setup.drawn.varied = pick[int64](s.Rand, 1<<20, 1<<20, 2<<20), false
+	s.setup.drawn.values["Replica.ReserveBytes"], s.setup.drawn.varied = 1<<20, false
 }
 
 // addGroup adds one that may be retired. If there are few services, it begins with none.
@@ -135,16 +136,18 @@ func among(members []*member, id grid.NodeID) bool {
 	return slices.ContainsFunc(members, func(m *member) bool { return m.id == id })
 }
 
-// atSomePhase calls f once: as a move reaches a phase, or with nil if none has within d. It returns after that.
-func (s *simulation) atSomePhase(d time.Duration, f func(*sighting)) {
+// atPhase calls f once: as a move reaches a phase, or with nil if none has within d. It returns after that. If a group is
+// given, the move must be from or to that.
+func (s *simulation) atPhase(phase string, g *group, d time.Duration, f func(*sighting)) {
 	done := false
-	once := func(m *sighting) {
-		if !done {
+	once := func(m *sighting) bool {
+		if !done && (m == nil || g == nil || m.source == g.id || m.destination == g.id) {
 			done = true
 			f(m)
 		}
+		return done
 	}
-	s.when(pick(s.Rand, phases...), once)
+	s.watch.ambushes = append(s.watch.ambushes, &ambush{phase, once})
 	for deadline := s.Now() + d; !done && s.Now() < deadline; {
 		s.pass(time.Millisecond)
 	}
@@ -155,7 +158,7 @@ func (s *simulation) atSomePhase(d time.Duration, f func(*sighting)) {
 func (s *simulation) longOutage() {
 	stop := s.bustle(1)
 	s.pass(s.Between(200*time.Millisecond, 2*time.Second))
-	s.atSomePhase(time.Second, func(move *sighting) {
+	s.atPhase(pick(s.Rand, phases...), nil, time.Second, func(move *sighting) {
 		g := pick(s.Rand, s.allGroups()...)
 		if move != nil {
 			g = s.group(pick(s.Rand, move.source, move.destination, grid.Registry))
@@ -223,6 +226,8 @@ func (s *simulation) tangle(m *member, peers []*member) {
 		g := pick(s.Rand, s.allGroups()...)
 		far = append(far, s.someOf(g.members, 1+s.Rand.IntN(len(g.members)))...)
 	}
+	m.tangled = true
+	s.untilOver(func() { m.tangled = false })
 	mute, deaf := true, true
 	if s.Chance(0.5) {
 		mute = s.Chance(0.5)
@@ -237,6 +242,13 @@ func (s *simulation) tangle(m *member, peers []*member) {
 	if s.Chance(0.2) {
 		s.untilOver(s.cutGateway(pick(s.Rand, s.gateways...), 1+s.Rand.IntN(3), m))
 	}
+}
+
+// mayLackCopiers reports whether a move may have been aborted because its destination's leader reaches only a bare majority,
+// of which another is impaired too, and can't fetch the copy. Nothing tells such a leader that others would do better.
+func (s *simulation) mayLackCopiers(m *apiv1.Move) bool {
+	g := s.group(grid.GroupID(m.Destination))
+	return len(g.members) > 3 && g.leader() != nil && g.leader().tangled && strings.Contains(m.AbortReason, "to copy the state")
 }
 
 func (s *simulation) reboot(m *member) func() { return atOnce(s.killOne(m)) }
@@ -279,7 +291,7 @@ func (s *simulation) servicesOn(g *group) []*service {
 func (s *simulation) disksStayFull() {
 	stop, g := s.bustle(1), pick(s.Rand, s.groups...)
 	s.pass(s.Between(100*time.Millisecond, time.Second))
-	s.atSomePhase(time.Second, func(move *sighting) {
+	s.atPhase(pick(s.Rand, phases...), nil, time.Second, func(move *sighting) {
 		if move != nil {
 			g = s.group(pick(s.Rand, move.source, move.destination))
 		}
@@ -334,14 +346,17 @@ func (s *simulation) starveReplicas() {
 	}
 }
 
-// longPause keeps a move paused while its service grows, perhaps to more than one end has room for. When the move has
-// ended, both must still be able to take part in another.
+// longPause keeps a move paused while its service grows, perhaps to more than one end has room for. The move must still
+// end, and both must hear of that.
 func (s *simulation) longPause() {
-	stop := s.bustle(4)
+	s.finishMoves()
 	mover, g := s.services[0], pick(s.Rand, s.groups...)
+	if slices.Contains(s.servicesOn(g), mover) {
+		g = s.groups[(int(g.id)+1)%len(s.groups)]
+	}
 	s.fill(mover, 1000<<s.Rand.IntN(8))
 	if s.Chance(0.7) {
-		s.untilOver(s.leaveSpace(g.members, pick[uint64](s.Rand, 1<<20, 3<<19, 2<<20), 32))
+		s.untilOver(s.leaveSpace(g.members, pick[uint64](s.Rand, 3<<19, 2<<20), 32))
 	}
 	s.pass(s.Between(100*time.Millisecond, time.Second))
 	var order uint64
@@ -349,24 +364,20 @@ func (s *simulation) longPause() {
 		s.command(&request.Command{Kind: &request.Command_Steer{Steer: &apiv1.SteerRequest{Order: order, Paused: &paused}}}, nil, func(error) {})
 	}
 	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, g.id)}}, func(r *apiv1.OrderResponse) { order = r.Order })
-	s.await(patience, s.operator.pending)
-	stop()
-	if order == 0 {
-		return
-	}
-	s.atSomePhase(300*time.Millisecond, func(move *sighting) {
-		if steer(true); move != nil && s.Chance(0.7) { // so that the pause comes before the next phase
+	phase := pick(s.Rand, phaseExpect, phaseCopying, phaseMirroring, phaseCopied, phaseCopied, phaseFollowing, phaseFollowing, phaseChecked)
+	s.atPhase(phase, g, 3*time.Second, func(move *sighting) {
+		if steer(true); move != nil && s.Chance(0.8) { // so that the pause comes before the next phase
 			s.repairAfter(100*time.Millisecond, s.sever(func(from, to grid.NodeID) bool { return from.Group == move.destination && to.Group == move.source }))
 		}
 	})
-	stop = s.bustle(20)
-	writes, from := pick(s.Rand, 10, 40, 150), s.newSession(mover)
-	task := witness.Task{Keys: pick(s.Rand, 4, 1<<30, 1<<30), Writes: 8, ValueBytes: 4 << 10}
+	stop := s.bustle(20)
+	writes, from := pick(s.Rand, 20, 150), s.newSession(mover)
+	task := witness.Task{Keys: pick(s.Rand, 4, 1<<30, 1<<30, 1<<30), Writes: 8, ValueBytes: 4 << 10}
 	for ; writes > 0 && len(from.pending) < window && !from.over; writes-- {
 		s.perform(from, task)
 		s.pass(30 * time.Millisecond)
 	}
-	s.pass(s.Between(5*time.Second, 150*time.Second))
+	s.pass(s.Between(5*time.Second, 70*time.Second))
 	stop()
 	if s.Chance(0.5) {
 		s.cancel(order)
