@@ -9,6 +9,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/registry/request"
+	"meridian/internal/sim/witness"
 )
 
 // retirement takes the last group out of the grid, as the runbook says: it is drained, or else it is destroyed and its
@@ -39,11 +40,15 @@ func (s *simulation) retirement() {
 		s.retireDrained(g)
 		return
 	}
-	defer s.jostle(s.Between(100*time.Millisecond, time.Second), named("cut between groups", "group cut off")...)()
-	defer s.jostle(2*time.Second, named("kill", "pause", "cut off", "gateway killed")...)()
+	defer s.jostle(s.Between(time.Second, 8*time.Second), named("cut between groups", "group cut off", "kill", "pause", "cut off", "gateway killed")...)()
+	s.delayForwarding()
 	s.pass(s.Between(500*time.Millisecond, 2*time.Second))
-	s.atPhase(pick(s.Rand, pick(s.Rand, phases...), phaseFrozen, phasePrepared, phaseCommitted), g, 2*time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
-	s.pass(s.Between(10*time.Millisecond, 3*time.Second))
+	aim := g
+	if spared {
+		aim = nil
+	}
+	s.atPhase(pick(s.Rand, pick(s.Rand, phases...), phaseFrozen, phasePrepared, phaseCommitted), aim, 2*time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
+	s.pass(s.Between(200*time.Millisecond, 3*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true}}}
 	s.await(patience, func() string {
@@ -65,6 +70,28 @@ func (s *simulation) retirement() {
 	})
 	s.count("dead group retired")
 	s.pass(s.Between(time.Second, 4*time.Second))
+}
+
+// delayForwarding has the other groups hear late of most moves, while the service calls them. So they answer by way of the
+// source, which is slow to pass that on.
+func (s *simulation) delayForwarding() {
+	s.watch.ambushes = append(s.watch.ambushes, &ambush{phasePrepared, func(m *sighting) bool {
+		i := slices.IndexFunc(s.operator.accepted, func(a *apiv1.Move) bool { return a.Id == m.move })
+		j := slices.IndexFunc(s.services, func(c *service) bool { return i >= 0 && c.address == s.operator.accepted[i].Address })
+		if j < 0 || s.Chance(0.2) {
+			return false
+		}
+		for range 3 {
+			s.perform(s.newSession(s.services[j]), witness.Task{Path: []string{pick(s.Rand, s.services...).address}, Fan: 2})
+		}
+		s.repairAfter(s.Between(50*time.Millisecond, time.Second), s.sever(func(from, to grid.NodeID) bool {
+			return from.Group == grid.Registry && to.Group < grid.Registry && to.Group != m.source && to.Group != m.destination
+		}))
+		s.repairAfter(s.Between(time.Second, 8*time.Second), s.sever(func(from, to grid.NodeID) bool {
+			return from.Group == m.source && to.Group == m.destination
+		}))
+		return false
+	}})
 }
 
 // obey waits for the response to a command.

@@ -34,9 +34,13 @@ func (s *simulation) widen() {
 	if s.Chance(0.6) { // small limits excuse much
 		maps.DeleteFunc(shape.drawn.values, func(name string, _ int64) bool { return !slices.Contains(oftenDrawn, name) })
 	}
-	for range pick(r, 1, 1, 2) {
-		t := pick(r, allTrials()...)
-		if w.trials = append(w.trials, t); t.shape != nil {
+	all := allTrials()
+	w.trials = []trial{all[s.seed%uint64(len(all))]} // so that a few seeds have them all
+	if s.Chance(0.25) {
+		w.trials = append(w.trials, pick(r, all...))
+	}
+	for _, t := range w.trials {
+		if t.shape != nil {
 			t.shape(s)
 		}
 	}
