@@ -8,6 +8,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/registry/request"
+	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 	"meridian/internal/world"
@@ -27,7 +28,7 @@ func allTrials() []trial {
 		{"long outage", (*simulation).shortenReplyWait, (*simulation).longOutage},
 		{"links stay cut", (*simulation).keepRoomForRecords, (*simulation).linksStayCut},
 		{"disks stay full", (*simulation).shrinkReserves, (*simulation).disksStayFull},
-		{"starved replicas", nil, (*simulation).starveReplicas},
+		{"starved replicas", (*simulation).lengthenReplays, (*simulation).starveReplicas},
 		{"long pause", (*simulation).shrinkReserves, (*simulation).longPause},
 		{"old disks", (*simulation).enlargeGroups, (*simulation).oldDisksReturn},
 		{"retirement", (*simulation).addGroup, (*simulation).retirement},
@@ -53,6 +54,19 @@ func (s *simulation) keepRoomForRecords() {
 
 func (s *simulation) shrinkReserves() {
 	s.setup.drawn.values["Replica.ReserveBytes"], s.setup.drawn.varied = 1<<20, false
+}
+
+func (s *simulation) lengthenReplays() {
+	draw := s.setup.tuning
+	s.setup.tuning = func() replica.Tuning {
+		t, usual := draw(), replica.DefaultTuning()
+		t.SegmentBytes, t.CheckpointBytes, t.CheckpointAge = 256<<10, usual.CheckpointBytes, usual.CheckpointAge
+		return t
+	}
+	s.setup.groups = 2
+	if s.Chance(0.7) {
+		delete(s.setup.drawn.values, "Replica.ReserveBytes")
+	}
 }
 
 // addGroup adds one that may be retired. If there are few services, it begins with none.
@@ -327,27 +341,28 @@ func (s *simulation) starveReplicas() {
 	victims := s.someOf(g.members, pick(s.Rand, 1+s.Rand.IntN(len(g.members)), len(g.members)))
 	s.untilOver(s.leaveSpace(victims, 0, 3))
 	s.pass(s.Between(100*time.Millisecond, 3*time.Second))
-	s.leaveSpace(victims, 0, pick[int64](s.Rand, 4, 16))
+	s.leaveSpace(victims, 0, pick[int64](s.Rand, 4, 16, 16))
 	stop()
 	defer s.bustle(10)()
-	for range 1 + s.Rand.IntN(3) {
+	for range 1 + s.Rand.IntN(2) {
 		s.pass(s.Between(500*time.Millisecond, 4*time.Second))
 		down := s.someOf(g.members, pick(s.Rand, 1+s.Rand.IntN(len(g.members)), len(g.members)))
 		if start := s.cutPower(down); start != nil {
 			s.say("FAULT %d replicas of group %v restart", len(down), g.id)
+			drag := s.Between(200*time.Millisecond, 4*time.Second)
 			for _, m := range down {
-				m.hardware.Drag[world.Compute] = pick(s.Rand, 0, s.Between(100*time.Millisecond, 2*time.Second))
+				m.hardware.Drag[world.Compute] = pick(s.Rand, 0, drag, drag, drag)
 				s.untilOver(func() { m.hardware.Drag[world.Compute] = 0 })
 			}
 			start()
 		}
 		s.strike(pick(s.Rand, named("cut off", "pause", "split group", "operator vouches", "wiped disk")...), g, s.Between(time.Second, 10*time.Second))
-		s.pass(s.Between(3*time.Second, 10*time.Second))
+		s.pass(s.Between(6*time.Second, 12*time.Second))
 	}
 }
 
 // longPause keeps a move paused while its service grows, perhaps to more than one end has room for. The move must still
-// end, and both must hear of that.
+// end, and the destination's own services must still answer reads.
 func (s *simulation) longPause() {
 	s.finishMoves()
 	mover, g := s.services[0], pick(s.Rand, s.groups...)
@@ -355,7 +370,7 @@ func (s *simulation) longPause() {
 		g = s.groups[(int(g.id)+1)%len(s.groups)]
 	}
 	s.fill(mover, 1000<<s.Rand.IntN(8))
-	if s.Chance(0.7) {
+	if s.Chance(0.85) {
 		s.untilOver(s.leaveSpace(g.members, pick[uint64](s.Rand, 3<<19, 2<<20), 32))
 	}
 	s.pass(s.Between(100*time.Millisecond, time.Second))
@@ -371,11 +386,13 @@ func (s *simulation) longPause() {
 		}
 	})
 	stop := s.bustle(20)
-	writes, from := pick(s.Rand, 20, 150), s.newSession(mover)
+	writes, from := pick(s.Rand, 20, 150, 150), s.newSession(mover)
 	task := witness.Task{Keys: pick(s.Rand, 4, 1<<30, 1<<30, 1<<30), Writes: 8, ValueBytes: 4 << 10}
-	for ; writes > 0 && len(from.pending) < window && !from.over; writes-- {
-		s.perform(from, task)
-		s.pass(30 * time.Millisecond)
+	for deadline := s.Now() + 20*time.Second; writes > 0 && s.Now() < deadline && !from.over; s.pass(30 * time.Millisecond) {
+		if len(from.pending) < window {
+			s.perform(from, task)
+			writes--
+		}
 	}
 	s.pass(s.Between(5*time.Second, 70*time.Second))
 	stop()
@@ -384,6 +401,12 @@ func (s *simulation) longPause() {
 	}
 	s.finishMoves()
 	s.await(patience, s.undrainedStreams)
+	for _, c := range s.servicesOn(g) {
+		if !c.doomed && c != mover {
+			s.readPage(c, func(int, int) {})
+		}
+	}
+	s.awaitOutcomes(s.clients.pending)
 }
 
 // oldDisksReturn has a bare majority commit something, and most of it come back with old disks before the rest does. The
