@@ -64,6 +64,8 @@ func (s *simulation) lengthenReplays() {
 		return t
 	}
 	s.setup.groups = 2
+	s.setup.drawn.values["Replica.EarlyReplayBytes"] = pick[int64](s.Rand, 1, 1, 16<<10)
+	s.setup.drawn.values["Replica.FeedBytes"], s.setup.drawn.varied = pick[int64](s.Rand, 256, 4<<10), false
 	if s.Chance(0.7) {
 		delete(s.setup.drawn.values, "Replica.ReserveBytes")
 	}
@@ -349,7 +351,7 @@ func (s *simulation) starveReplicas() {
 		down := s.someOf(g.members, pick(s.Rand, 1+s.Rand.IntN(len(g.members)), len(g.members)))
 		if start := s.cutPower(down); start != nil {
 			s.say("FAULT %d replicas of group %v restart", len(down), g.id)
-			drag := s.Between(200*time.Millisecond, 4*time.Second)
+			drag := s.Between(50*time.Millisecond, time.Second)
 			for _, m := range down {
 				m.hardware.Drag[world.Compute] = pick(s.Rand, 0, drag, drag, drag)
 				s.untilOver(func() { m.hardware.Drag[world.Compute] = 0 })
