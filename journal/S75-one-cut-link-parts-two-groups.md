@@ -8,9 +8,13 @@ followers kept saying who led, and each such answer ended the doubt. So did that
 was heard by none of it, stayed too (wide seed 53).
 
 **The fix** (`replica/reach.go`). Only an answer from the other leader, or news of a new one, ends a doubt. The follower that is told to try asks all replicas of that group,
-and reports only an answer from one that leads. If that follower then can't be elected, the next is tried.
+and reports only an answer from one that leads.
 
-**The tests.** `sim`: `TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups`, in both directions and in each, and `TestALeaderThatAnotherGroupCannotHearGivesWay`.
+Wide seed 106 showed two more ways to stay parted, both with a follower whose disk was full. Each doubt began with the same follower, which handed the lead straight back. And once a follower
+had got through, no other was ever asked, even if that one failed. The first is now chosen at random, and one that has not got through for a second is passed over.
+
+**The tests.** `sim`: `TestOneCutLinkBetweenTwoLeadersDoesNotPartTheirGroups`, in both directions and in each, `TestALeaderThatAnotherGroupCannotHearGivesWay`,
+and `TestALeaderThatCannotReachAnotherGroupDoesNotAlwaysGiveWayToTheSameFollower`.
 
 **What it costs.** Both leaders may give way, where one would have been enough. While a group is silent, each group that waits for it sends one probe to each of its replicas,
 and not just to one, five times a second, and one more to its last leader at each tick. No format changes.

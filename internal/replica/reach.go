@@ -19,7 +19,13 @@ type doubt struct {
 	until      time.Duration
 	askedAt    time.Duration
 	reachedAt  time.Duration // when a follower first got through
+	throughAt  time.Duration // when one last did
 	follower   int
+}
+
+// getsThrough reports whether a follower has lately been answered. One that was may since have failed.
+func (d *doubt) getsThrough(r *Replica) bool {
+	return d.throughAt != 0 && r.world.Elapsed()-d.throughAt <= r.limits.DoubtLife.Get()
 }
 
 func (c *courier) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
@@ -31,12 +37,13 @@ func (c *courier) doubtSelf(k *link) {
 		c.r.probe(k.group, k.leader.Index)
 	}
 	if d.askedAt == 0 {
-		d.askedAt = now
+		// Always the same one might be a follower that can't be elected, or that hands the lead straight back.
+		d.askedAt, d.follower = now, int(c.r.world.Random()%uint64(c.r.cfg.Replicas))
 	}
 	if !c.r.limits.DoubtAfter.Reached(now - d.askedAt) {
 		return
 	}
-	if d.askedAt = now; d.reachedAt == 0 {
+	if d.askedAt = now; !d.getsThrough(c.r) {
 		d.follower = (d.follower + 1) % c.r.cfg.Replicas
 	}
 	if d.follower != int(c.r.cfg.Self.Index) {
@@ -67,18 +74,16 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 	if k.doubt.askedAt == 0 && !r.limits.DoubtLife.Reached(now-k.doubt.answeredAt) {
 		return
 	}
-	if now > k.doubt.until {
-		k.doubt.reachedAt = 0
-	}
 	if k.doubt.until = now + r.limits.DoubtLife.Get(); !answered {
 		return
 	}
-	if k.doubt.reachedAt == 0 {
+	if !k.doubt.getsThrough(r) {
 		k.doubt.reachedAt, k.doubt.follower = now, from
 	}
+	k.doubt.throughAt = now
 	if r.limits.DoubtPatience.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
 		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
-		k.doubt = doubt{answeredAt: now, follower: from} // if this one can't be elected, the next is tried
+		l.courier.endDoubt(k)
 		l.handOverTo(from)
 	}
 }

@@ -53,3 +53,24 @@ func TestALeaderThatAnotherGroupCannotHearGivesWay(t *testing.T) {
 		s.expect(s.groups[0].leader().id == other, "the leader whose links were sound gave way")
 	})
 }
+
+// The first of the followers has a full disk, so it hands the lead straight back.
+func TestALeaderThatCannotReachAnotherGroupDoesNotAlwaysGiveWayToTheSameFollower(t *testing.T) {
+	story(t, cramped(2, 5), func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		stranded, full := g.members[0], g.members[1]
+		s.await(patience, func() string {
+			if leader := g.leader(); leader != nil && leader != stranded {
+				leader.replica.HandOver(func() {})
+				s.pass(time.Second)
+			}
+			return unless(g.leader() == stranded, "the first replica doesn't lead")
+		})
+		s.untilOver(s.leaveSpace([]*member{full}, 0, 1))
+		s.pass(2 * time.Second)
+		s.Cut(func(from, to grid.NodeID) bool {
+			return from == stranded.id && to.Group == 0 || to == stranded.id && from.Group == 0
+		})
+		s.outcomeOf(s.ask(services[0], relayAndWait(services[1], 1)))
+	})
+}
