@@ -20,4 +20,4 @@ Seeds now have an operator who vouches truly, and whose request comes again. The
 The envelope of consensus has one more flag, and the question another form, which changes the protocol. `Consensus.VouchTime` is gone.
 
 **Attacked.** It held in the seeds of L2's attack, in which an operator often vouches among power cuts and rewound disks. The story with a late copy and the test of `consensus` catch the mutant.
-The ordinary seeds 1 to 379 don't.
+The ordinary seeds 1 to 379 don't; [wide ones](wide-seeds.md) do.

@@ -7,6 +7,7 @@ The promises have to hold under faults that a test on real processes meets once 
 The package comment of `internal/sim` says what a run does.
 
 [drawing-the-limits](drawing-the-limits.md) tells how seeds later came to draw every bound, and to leave machines down.
+[wide-seeds](wide-seeds.md) tells of a second kind of seed, whose troubles last.
 [checking-the-holders](checking-the-holders.md) tells how every step came to be checked for a state that a minority alone holds, and has the mutants of those rules.
 
 ## Choices
@@ -22,7 +23,7 @@ The package comment of `internal/sim` says what a run does.
   registry (only reasoned about) would miss phases that last a millisecond.
 - **Each seed leaves out most kinds of fault**, and some besiege one group. The two mutants of recovery took 92
   and 95 seeds to catch before sieges were added, and 14 and 7 after; the system changed in between too.
-- **Lanes take their time before a function runs, and none during it.** So the simulation says nothing about
+- **Lanes take their time before a function runs, and none during it,** but for a wide seed's long handlers, which hold their lane afterwards. So the simulation says nothing about
   speed, and finds no data race.
 
 ## Wrong guesses

@@ -13,6 +13,8 @@
 //  4. The grid must come to rest: every call answered, move ended, stream drained and old copy freed.
 //  5. The services' diaries are read through a gateway, and held against what the callers saw.
 //
+// A wide seed first has one or two troubles that last: see wide.go.
+//
 // Faults stay within what a group tolerates, and no further: see group.tolerates.
 package sim
 

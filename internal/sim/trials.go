@@ -29,7 +29,7 @@ func allTrials() []trial {
 		{"links stay cut", (*simulation).keepRoomForRecords, (*simulation).linksStayCut},
 		{"disks stay full", (*simulation).shrinkReserves, (*simulation).disksStayFull},
 		{"starved replicas", (*simulation).lengthenReplays, (*simulation).starveReplicas},
-		{"long pause", (*simulation).shrinkReserves, (*simulation).longPause},
+		{"long pause", (*simulation).copyBriskly, (*simulation).longPause},
 		{"old disks", (*simulation).enlargeGroups, (*simulation).oldDisksReturn},
 		{"retirement", (*simulation).addGroup, (*simulation).retirement},
 	}
@@ -54,6 +54,19 @@ func (s *simulation) keepRoomForRecords() {
 
 func (s *simulation) shrinkReserves() {
 	s.setup.drawn.values["Replica.ReserveBytes"], s.setup.drawn.varied = 1<<20, false
+}
+
+// copyBriskly is for a service of megabytes, which would take minutes in the smallest pages and batches.
+func (s *simulation) copyBriskly() {
+	s.shrinkReserves()
+	draw := s.setup.tuning
+	s.setup.tuning = func() replica.Tuning {
+		t := draw()
+		t.PageBytes, t.CopyBytesPerSecond = max(t.PageBytes, 4<<10), max(t.CopyBytesPerSecond, 4<<20)
+		return t
+	}
+	delete(s.setup.drawn.values, "Move.WindowBytes")
+	delete(s.setup.drawn.values, "Move.BatchBytes")
 }
 
 func (s *simulation) lengthenReplays() {
@@ -99,7 +112,7 @@ func (s *simulation) undergoTrials() {
 	}
 }
 
-// bustle has clients call and export, and the operator move services, until stop is called. They are slower than usual by a factor.
+// bustle has clients call and export, and the operator meddle, until stop is called. They are slower than usual by a factor.
 func (s *simulation) bustle(slower time.Duration) (stop func()) {
 	on := true
 	going := func() bool { return on }
@@ -107,6 +120,8 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 	s.often(slower*s.setup.orderGap, func() bool {
 		if on && s.Chance(0.3) {
 			s.export(pick(s.Rand, s.services...))
+		} else if on && s.operator.open < 8 && s.operator.amend == nil && s.Chance(0.3) {
+			s.meddle()
 		} else if on && s.operator.open < 8 {
 			s.operator.meddling = true
 			o := s.drawOrder()
@@ -122,7 +137,7 @@ func (s *simulation) bustle(slower time.Duration) (stop func()) {
 	return func() { on = false }
 }
 
-// jostle strikes with brief faults that spoil no disk, until stop is called.
+// jostle strikes with brief faults, until stop is called.
 func (s *simulation) jostle(mean time.Duration, faults ...fault) (stop func()) {
 	on := true
 	s.often(mean, func() bool {
@@ -199,7 +214,10 @@ func (s *simulation) longOutage() {
 	})
 	s.pass(s.Between(10*time.Millisecond, time.Second))
 	stop()
-	defer s.bustle(40)()
+	defer s.bustle(20)()
+	if s.Chance(0.6) { // a divergence could leave a dispute, which nobody would settle before the next trial
+		defer s.jostle(s.Between(500*time.Millisecond, 8*time.Second), aimedFaults()...)()
+	}
 	wait := max(s.shared.Client.MaxReplyWait.Get(), 8*time.Second)
 	s.pass(s.Between(wait, wait*3/2))
 }
@@ -367,7 +385,11 @@ func (s *simulation) starveReplicas() {
 // end, and the destination's own services must still answer reads.
 func (s *simulation) longPause() {
 	s.finishMoves()
-	mover, g := s.services[0], pick(s.Rand, s.groups...)
+	mover, g := s.services[len(s.services)-1], pick(s.Rand, s.groups...)
+	if mover.doomed || mover == s.services[0] {
+		return
+	}
+	s.operator.amend = func(o *apiv1.OrderRequest) { o.BytesPerSecond = 0 }
 	if slices.Contains(s.servicesOn(g), mover) {
 		g = s.groups[(int(g.id)+1)%len(s.groups)]
 	}
@@ -409,6 +431,8 @@ func (s *simulation) longPause() {
 		}
 	}
 	s.awaitOutcomes(s.clients.pending)
+	s.operator.amend = nil
+	s.delete(mover) // it is too large for the rest of the run
 }
 
 // oldDisksReturn has a bare majority commit something, and most of it come back with old disks before the rest does. The
