@@ -426,11 +426,12 @@ func (s *simulation) longPause() {
 	s.finishMoves()
 	s.await(patience, s.undrainedStreams)
 	for _, c := range s.servicesOn(g) {
-		if !c.doomed && c != mover {
-			s.readPage(c, func(int, int) {})
+		read := c.doomed || c == mover
+		if !read {
+			s.readPage(c, func(int, int) { read = true })
 		}
+		s.await(patience, func() string { return unless(read, c.address+" answers no read") }) // other calls may wait for space
 	}
-	s.awaitOutcomes(s.clients.pending)
 	s.operator.amend = nil
 	s.delete(mover) // it is too large for the rest of the run
 }
