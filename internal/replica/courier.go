@@ -281,6 +281,7 @@ func (c *courier) takeAck(k *link, acked uint64) {
 	}
 	flying, now := k.flying, c.r.world.Elapsed()
 	c.drop(k, acked)
+	c.endDoubt(k)
 	if !k.unlogged {
 		k.unlogged, k.freed, c.unlogged = true, 0, append(c.unlogged, k)
 		if len(c.unlogged) == 1 {
@@ -367,8 +368,14 @@ func (c *courier) askAgain(k *link) {
 
 func (c *courier) onHint(from grid.NodeID, content []byte) {
 	hint, err := grid.DecodeLeadership(content)
-	if k := c.links[from.Group]; err == nil && k != nil && int(hint.Index) < c.r.cfg.Replicas && c.learn(k, from, hint) {
+	k := c.links[from.Group]
+	if err != nil || k == nil || int(hint.Index) >= c.r.cfg.Replicas {
+		return
+	}
+	if c.learn(k, from, hint) {
 		c.sendWith(k, stream.Header{})
+	} else if hint == k.leader && from.Index == hint.Index {
+		c.endDoubt(k)
 	}
 	if from.Group == grid.Registry && len(c.r.state.chores.Frozen) > 0 {
 		c.l.facts.review() // a seal may be waiting for this
@@ -377,10 +384,10 @@ func (c *courier) onHint(from grid.NodeID, content []byte) {
 
 // learn takes a hint, and reports whether it names a new leader, to whom all is then to be sent again.
 func (c *courier) learn(k *link, from grid.NodeID, hint grid.Leadership) bool {
-	k.doubt = doubt{answeredAt: c.r.world.Elapsed()}
 	news := k.leader.Learn(hint)
 	if news {
 		k.rewind(0)
+		c.endDoubt(k)
 	}
 	if hint == k.leader && from.Index == hint.Index {
 		k.heardAt = c.r.world.Elapsed()
@@ -397,7 +404,7 @@ func (c *courier) onLost(peer grid.NodeID) {
 // probe asks the group's next replica who leads.
 func (c *courier) probe(k *link) {
 	k.probed = (k.probed + 1) % c.r.cfg.Replicas
-	c.r.world.Send(grid.NodeID{Group: k.group, Index: uint16(k.probed)}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+	c.r.probe(k.group, uint16(k.probed))
 }
 
 func (c *courier) tick() {
@@ -431,7 +438,7 @@ func (c *courier) reachable(groups []grid.GroupID) (heard []uint32) {
 		}
 		if now-max(k.heardAt, k.pingedAt) > lately.Get()/4 {
 			k.pingedAt = now
-			c.r.world.Send(grid.NodeID{Group: group, Index: k.leader.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+			c.r.probe(group, k.leader.Index)
 			if lately.Exceeded(now - k.heardAt) {
 				c.probe(k)
 			}

@@ -8,29 +8,42 @@ import (
 )
 
 // A leader whose followers hear it stays in office, though it may have lost its links to another group, and
-// with them its streams. So when no replica of a group answers, it has a follower try. If the follower gets
-// through, and the leader still doesn't, the fault is the leader's and the follower takes over. A follower
-// also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
+// with them its streams. Those run from leader to leader, so it is no help that the group's other replicas answer. When
+// its leader doesn't, a follower is told to try. If that gets through to a leader, and ours still doesn't, the follower takes over.
+// A follower also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
 
-// A doubt is a leader's inquiry into a group's silence. Any word from that group ends it.
+// A doubt is a leader's inquiry into a group's silence. An answer from that group's leader ends it, and so does news
+// of another. That leader's slices and polls don't: they also come over a link that is cut the other way.
 type doubt struct {
-	answeredAt time.Duration // by any of its replicas
+	answeredAt time.Duration
 	until      time.Duration
 	askedAt    time.Duration
 	reachedAt  time.Duration // when a follower first got through
+	throughAt  time.Duration // when one last did
 	follower   int
 }
+
+// getsThrough reports whether a follower has lately been answered. One that was may since have failed.
+func (d *doubt) getsThrough(r *Replica) bool {
+	return d.throughAt != 0 && r.world.Elapsed()-d.throughAt <= r.limits.DoubtLife.Get()
+}
+
+func (c *courier) endDoubt(k *link) { k.doubt = doubt{answeredAt: c.r.world.Elapsed()} }
 
 // doubtSelf is called at each tick at which the group owes an answer.
 func (c *courier) doubtSelf(k *link) {
 	d, now := &k.doubt, c.r.world.Elapsed()
+	if k.leader.Known {
+		c.r.probe(k.group, k.leader.Index)
+	}
 	if d.askedAt == 0 {
-		d.askedAt = now
+		// Always the same one might be a follower that can't be elected, or that hands the lead straight back.
+		d.askedAt, d.follower = now, int(c.r.world.Random()%uint64(c.r.cfg.Replicas))
 	}
 	if !c.r.limits.DoubtAfter.Reached(now - d.askedAt) {
 		return
 	}
-	if d.askedAt = now; d.reachedAt == 0 {
+	if d.askedAt = now; !d.getsThrough(c.r) {
 		d.follower = (d.follower + 1) % c.r.cfg.Replicas
 	}
 	if d.follower != int(c.r.cfg.Self.Index) {
@@ -48,7 +61,9 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 	l, now := r.leader, r.world.Elapsed()
 	if l == nil {
 		if r.known.Known && from == int(r.known.Index) {
-			r.world.Send(grid.NodeID{Group: group, Index: r.cfg.Self.Index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
+			for i := range r.cfg.Replicas {
+				r.probe(group, uint16(i))
+			}
 		}
 		return
 	}
@@ -59,18 +74,21 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 	if k.doubt.askedAt == 0 && !r.limits.DoubtLife.Reached(now-k.doubt.answeredAt) {
 		return
 	}
-	if now > k.doubt.until {
-		k.doubt.reachedAt = 0
-	}
 	if k.doubt.until = now + r.limits.DoubtLife.Get(); !answered {
 		return
 	}
-	if k.doubt.reachedAt == 0 {
+	if !k.doubt.getsThrough(r) {
 		k.doubt.reachedAt, k.doubt.follower = now, from
 	}
+	k.doubt.throughAt = now
 	if r.limits.DoubtPatience.Reached(now-k.doubt.reachedAt) && r.limits.LeastTenure.Reached(now-l.since) {
 		r.cfg.Log.Warn("this leader can't reach a group that a follower can", "group", group.String(), "follower", from)
-		k.doubt = doubt{answeredAt: now}
+		l.courier.endDoubt(k)
 		l.handOverTo(from)
 	}
+}
+
+// probe asks a replica of another group who leads.
+func (r *Replica) probe(group grid.GroupID, index uint16) {
+	r.world.Send(grid.NodeID{Group: group, Index: index}, grid.Urgent, []byte{byte(grid.FrameProbe)})
 }

@@ -35,11 +35,13 @@ type member struct {
 	stop    atomic.Pointer[error] // what this life has passed to Stopped
 	applied uint64
 	drafts  []draft
+	begun   callID // by the handler that is running, if that is a call's
 	timings []timing
 	held    held
 
 	regain func() // undoes its loss; nil unless it is lost for good
 
+	tangled  bool // some of its links stay cut
 	wasReady bool // in this life
 	admitted bool // it has counted toward commits, in this life
 	steady   bool // its log has caught up, in this life
@@ -103,13 +105,17 @@ func (m *member) cpuTimes() (used, stolen float64) {
 	return c.used, c.stolen
 }
 
-// A stopwatch finds that steps take no time, as they do here, but for a hitch now and then.
+// A stopwatch finds that steps take no time, as they do here, but for a hitch now and then, or a handler that dawdles.
 type stopwatch struct{ s *simulation }
 
-func (stopwatch) Start() {}
-func (stopwatch) Stop()  {}
+func (w stopwatch) Start() { w.s.unclocked = 0 }
+func (stopwatch) Stop()    {}
 
 func (w stopwatch) Lap(time.Duration) time.Duration {
+	if took := w.s.unclocked; took > 0 {
+		w.s.unclocked = 0
+		return took
+	}
 	if chance := w.s.setup.hitches; chance == 0 || !w.s.Chance(chance) {
 		return 0
 	}
@@ -119,6 +125,8 @@ func (w stopwatch) Lap(time.Duration) time.Duration {
 func (m *member) load(code []byte) (sandbox.Program, error) {
 	if program, ok := witness.Load(code, m); ok && m.s.wrap != nil {
 		return m.s.wrap(program), nil
+	} else if ok && m.s.setup.wide != nil {
+		return watched{program, m}, nil
 	} else if ok {
 		return program, nil
 	}
@@ -204,7 +212,7 @@ func (m *member) fill(free uint64, thirtySeconds int64) {
 	ballast := m.disk.Ballast()
 	_ = ballast.Resize(ballast.Size() / 32 * thirtySeconds) // freeing never fails
 	m.disk.SetFree(free)
-	m.s.diskShort = true
+	m.s.diskShort, m.group.diskShort = true, true
 	m.reserveTaken = m.reserveTaken || thirtySeconds < 32 || ballast.Size() == 0
 }
 
@@ -306,11 +314,12 @@ type draft struct {
 	step    uint64 // of the universe
 	service string
 	head    witness.Mark
+	call    callID
 }
 
 // Wrote implements witness.Observer.
 func (m *member) Wrote(service string, head witness.Mark) {
-	m.drafts = append(m.drafts, draft{m.s.Steps(), service, head})
+	m.drafts = append(m.drafts, draft{m.s.Steps(), service, head, m.begun})
 }
 
 // checkLines catches a fork in the act, even in a service that is later deleted. It is called at the end of
@@ -321,7 +330,7 @@ func (m *member) checkLines(drafts []draft) {
 		switch first, ok := m.s.lines[id]; {
 		case d.step != m.s.Steps():
 		case !ok:
-			m.s.lines[id] = here
+			m.s.lines[id], m.s.handled[d.call] = here, true
 		case first != here:
 			m.s.fail("promise 3: %s has forked: group %v wrote its line %d, and replica %v another", d.service, first.group, id.line, m.id)
 		}
@@ -338,7 +347,9 @@ func (m *member) Alarm(service, what string) {
 // Failed implements witness.Observer. A full disk may put a timer or an outcome off, whose handler must then
 // run later: the audit finds any that never did.
 func (m *member) Failed(address string, kind sandbox.Kind, err error) {
-	if kind == sandbox.KindTimer && m.s.diskFull(err.Error()) {
+	if errors.Is(err, errStumble) {
+		m.s.count("timer or outcome put off by a trap")
+	} else if kind == sandbox.KindTimer && m.s.diskFull(err.Error()) {
 		m.s.count("timer put off by a full disk")
 	} else if m.s.diskFull(err.Error()) {
 		m.s.count("outcome put off by a full disk")

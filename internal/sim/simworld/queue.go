@@ -26,6 +26,7 @@ type Universe struct {
 
 	now    time.Duration
 	leapt  time.Duration // the sum of all Leaps
+	spent  time.Duration // by the function that is running
 	events []event       // a binary heap
 	issued uint64
 	steps  uint64
