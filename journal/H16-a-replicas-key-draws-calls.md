@@ -18,5 +18,8 @@ Two stolen keys of different groups agree. And groups believe each other about s
 **The tests.** `TestOneReplicasKeyCannotDrawAnotherGroupsCalls`, `TestOneReplicasKeyCannotAnswerAnotherGroupsCalls`, `TestOneReplicasKeyCannotDrawCallsByALookup`, `TestAnAddressThatOnlyOneGroupHasIsNotUnknown`
 and, in `internal/host`, `TestAnotherGroupCannotSpeakForAClient` and `TestAMovesSourceCannotSpeakForTheClientsOfOtherServices`. `TestAReplyMayComeFromTheNextOwner` demanded that such a reply be believed at once. It now demands that it is not, and that the call gets it without waiting for the last owner.
 
-**What it costs.** A lookup asks two groups. With the registry down, a gateway finds a new address only if two groups answer. If a move's destination answers a held call before the source has named it,
+**What it costs.** A lookup asks three groups. With the registry down, a gateway finds a new address only if two groups answer. If a move's destination answers a held call before the source has named it,
 that call takes one more round trip and commit. A stream's entry does less (`entryFormat`).
+
+**A new bug, mended.** With two groups asked and both awaited, a group that had just lost power held up the first call to any address for 300 ms. `TestAGroupDownForTenMinutesLeavesTheOthersBoundedAndUnharmed`
+(`sim`) showed it. Three are asked now, and the search ends as soon as two agree.

@@ -107,7 +107,7 @@ func (r *Router) forgetIfUnknown(s *service) {
 	}
 }
 
-// A search looks for rows, widening as it fails. Every group has the table, so two of them are asked first,
+// A search looks for rows, widening as it fails. Every group has the table, so three of them are asked first,
 // which keeps the registry off the path of calls. A row is believed from the registry, or from two groups that agree: on one
 // group's word, a stolen key could draw any address's calls. But a group may be behind, so an address is certain to
 // be unknown only if the registry says so or, while that is down, every group does. Those answers are confirmed
@@ -139,17 +139,21 @@ func (r *Router) search(addresses []string, found func(*control.Row), done func(
 	})
 }
 
-// nextInTurn returns enough groups that seem well for a row to be believed, or none.
+// nextInTurn returns enough groups that seem well for a row to be believed, or none. It adds one to spare if there is one,
+// or a group that has just gone down would hold up calls that have nothing to do with it.
 func (r *Router) nextInTurn() (next []*group) {
 	for range r.ordered {
 		r.lookups.turn = (r.lookups.turn + 1) % len(r.ordered)
 		if g := r.ordered[r.lookups.turn]; g.id != grid.Registry && g.usable() {
-			if next = append(next, g); len(next) == 2 || r.believedAlone(g) {
+			if next = append(next, g); len(next) == 3 || r.believedAlone(g) {
 				return next
 			}
 		}
 	}
-	return nil
+	if len(next) < 2 {
+		return nil
+	}
+	return next
 }
 
 // believedAlone is true of the registry, and of a grid's only group.
@@ -157,7 +161,7 @@ func (r *Router) believedAlone(g *group) bool {
 	return g.id == grid.Registry || !slices.ContainsFunc(r.ordered, func(other *group) bool { return other != g && other.id != grid.Registry && !other.retired })
 }
 
-// consult asks groups for what is missing, and tells done whether all of them answered.
+// consult asks groups for what is missing. It calls done as soon as nothing is, or else says whether all of them answered.
 func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(all bool)) {
 	if len(s.missing) == 0 || len(groups) == 0 {
 		done(len(s.missing) == 0)
@@ -174,9 +178,13 @@ func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(a
 			if errors.Is(err, ErrTimeout) {
 				r.limits.LookupTimeout.Use()
 			}
+			if left == 0 {
+				return
+			}
 			all = all && err == nil && report.Error == ""
 			s.take(g, r.believedAlone(g), report.GetRows().GetRows())
-			if left--; left == 0 {
+			if left--; left == 0 || len(s.missing) == 0 {
+				left = 0
 				done(all)
 			}
 		})
