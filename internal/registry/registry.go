@@ -36,7 +36,7 @@ import (
 	"meridian/internal/store"
 )
 
-const stateFormat = 3
+const stateFormat = 4
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}

@@ -52,7 +52,7 @@ var (
 // The format's version is the name of an empty file, which can't be half written.
 const (
 	formatPrefix  = "store-format-"
-	formatVersion = 5
+	formatVersion = 6
 )
 
 var formatName = fmt.Sprint(formatPrefix, formatVersion)
