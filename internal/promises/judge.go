@@ -22,6 +22,7 @@ type judge struct {
 	counts     map[Promise]int
 	calls      map[string][]*Call // by service
 	ledgers    map[string]*ledger
+	moving     map[uint64]Period
 }
 
 // Judge checks a record against the promises.
@@ -70,7 +71,7 @@ func (j *judge) responses(c *Call) {
 	}
 	for _, a := range c.Attempts {
 		switch {
-		case a.Result == Garbled:
+		case a.Result == Garbled, a.Code == "too_large", a.Code == "unauthenticated", a.Code == "forbidden": // no call in the record earns these
 			j.broken(HonestError, "a response that the documents don't allow: %+v for %v", a, c)
 		case a.Code == unknownAddress && !service.doomedBy(a.Ended):
 			j.broken(HonestError, "a live service's address was unknown: %v", c)
@@ -82,6 +83,8 @@ func (j *judge) responses(c *Call) {
 			j.broken(NoReject, "rejected, and neither by the service nor for its deletion: %v", c)
 		case a.Result == NoReply && c.Method != "never" && !service.doomedBy(a.Ended):
 			j.broken(HonestError, "its reply was lost: %v", c)
+		case a.Result == NoReply && a.Ended-c.sent() < replyLife-clockError && !service.doomedBy(a.Ended):
+			j.broken(Limits, "its service was not given the time to reply: %v", c)
 		case a.Result == Reply && c.Ancient:
 			j.broken(NeverTwice, "a call too old to have a record had its turn: %v", c)
 		case a.Result.isOutcome() && (a.Result != first.Result || a.Body != first.Body):
@@ -103,20 +106,53 @@ func (j *judge) diskExcuses(method, reason string, call Period) bool {
 	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
 }
 
-// retirementExcuses reports whether a call was under way when a dead group was retired, and ended for that reason.
-func (j *judge) retirementExcuses(reason string, call Period) bool {
-	return strings.Contains(reason, "retired") && call.overlapsAny(j.Retirements)
+// floodExcuses reports whether a handler was refused a call to a service of a dead group whose backlog had been filled.
+func (j *judge) floodExcuses(reason string, call Period, callee string) bool {
+	return strings.Contains(reason, "no room") && slices.ContainsFunc(j.Floods, func(f Flood) bool {
+		return call.overlapsAny([]Period{f.Period}) && slices.Contains(f.Services, callee)
+	})
 }
 
-// visitedSpare reports whether a service has been on a group that was added in order to be retired. Those have no anchor.
-func (j *judge) visitedSpare(address string) bool {
-	return slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
-		return m.Address == address && j.Services[fmt.Sprint(kindAnchor, "-", m.Destination)] == nil
+// retirementExcuses reports whether a call between two services ended because a dead group was retired, and could. It must have
+// been under way then, and one of its ends must have been on that group, or have been moving just then, as the runbook says.
+func (j *judge) retirementExcuses(reason string, call Period, caller, callee string) bool {
+	return caller != "" && strings.Contains(reason, "retired") && slices.ContainsFunc(j.Retirements, func(r Retirement) bool {
+		return call.overlapsAny([]Period{r.Doubt}) && slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
+			return (m.Address == caller || m.Address == callee) && (m.Destination == r.Group || j.seenMoving(m).overlapsAny([]Period{r.Word}))
+		})
 	})
+}
+
+// visitedRetired reports whether a service has been on a group that was retired while it was dead.
+func (j *judge) visitedRetired(address string) bool {
+	return slices.ContainsFunc(j.Moves, func(m *apiv1.Move) bool {
+		return m.Address == address && slices.ContainsFunc(j.Retirements, func(r Retirement) bool { return r.Group == m.Destination })
+	})
+}
+
+// seenMoving returns the time from the first glimpse of a move to the first that showed its end.
+func (j *judge) seenMoving(m *apiv1.Move) Period {
+	if j.moving == nil {
+		j.moving = map[uint64]Period{}
+		for _, g := range j.Glimpses {
+			p, ok := j.moving[g.Move]
+			if !ok {
+				p = Period{g.At, never}
+			}
+			if g.Phase == apiv1.Phase_PHASE_DONE || aborted(g.Phase) {
+				p.To = min(p.To, g.At)
+			}
+			j.moving[g.Move] = p
+		}
+	}
+	return j.moving[m.Id]
 }
 
 // outcomeLife is how long the documents say that an outcome is kept.
 const outcomeLife = 5 * time.Minute
+
+// replyLife is how long a service may take over a reply that it has put off.
+const replyLife = 2 * time.Minute
 
 // A sighting says that a number which never falls had this value at some moment between two times.
 type sighting struct {
