@@ -10,7 +10,7 @@ of both, and the link came back. Neither took anything from the other again, so 
 **With more than half a reserve on each side,** no further checkpoint fitted on either, and to take a slice cost as much log as it freed at the peer. Four things mend that:
 
 - A long stream is written once ([S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)), and then takes nothing from the reserve.
-- If the disks fill before it is written, the leader takes the peer's calls without their bodies (`courier.fitted`), and they are rejected as a full mailbox would reject them. That frees far more than it costs.
+- If a slice has no space, while much of the group's own waits for that peer, the leader takes its calls without their bodies (`courier.fitted`), and they are rejected as a full mailbox would reject them. That frees far more than it costs.
 - A leader took slices by figures that were up to a measurement old, so a long backlog could overrun a small reserve and stop a replica. It now counts those that it has taken since.
 - The log's last file is freed only by a later entry, and an idle group could refuse slices for want of just that space. Its leader now makes one.
 
@@ -18,3 +18,5 @@ of both, and the link came back. Neither took anything from the other again, so 
 went on and drained. But disks small enough for a test never let over half a reserve wait, so they did before, too.
 
 **What it costs.** In the second case, calls are rejected that would have waited for the operator. A nearly full group takes slices a little more slowly. The leader alone decides both.
+
+**Varied.** With 10 to 300 calls on each side, every call is taken. With 45, 50 and 300 the last outcomes stay in their stream, as they do toward any group that has under half of its reserve. The simulation's disks never get a table's space back.

@@ -118,7 +118,7 @@ func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	if !usage.Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
 		r.applier.needCheckpoint(r.state.checkpoint + 1)
 	}
-	// The log's last file is freed only once another follows it, and a group that refuses slices may have no other cause for an entry.
+	// The log's last entries are freed only once another follows them, and a group that refuses slices may have no other cause for one.
 	if base, _ := r.log.Base(); r.leader != nil && r.leader.courier.refusing() && r.state.checkpoint == r.log.Last() && r.log.Bytes(base) > usage.Batch() {
 		r.leader.wake = 0
 	}
@@ -164,6 +164,15 @@ func (r *Replica) logBacklog() int64 {
 	return r.log.Bytes(r.logCovered()) - r.log.Bytes(r.node.Commit())
 }
 
+// awaitedBacklog is logBacklog, less what only a further entry can free. An index is stable only once a later entry says that it is
+// witnessed, so that entry must not wait for it.
+func (r *Replica) awaitedBacklog() int64 {
+	if r.state.erased || r.state.restoring || r.node.Stable() < r.state.agreement.logged {
+		return r.logBacklog()
+	}
+	return r.log.Bytes(r.state.checkpoint) - r.log.Bytes(r.node.Commit())
+}
+
 // logFull reports whether new entries must wait for a checkpoint, which needs the space that they would take.
 // Entries that aren't committed don't count as a backlog: it may take a further entry to commit them. The space that
 // even a checkpoint must leave is for the last entries that were taken, for votes, and for the store's manifest.
@@ -174,7 +183,7 @@ func (r *Replica) logFull(bytes int) bool {
 		return true
 	}
 	usage.Available -= unflushed
-	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.logBacklog() > usage.Batch() || r.logCrowdsState(usage)
+	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.awaitedBacklog() > usage.Batch() || r.logCrowdsState(usage)
 }
 
 // tooLargeForLog reports whether entries would take over half of the space that a checkpoint must leave.

@@ -1,0 +1,12 @@
+# S55: a full log waited for an entry that it wouldn't take
+
+**How it showed.** `TestTwoFullGroupsTakeWhatEachHasForTheOther` failed once the fixes of L32 and S31 met. One large call to a group with about half of its reserve left is enough: the group then made no entry again,
+so it answered no read and deleted nothing, until it was given space.
+
+**The cause.** Below half of the reserve, entries wait while the log can't be cut, and it is cut only up to the stable index. Since [L32](L32-a-diverged-replica-is-believed.md) an index is stable only once a later entry says that it is witnessed.
+
+**The fix.** While nothing but that word holds the stable index back, the log counts only from the replica's checkpoint (`awaitedBacklog`).
+
+**The test.** `TestAFullGroupGoesOnAfterALargeLastEntry` (`sim`).
+
+**What it costs.** A full group's log can be longer by one more eighth of the reserve. No format changes.
