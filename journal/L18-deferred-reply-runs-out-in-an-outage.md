@@ -35,7 +35,7 @@ or stands still itself, and says for how much longer. That time only shrinks alo
 
 **The tests** are in `host/outages_test.go`: 100 outages of each of six kinds, a group that goes down with a call, a chain of six, and a circle. All failed before. In two older tests
 the callee's group now goes on acknowledging while the time runs out, since its silence is an outage. The test of twins broke the first version twice: word of an outage went round a circle for ever, and
-questions piled up on a slow stream. Each has a test there now.
+questions piled up on a slow stream. A seed found that a fixed allowance for each election stopped the time among endless handovers. Each has a test there now.
 
 **What it costs.** An idle group with a deferred reply makes two entries a second, and sends as many small messages for each callee that owes such a service an outcome. "No reply" comes up to 6 s later for each
 outage. A hitch of under 1.5 s with no election, or of under 2 s in a callee's group, is not told from a busy entry, and counts. Word of an outage goes up at least seven services whose calls serve no ticket, and a ticket's own calls are waited for at any depth.

@@ -56,7 +56,7 @@ func (h *Host) describeCalendars(at grid.Time) (worst *control.CalendarLead) {
 // updateTimes brings the head up to the entry being applied.
 func (s *service) updateTimes() {
 	clock, calendar := s.times()
-	if pulse := s.nextPulse(); pulse <= clock && s.crew.limits.ReplyGap.Exceeded(clock.Sub(pulse)) {
+	if pulse := s.nextPulse(); pulse <= clock && (s.afterElection() || s.crew.limits.ReplyGap.Exceeded(clock.Sub(pulse))) {
 		s.excuse(s.clock, clock)
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true

@@ -197,3 +197,16 @@ func TestADeferredReplyWaitsWhileFullDisksLeaveOutcomesInTheirStreams(t *testing
 	g.passInTouch(time.Hour)
 	g.expect(g.told(), "")
 }
+
+// Each costs a millisecond. Seed 190 of the simulation found this.
+func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "defer")
+	for end := g.now.Add(grid.MaxReplyWait * 13 / 12); g.now < end; g.wait(time.Second) {
+		if _, err := g.machine.Apply(machine.Opened{}); err != nil {
+			t.Fatal(err)
+		}
+		g.wait(time.Millisecond)
+	}
+	g.expect(g.told(), "1 no reply")
+}

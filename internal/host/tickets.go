@@ -53,6 +53,8 @@ func (s *service) standStill(left time.Duration) {
 func (s *service) nextPulse() grid.Time {
 	if s.tickets.len() == 0 || s.deleted {
 		return grid.Never
+	} else if s.afterElection() {
+		return s.countedTo
 	}
 	period := grid.Time(s.crew.limits.ReplyGap.Get() / 2)
 	return s.clock - s.clock.Add(-s.shift)%period + period
@@ -128,12 +130,19 @@ func (h *Host) onStandsStill(message []byte) {
 	}
 }
 
-// excuseElection is for an election's entry, which has no time of its own. If the next is far off, the pulses will be late.
+// excuseElection is for an election's entry, which has no time of its own. The outage ends with the next one that has.
 func (h *Host) excuseElection() {
 	for s := range h.services {
-		s.excuse(s.clock, h.env.Now.Add(s.shift+2*h.limits.ReplyGap.Get()))
+		if last := s.clock; s.tickets.len() > 0 && !s.frozen() {
+			s.updateTimes()
+			s.excuse(last, s.clock+1)
+			s.enlist()
+		}
 	}
 }
+
+// afterElection reports whether the service has had no step since such an entry.
+func (s *service) afterElection() bool { return s.countedTo == s.clock+1 }
 
 // addTicket starts the time for a reply.
 func (s *service) addTicket(id ticketID, to asker) {
