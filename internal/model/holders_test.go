@@ -367,8 +367,7 @@ func (m holders) stateSteps(w *holdings, i int, offer holdingOffer) {
 	}
 	// A source that is out of touch can't be told from one that has freed its copy, so this step doesn't ask.
 	newer := m.count(w, func(peer *holder) bool { return m.vouched(peer) >= takeover })
-	asNew := m.count(w, func(peer *holder) bool { return peer != h && min(m.vouched(peer), peer.last) >= h.applied })
-	outdated := newer > 0 && (stable >= takeover || asNew >= m.majority())
+	outdated := newer > 0 && stable >= takeover
 	if h.waitsAt(takeover) && min(w.commit, h.last) >= takeover && (outdated || !m.has(waitsAtTakeover)) {
 		offer(holdingStep{format: "$r lacks the copy, and gives up its state", replica: i}, func(_ *holdings, h *holder) { h.eraseState() })
 	}
@@ -582,9 +581,9 @@ const maxRecoverySteps = 200
 // deadEnd takes the first step that isn't optional until there is none, and says if the move has not ended by then.
 func (m holders) deadEnd(w holdings) string {
 	// Without the source, a move that isn't verified yet is aborted, and a copy that no survivor has can only be waited for.
-	// Nor is one of use that lacks writes which the log no longer has.
-	leader := w.at[w.leader]
-	if m.sourceDown && (leader.last < verifiedAt || m.count(&w, func(h *holder) bool { return h.copied && h.last >= leader.base }) == 0) {
+	// Nor is one of use that lacks writes which the log of a later leader may no longer have.
+	base := slices.MaxFunc(w.at[:], func(a, b holder) int { return int(a.base - b.base) }).base
+	if m.sourceDown && (w.at[w.leader].last < verifiedAt || m.count(&w, func(h *holder) bool { return h.copied && h.last >= base }) == 0) {
 		return ""
 	}
 	for range maxRecoverySteps {
