@@ -59,6 +59,24 @@ func TestOneReplicasKeyCannotDrawCallsByALookup(t *testing.T) {
 	}
 }
 
+func TestASilentGroupHoldsUpNoLookup(t *testing.T) {
+	for silent := range grid.GroupID(3) {
+		s := newScript(t, func(c *Config) { c.Groups = 3 })
+		s.lead(node(2, 0), 0, 1)
+		s.call("b", 1)
+		for _, f := range s.take(grid.FrameAsk) {
+			if f.to.Group != silent {
+				s.respond(f, &control.Report{Rows: &control.Rows{Rows: []*control.Row{row("b", 0, 1)}}})
+			}
+		}
+		s.wantAttempts("0/0@1[1]")
+		s.pass(2 * defaults.Router.LookupTimeout.Get())
+		if s.lookups.running != 0 {
+			t.Errorf("%d lookups are running", s.lookups.running)
+		}
+	}
+}
+
 func TestAnAddressThatOnlyOneGroupHasIsNotUnknown(t *testing.T) {
 	s := newScript(t)
 	s.call("b", 1)
