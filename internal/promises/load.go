@@ -67,7 +67,11 @@ func (t *target) startBulkTraffic(groups ...grid.GroupID) {
 // awaitFullBacklog returns when some group holds a full window of calls for the target, which is down.
 func (t *target) awaitFullBacklog() {
 	full := func(status *apiv1.StatusResponse) bool { return largestBacklog(status, t.name) >= fullBacklog }
-	t.logf("%s:   a stream toward it is full: %v", t.name, t.awaitStatus(t.limit(outcomeLimit), full))
+	filled := t.awaitStatus(t.limit(outcomeLimit), full)
+	if t.timed && t.Thorough { // among other faults, the senders may be down
+		filled = t.aimed(filled || t.awaitStatus(t.limit(outcomeLimit), full), "no stream toward the group has filled")
+	}
+	t.logf("%s:   a stream toward it is full: %v", t.name, filled)
 }
 
 // startWriter writes to scattered blocks of a witness's ballast.
