@@ -58,7 +58,7 @@ func (w *crew) streamFull(to grid.GroupID, sent, unanswered int) bool {
 }
 
 // hasItsPart reports whether this group holds as much for another, with what the running handler has sent, as all may.
-// If that one is down, it gets what they all hold at once when it is back, and must not have to shed any. So they divide
+// If that one is down, it gets what they all hold at once when it is back, and should have memory for that. So they divide
 // a little less than its pool lends.
 func (w *crew) hasItsPart(to grid.GroupID, sent int) bool {
 	part, held := w.limits.WaitingBytes.Get()/8*5/max(1, len(w.host.owned)-1), w.env.Streams.Backlog(to)
@@ -84,7 +84,8 @@ func (w *crew) call(s *service, staged *stagedCall) {
 	s.lastCall++
 	w.observeCall(s)
 	c, _ := s.callees.get(calleeID(p.callee))
-	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Deadline: staged.deadline, Method: staged.method, Body: staged.body}
+	w.noteReceived(s, p.callee, &c)
+	m := grid.Message{Kind: grid.KindCall, To: p.callee, From: s.id, Number: s.lastCall, After: c.last, Received: c.received, Deadline: staged.deadline, Method: staged.method, Body: staged.body}
 	c.last = s.lastCall
 	w.owe(s, p, c, +1)
 	s.pending.put(s, callNumber(m.Number), p)
@@ -117,6 +118,9 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindCall:
 		return w.onCall(s, &m, message)
 	case grid.KindOutcome:
+		if isStub(&m) && w.unstow(&m) == nil {
+			return 0
+		}
 		if m.Status == grid.Lost {
 			return w.onLost(s, &m)
 		}
@@ -136,6 +140,11 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 		}
 	case grid.KindForget:
 		if c, ok := s.callers.get(callerID(m.From)); ok && c.lastRun == m.Number {
+			if w.confirmGiven(s, m.From, &c, m.Number); c.first < c.next {
+				s.callers.put(s, callerID(m.From), c)
+				w.send(&grid.Message{Kind: grid.KindMayForget, To: m.From, From: s.id, Number: c.lastRun}) // for the next step
+				break
+			}
 			w.env.Note("forgot a caller")
 			s.callers.remove(s, callerID(m.From))
 		}
@@ -144,29 +153,41 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 }
 
 func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
-	c, _ := s.callers.get(callerID(m.From))
+	before, known := s.callers.get(callerID(m.From))
+	c := before
 	switch {
 	case c.skippedCalls() && m.Number <= c.lastRun:
 		w.env.Note("late call dropped")
+		w.discard(message)
 		return 0
 	case c.lastRun < m.After:
 		w.env.Note("early call")
 		w.charge(recordWork, len(message)*readByteWork)
 		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
 		return 0
+	case isStub(m) && w.unstow(m) == nil:
+		return 0
 	}
 	if c.lastRun = m.Number; !c.skippedCalls() {
 		c.askAt = s.clock.Add(s.remembersCallers())
 	}
+	w.confirmGiven(s, m.From, &c, m.Received)
+	before.given = c.given // those copies are gone, even if the handler is cut short
 	s.callers.put(s, callerID(m.From), c)
 	s.sweepBy(c.askAt)
 	s.releaseEarly(earlyKey{m.From, m.Number})
-	if m.Deadline == shed || m.Deadline == shedForDisks {
-		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s, m.Deadline))
+	if m.Deadline == shed {
+		w.conclude(s, &asker{service: m.From, number: m.Number}, grid.Rejected, w.host.reasonShed(s))
 		return 0
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
-	return w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
+	used := w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
+	if w.cutShort && known {
+		s.callers.put(s, callerID(m.From), before)
+	} else if w.cutShort {
+		s.callers.remove(s, callerID(m.From))
+	}
+	return used
 }
 
 func (s *service) keepEarly(key earlyKey, message []byte) {
@@ -192,14 +213,19 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 		return 0
 	}
 	s.pending.remove(s, callNumber(m.Number))
-	w.observeOutcome(s, m)
 	c, _ := s.callees.get(calleeID(p.callee))
 	w.owe(s, p, c, -1)
-	if p.handler == 0 {
-		return 0
+	used, ended := int64(0), true
+	if p.handler > 0 {
+		used, ended = w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
 	}
-	used, ended := w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
-	if !ended {
+	if w.cutShort {
+		c.add(tally{-1, -int(p.bytes)})
+		w.owe(s, p, c, +1)
+		s.pending.put(s, callNumber(m.Number), p)
+		return used
+	}
+	if w.observeOutcome(s, m); !ended {
 		w.keepBody(s, m)
 	}
 	return used
@@ -211,6 +237,11 @@ func (w *crew) conclude(s *service, to *asker, status grid.Status, body []byte) 
 		w.concludeClient(s, to, status, body)
 		return
 	}
+	w.keepGiven(s, to, status, body)
+	w.sendOutcome(s, to, status, body)
+}
+
+func (w *crew) sendOutcome(s *service, to *asker, status grid.Status, body []byte) {
 	w.send(&grid.Message{
 		Kind: grid.KindOutcome, To: to.service, From: s.id, Number: to.number, Status: status, Body: body,
 		Backlog: s.backlog(s.nearlyFull(w.host.round.waiting)),

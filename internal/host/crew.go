@@ -37,37 +37,41 @@ type crew struct {
 	budget, spent int64      // of fuel, in this round
 	charged       int64      // of fuel, in this step, beside its handler: see charges.go
 	slowUntil     grid.Time  // none of its services is slow after this
+	suspects      int        // but for so many
+	cutShort      bool       // in this step, a handler has outlasted its trial
 	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.
-	sent    outbox // by group
-	answers outbox // by gateway
-	rearm   []*service
-	holding bool      // some service holds its clients
-	booked  []*notice // once for each call to book
-	freed   []store.SpaceID
-	doubts  []doubt
-	written int64 // bytes to charge to the disk credit
-	trace   uint64
-	wanted  []*residence // modules that services wait for, until the end of the entry
+	sent     outbox // by group
+	answers  outbox // by gateway
+	rearm    []*service
+	holding  bool      // some service holds its clients
+	booked   []*notice // once for each call to book
+	freed    []store.SpaceID
+	unstowed []unstowed
+	doubts   []doubt
+	written  int64 // bytes to charge to the disk credit
+	trace    uint64
+	wanted   []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
-	handler       handler
-	heldBytes     int       // of outcomes that wait for a checkpoint
-	ownWatch      Stopwatch // or nil
-	watch         Stopwatch // that times the round which it is in
-	overtime      []*control.Overtime
-	loans         []loan
-	transcript    []byte
-	reading       wire.Reader
-	lateKeys      []store.Key
-	late          []lateWrite
-	key, value    []byte // scratch for records
-	posted, steps int64  // messages that are waiting, about; and that the last round took
-	stepFuel      int64  // lately
-	rejects       uint64
-	refused       map[refusal]int // since the last sample
-	observed      observations
+	handler            handler
+	heldBytes          int       // of outcomes that wait for a checkpoint
+	ownWatch           Stopwatch // or nil
+	watch              Stopwatch // that times the round which it is in
+	overtime           []*control.Overtime
+	loans              []loan
+	transcript         []byte
+	reading            wire.Reader
+	lateKeys           []store.Key
+	late               []lateWrite
+	key, value         []byte // scratch for records
+	copyKey, copyValue []byte // scratch for given.go
+	posted, steps      int64  // messages that are waiting, about; and that the last round took
+	stepFuel           int64  // lately
+	rejects            uint64
+	refused            map[refusal]int // since the last sample
+	observed           observations
 }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
@@ -131,6 +135,10 @@ func (h *Host) merge(w *crew) {
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)
 	}
+	for _, u := range w.unstowed {
+		h.env.Store.Remove(u.key.Space, u.key.Name, u.bytes)
+	}
+	w.unstowed = nil
 	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
 	h.disk.written += w.written
 	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false

@@ -31,6 +31,7 @@ const (
 	tableSpace    store.SpaceID = 1
 	moduleSpace   store.SpaceID = 2
 	overflowSpace store.SpaceID = 8
+	stowSpace     store.SpaceID = 9
 )
 
 func bornSpace(id grid.ServiceID) store.SpaceID   { return scatter(1<<48 | store.SpaceID(id)) }
@@ -76,7 +77,8 @@ type Host struct {
 	round        round
 	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
 	lastSlowCrew int
-	storeBehind  bool // in this entry
+	slowUntil    grid.Time // no service has been found slow beyond this
+	storeBehind  bool      // in this entry
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy
@@ -88,6 +90,7 @@ type Host struct {
 	overdrawn  int64 // bytes that the mirrors have sent beyond their rate, since a batch can't be divided
 	disk       diskCredit
 	overflows  map[grid.ServiceID]overflow
+	stowage    stowage
 	doubts     doubts
 	residences residences
 	compiling  map[moduleHash]struct{}
@@ -175,6 +178,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 	budget := max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond)
 	if h.env.Blank {
 		budget = 0 // nothing paces elections, and a long handler can cause them
+		h.excuseElection()
 	}
 	wake := h.takeTurns(budget)
 	h.merge(h.desk())

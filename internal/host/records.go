@@ -12,16 +12,20 @@ import (
 
 // The first byte of a key in a service's space. Those from tagCallee on are resident.
 const (
-	tagData    = 'd' // the service's own keys
-	tagOutcome = 'e' // of a client's call; or the body of a kept one
-	tagCallee  = 'f'
-	tagHead    = 'h'
-	tagCaller  = 'l'
-	tagPending = 'p'
-	tagSession = 's'
-	tagTimer   = 't'
-	tagKept    = 'u'
-	tagTicket  = 'w'
+	tagGiven     = '`' // the copy of an outcome that was sent to a service: see given.go
+	tagOverdue   = 'a' // an outcome on its shelf: see shelf.go
+	tagMark      = 'b'
+	tagMarkOrder = 'c'
+	tagData      = 'd' // the service's own keys
+	tagOutcome   = 'e' // of a client's call; or the body of a kept one
+	tagCallee    = 'f'
+	tagHead      = 'h'
+	tagCaller    = 'l'
+	tagPending   = 'p'
+	tagSession   = 's'
+	tagTimer     = 't'
+	tagKept      = 'u'
+	tagTicket    = 'w'
 )
 
 // records is a table that lives in memory and is written back to its service's space.
@@ -162,7 +166,8 @@ func readPendingCall(r *wire.Reader) pendingCall {
 type (
 	calleeID grid.ServiceID
 	callee   struct {
-		last uint64 // the number of the latest call, which the next one names
+		last     uint64 // the number of the latest call, which the next one names
+		received uint64 // none up to this number is unanswered
 		tally
 	}
 )
@@ -170,10 +175,12 @@ type (
 func (id calleeID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCallee), id) }
 
 func (c callee) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, c.last), c.calls), c.bytes)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.last), c.received), c.calls), c.bytes)
 }
 
-func readCallee(r *wire.Reader) callee { return callee{r.Uint(), tally{int(r.Uint()), int(r.Uint())}} }
+func readCallee(r *wire.Reader) callee {
+	return callee{r.Uint(), r.Uint(), tally{int(r.Uint()), int(r.Uint())}}
+}
 
 // A caller is the ordering record of a service that has called this one.
 type (
@@ -181,12 +188,19 @@ type (
 	caller   struct {
 		lastRun uint64
 		askAt   grid.Time // when to ask whether it may be forgotten; see skippedCalls for Never
+		given
 	}
 )
 
 func (id callerID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCaller), id) }
-func (c caller) appendValue(b []byte) []byte  { return wire.Uint(wire.Uint(b, c.lastRun), c.askAt) }
-func readCaller(r *wire.Reader) caller        { return caller{r.Uint(), grid.Time(r.Uint())} }
+
+func (c caller) appendValue(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.lastRun), c.askAt), c.first), c.next)
+}
+
+func readCaller(r *wire.Reader) caller {
+	return caller{r.Uint(), grid.Time(r.Uint()), given{r.Uint(), r.Uint()}}
+}
 
 // An asker is whoever waits for the outcome of a call: a service, or if that is 0 a client.
 type asker struct {
@@ -194,6 +208,7 @@ type asker struct {
 	gateway uint16
 	session sessionID
 	number  uint64
+	stamp   grid.Time // of a client's call
 }
 
 // A ticket is a reply that has been put off.
@@ -209,11 +224,11 @@ func (id ticketID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagTi
 
 func (t ticket) appendValue(b []byte) []byte {
 	b = t.session.append(wire.Uint(wire.Uint(b, t.service), t.gateway))
-	return wire.Uint(wire.Uint(b, t.number), t.deadline)
+	return wire.Uint(wire.Uint(wire.Uint(b, t.number), t.stamp), t.deadline)
 }
 
 func readTicket(r *wire.Reader) ticket {
-	return ticket{asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint()}, grid.Time(r.Uint())}
+	return ticket{asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint(), grid.Time(r.Uint())}, grid.Time(r.Uint())}
 }
 
 // A session is one client's numbered calls. Those above dropped and up to ran have a saved outcome.

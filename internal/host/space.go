@@ -105,6 +105,7 @@ func RankOf(slice []byte) (rank diskspace.Rank) {
 	for r := wire.Read(slice); r.More(); {
 		switch message := r.Bytes(); {
 		case len(message) == 0 || grid.Kind(message[0]) == grid.KindControl:
+		case grid.Kind(message[0]) == grid.KindAskAfter || grid.Kind(message[0]) == grid.KindStandsStill: // they are never kept
 		case grid.Kind(message[0]) == grid.KindOutcome:
 			return diskspace.Outcome
 		default:
@@ -112,6 +113,20 @@ func RankOf(slice []byte) (rank diskspace.Rank) {
 		}
 	}
 	return rank
+}
+
+// Shed returns a slice whose calls have lost their bodies for lack of disk space, as in Host.fit.
+func Shed(slice []byte) (less []byte) {
+	for r := wire.Read(slice); r.More(); {
+		var m grid.Message
+		message := r.Bytes()
+		if len(message) > 0 && grid.Kind(message[0]) == grid.KindCall && m.Decode(message) == nil {
+			m.Method, m.Body, m.Deadline = nil, nil, shed
+			message = m.Append(nil)
+		}
+		less = wire.Bytes(less, message)
+	}
+	return less
 }
 
 // streamPool divides the disks' room for the streams among the groups that they lead to.

@@ -220,7 +220,9 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		if l != nil && from.Group <= grid.Registry {
 			l.courier.onHint(from.NodeID, content)
 		}
-		r.heardAsFollower(from.Group, true)
+		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known && hint.Index == from.Index {
+			r.heardAsFollower(from.Group, true)
+		}
 	case kind == grid.FrameProbe || l == nil:
 		r.tellLeadership(from)
 		r.heardAsFollower(from.Group, false)
@@ -427,9 +429,12 @@ func (r *Replica) onProgress(p progress) {
 		r.leader.replayCost += p.replay
 		r.leader.storeBehind = p.storeBehind
 		r.leader.overtime = append(r.leader.overtime, p.overtime...)
-		r.leader.reads.settle(p.applied)
 	}
 	s.agreement.advance(p.witnessed)
+	if r.leader != nil && len(s.chores.Reached) > 0 && s.agreement.logged < p.logged {
+		news = true // a takeover may have become stable
+	}
+	s.agreement.logged = p.logged
 	if moved && r.leader == nil && r.known.Known {
 		r.sendTrace(r.known.Index, r.testify(p.applied))
 	}

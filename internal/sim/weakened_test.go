@@ -13,9 +13,6 @@ import (
 
 // The service has one outcome to keep, and all the room that it could want.
 func TestAClientThatWasCutOffForLongStillGetsItsOutcome(t *testing.T) {
-	if knownbug.Open(t, "P11", `a resend after 7 minutes is told expired`) {
-		return
-	}
 	story(t, calm(1, 3), func(s *simulation) {
 		first := s.ask(s.deployOn(0)[0], witness.Task{})
 		s.outcomeOf(first)
@@ -28,10 +25,14 @@ func TestAClientThatWasCutOffForLongStillGetsItsOutcome(t *testing.T) {
 
 // The groups of the caller and of the callee are sound throughout.
 func TestAnOutcomeOutlivesTheGroupThatWasToPassItOn(t *testing.T) {
+	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, false)
+}
+
+func TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo(t *testing.T) {
 	if knownbug.Open(t, "P11", `[1-9]\d* outcomes were lost`) {
 		return
 	}
-	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, false)
+	retireSourceOfHeldCalls(t, withNoCopies(), 200*time.Millisecond, false)
 }
 
 // The source and the destination are sound, and in touch with each other.
@@ -48,6 +49,24 @@ func TestAFrozenServiceDoesNotWaitForARegistryThatIsDown(t *testing.T) {
 		s.pass(3 * time.Minute)
 		s.expect(held.outcome != nil, "the service is still frozen")
 		restart()
+	})
+}
+
+// The registry goes down while the source still takes it for reachable. So the service is frozen, but never sealed.
+func TestAServiceThatIsFrozenJustAfterTheRegistryWentDownThawsByItself(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.fill(c, 100<<10)
+		stop := s.keepCalling(c, 10*time.Millisecond, witness.Task{})
+		var restart func()
+		s.watch.promptly = phaseChecked
+		s.when(phaseChecked, func(*sighting) { restart = s.cutPower(s.registry.members) })
+		id := s.startMove(c, 1)
+		s.expectEvent("source frozen")
+		s.expectServed(c, witness.Task{Writes: 1}, 10*time.Second)
+		stop()
+		restart()
+		s.expectAborted(id)
 	})
 }
 
@@ -110,9 +129,6 @@ func TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage(t *testing.T) 
 }
 
 func TestFreshCallsAreServedOnceClocksAreRightAgain(t *testing.T) {
-	if knownbug.Open(t, "P11", `a fresh call is told expired, though all clocks are right again`) {
-		return
-	}
 	story(t, calm(1, 3), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.runAhead(c, 1, 36*time.Hour)
@@ -121,12 +137,30 @@ func TestFreshCallsAreServedOnceClocksAreRightAgain(t *testing.T) {
 }
 
 func TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain(t *testing.T) {
-	if knownbug.Open(t, "L31", `a fresh call is told expired, though all clocks are right again`) {
-		return
-	}
 	story(t, noMemoryForRecords(), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.runAhead(c, 100, time.Hour)
+		s.expectFreshCallServed(c)
+	})
+}
+
+func TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 20, 36*time.Hour)
+		s.move(c, 1)
+		s.expectFreshCallServed(c)
+	})
+}
+
+// The marks of 20 sessions fit.
+func TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain(t *testing.T) {
+	if knownbug.Open(t, "L31", `a fresh call is told expired, though all clocks are right again`) {
+		return
+	}
+	story(t, withShelves(1<<10, calm(1, 3)), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.runAhead(c, 100, 36*time.Hour)
 		s.expectFreshCallServed(c)
 	})
 }
