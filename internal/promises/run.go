@@ -185,7 +185,7 @@ func (r *run) storm(h *havoc) {
 		all.Go(func() { r.command(load) })
 	}
 	var aging sync.WaitGroup
-	if h.wants(fault{name: oldCalls}) {
+	if r.Rounds > 0 && h.wants(fault{name: oldCalls}) {
 		aging.Go(r.ageCalls)
 	}
 	h.runScenarios(drills)
