@@ -52,7 +52,7 @@ A group that reports a dispute is still helped by an operator who knows which re
 
 
 
-**Wrong guesses.** The check was wrong five times. It exported by a cached route, where a gateway asks the registry. It didn't know that a deleted service of a dead group gets an heir with no move.
-Its operator waited for moves from a dead group to be aborted one by one, where the refusal of `delete` says to cancel them. It wanted a reply whose timer waited for disk space. And it gave a service of 5 MB a minute to move in pages of 128 bytes.
+**Wrong guesses.** The check was wrong six times. It exported by a cached route, where a gateway asks the registry. It didn't know that a deleted service of a dead group gets an heir with no move.
+Its operator waited for moves from a dead group to be aborted one by one, where the refusal of `delete` says to cancel them. It gave up a deletion that it was told to try again. It wanted a reply whose timer waited for disk space. And it gave a service of 5 MB a minute to move in pages of 128 bytes.
 
 Independent faults again missed the long chains: L2 needed a slow replay, and L15 an outcome that is forwarded just then. So the trials aim, and leave the victims and the times to chance.

@@ -169,7 +169,7 @@ func (s *simulation) delete(c *service) {
 	again = func(err error) {
 		s.say("delete of %s: %v", c.address, err)
 		s.count(unlessRefused("delete", err))
-		if refused(err, request.Response_CONFLICT) {
+		if refused(err, request.Response_CONFLICT) || refused(err, request.Response_FULL) && s.setup.wide != nil {
 			s.later(300*time.Millisecond, func() { s.command(command, nil, again) })
 		}
 	}

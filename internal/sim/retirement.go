@@ -43,15 +43,20 @@ func (s *simulation) retirement() {
 	defer s.jostle(s.Between(time.Second, 8*time.Second), named("cut between groups", "group cut off", "kill", "pause", "cut off", "gateway killed")...)()
 	s.delayForwarding()
 	s.pass(s.Between(500*time.Millisecond, 2*time.Second))
-	aim := g
-	if spared {
-		aim = nil
+	var aim *group
+	if c := pick(s.Rand, s.services...); !spared && c != s.services[0] {
+		aim = g
+		s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(c, g.id)}}, func(*apiv1.OrderResponse) {})
 	}
-	s.atPhase(pick(s.Rand, pick(s.Rand, phases...), phaseFrozen, phasePrepared, phaseCommitted), aim, 2*time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
+	s.atPhase(pick(s.Rand, pick(s.Rand, phases...), phaseFrozen, phasePrepared, phaseCommitted), aim, 4*time.Second, func(*sighting) { s.destroy(g); g.destroyed = true })
 	s.pass(s.Between(200*time.Millisecond, 3*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true}}}
-	s.await(patience, func() string {
+	limit := patience
+	if s.setup.drawn.values["Registry.MaxPending"] != 0 { // the deletions may have to wait for the dead group one by one
+		limit += time.Duration(len(s.services)) * s.shared.Registry.OwnerWait.Get()
+	}
+	s.await(limit, func() string {
 		for _, m := range s.listMoves(&apiv1.ListMovesRequest{Active: true}) {
 			if m.Source == uint32(g.id) { // or each would take its turn at waiting for the group
 				s.cancelMove(m.Id)
