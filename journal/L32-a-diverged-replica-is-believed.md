@@ -28,9 +28,27 @@ The trace now also covers answers, responses, acknowledgements, calls within a g
 So a replica learns that it has diverged at the next entry, and in any replay. The leader makes no entry while 15 wait for witnesses, which bounds what is held.
 
 **The only state.** Every disk now holds a state that a majority had. A replica that is asked for a newer one, and finds no witnesses, drops its memory, replays up to the last witnessed entry, and serves that.
-The receiver runs the rest itself, and so is a real witness. [A dispute](L31-a-dispute-is-settled-by-a-guess.md) ends in the same way.
+A replica is only ever asked for a stable state, and an entry is stable only once a later one says that it is witnessed. So whoever is asked can find that in the log, even after a restart.
+Replicas that wait for a copy no longer give up their states before the takeover is stable: they fetch [the copy from a peer](S8-waiting-replicas-stop-their-group.md). The receiver runs the rest itself, and so is a real witness. [A dispute](L31-a-dispute-is-settled-by-a-guess.md) ends in the same way.
+
+**The tests.** Those above; `TestAMinorityThatGoesWrongAlikeGivesNoWrongAnswer`, `TestALoneStateIsCopiedOnlyAsFarAsAMajorityHasHadIt` and `TestAReplicaAnswersNoQuestionFromAStateWithoutWitnesses`; and
+`machine`: `TestTheTraceCoversEveryAnswer`. In half of the seeds a diverged replica now gives other replies and makes other calls, so that the audit would find any that got out.
+Stories that needed a diverged source to spoil a copy or a seal now forge the frames.
 
 **What can't be done.** If a majority goes wrong alike, every frame that anyone sees is the same as in a run in which they are right and the rest are wrong. No rule can tell the two apart. A group of one is such a majority.
 
 **What it costs.** A round trip inside the group for each entry that answers or sends. A busy group of 7 runs each handler four times, not twice. A group answers only while a majority can apply the log: after
-a restart it waits for a majority's replay, and a leader that alone has an arriving copy waits for the others. The formats of entries and saved states (the trace) and the protocol change.
+a restart it waits for a majority's replay, and a leader that alone has an arriving copy waits for the others. A takeover becomes stable one entry later. The formats of entries and saved states (the trace) and the protocol change.
+
+Two groups of 7 on four cores of a busy machine, with 1,200 calls a second, most of them between services and with 55 µs of work. Old and new ran alternately, and the new build had that day's other fixes too.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 4.5, 4.5 | 8.8, 7.2 |
+| p99, ms | 10.5, 9.9 | 46.8, 18.9 |
+| CPU a call, µs | 1,361, 1,401 | 1,953, 1,915 |
+
+Entries are nearly empty at that rate, so this is mostly the price of packets. It was not measured at full load.
+
+**Found in the fix.** Each of these has a story in `believed_test.go` or `stale_export_test.go`. A second run stopped for good at an entry that had asked for an image (seed 287). A leader confirmed that its streams were empty while
+slices waited for witnesses, on which a group could have been retired. And a leader whose followers were only slow kept running its log again for an export.

@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 16
+const savedFormat = 17
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{savedFormat}
@@ -56,7 +56,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = h.appendMessages(wire.Uint(b, id), h.parked[id].messages)
 	}
 	b = wire.Uint(wire.Uint(h.appendNotices(b), h.overrun), h.lastSlowCrew)
-	b = wire.Uint(wire.Uint(b, h.stranded), h.strandedAt)
+	b = wire.Uint(wire.Uint(wire.Uint(b, h.stranded), h.strandedAt), h.slowUntil)
 	b = wire.Uint(h.residences.append(b), len(h.compiling))
 	for _, hash := range h.compilingInOrder() {
 		b = wire.Bytes(b, hash[:])
@@ -153,7 +153,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.readNotices(&r)
 	h.overrun, h.lastSlowCrew = int64(r.Uint()), int(r.Uint()%store.Parts)
-	h.stranded, h.strandedAt = int(r.Uint()), grid.Time(r.Uint())
+	h.stranded, h.strandedAt, h.slowUntil = int(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint())
 	h.readResidences(&r)
 	for range r.Count() {
 		h.compiling[readModuleHash(&r)] = struct{}{}
@@ -271,7 +271,7 @@ func readOffer(r *wire.Reader) Offer {
 
 func (d *departure) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.service.id), d.destination), d.stage), d.since)
-	b = d.offer.append(wire.Bool(b, d.paused))
+	b = d.offer.append(wire.Bool(wire.Bool(b, d.paused), d.sealed))
 	b = wire.Uint(wire.Uint(wire.Bool(wire.Int(b, d.credit), d.slowed), d.sentBytes), d.reportAt)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bool(b, d.caughtUp), d.unacked), d.mark), d.mirroredAt)
 	b = d.service.crew.host.appendMessages(b, d.copied.messages)
@@ -286,7 +286,7 @@ func (d *departure) append(b []byte) []byte {
 func (h *Host) readDeparture(move grid.MoveID, r *wire.Reader) {
 	d := &departure{
 		move: move, service: h.readService(r), destination: grid.GroupID(r.Uint()), stage: departureStage(r.Uint()), since: grid.Time(r.Uint()),
-		paused: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
+		paused: r.Bool(), sealed: r.Bool(), offer: readOffer(r), credit: r.Int(), slowed: r.Bool(), sentBytes: int64(r.Uint()), reportAt: grid.Time(r.Uint()),
 		caughtUp: r.Bool(), unacked: int64(r.Uint()), mark: r.Uint(), mirroredAt: grid.Time(r.Uint()),
 	}
 	if d.service == nil {

@@ -41,14 +41,14 @@ func (r *run) exportSome(stop context.Context, addresses ...string) {
 	}
 }
 
-// export records an export of a witness if it is complete, and checks that its entries lead up to its head.
-func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address string) {
+// export reports whether an export of a witness is complete. If so it records it, and checks that its entries lead up to its head.
+func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	e := Export{Service: address, Sent: r.now(), Head: witness.Receipt{}.String()}
 	stream, err := api.Export(ctx, connect.NewRequest(&apiv1.ExportRequest{Address: address, DataOnly: true}))
 	if err != nil {
-		return // one that fails shows nothing
+		return false // one that fails shows nothing
 	}
 	defer stream.Close()
 	var chain witness.Receipt
@@ -63,13 +63,14 @@ func (r *run) export(ctx context.Context, api apiv1connect.GridClient, address s
 		}
 	}
 	if stream.Err() != nil || stream.Msg().GetEnd() == nil {
-		return
+		return false
 	}
 	e.Ended = r.now()
 	if !r.Steady && chain.String() != e.Head {
 		r.broken(Whole, "the entries of an export lead to %v: %+v", chain, e)
 	}
 	r.write(func(rec *Record) { rec.Exports = append(rec.Exports, e) })
+	return true
 }
 
 // cutPair reads the first pair of an export's page: two lengths, the key after one byte of the grid's, and the value.
@@ -86,17 +87,18 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 	address := r.byKind[kindBulk][0]
 	type answer struct {
 		version uint64
-		refused bool // for full disks
+		refused bool // for full disks, or a group that is down
 	}
+	var answers []answer
 	upgrade := func(n int) answer {
 		ctx := context.WithValue(stop, commandKey{}, fmt.Sprint("upgrade-", n))
+		sent := r.now()
 		resp, err := invoke(ctx, r, apiv1connect.GridClient.Upgrade, &apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: r.versions[n%2]}})
-		if err != nil && !r.refusedForSpace(err) && stop.Err() == nil {
+		if first := n == len(answers); first && err != nil && !r.refusedForSpace(err) && !r.refusedForOutage(err, sent) && stop.Err() == nil {
 			r.broken(Recovery, "upgrade %d of %s failed: %v", n, address, err)
 		}
 		return answer{resp.GetVersion(), err != nil}
 	}
-	var answers []answer
 	for rng, module := r.random("keys"), r.versions[0]; sleep(stop, upTo(rng, 2*time.Second)); {
 		n, earlier := len(answers), rng.IntN(len(answers)+1)
 		if answers = append(answers, upgrade(n)); !answers[n].refused {
@@ -124,10 +126,21 @@ func (r *run) refusedForSpace(err error) (yes bool) {
 	return yes
 }
 
-// planFresh enters services in the record that no other client knows of.
-func (r *run) planFresh() {
+// refusedForOutage reports whether an upgrade on group 0 was refused for want of that group, and the probe there has
+// been without an answer for 10 s of its wait.
+func (r *run) refusedForOutage(err error, sent time.Duration) (yes bool) {
+	r.write(func(rec *Record) {
+		yes = connect.CodeOf(err) == connect.CodeFailedPrecondition && slices.ContainsFunc(rec.Calls, func(c *Call) bool {
+			return c.Client == HTTPProbe && c.Service == r.byKind[kindAnchor][0] && min(c.end(), r.now())-max(c.sent(), sent) > outcomeLimit
+		})
+	})
+	return yes
+}
+
+// planApart enters services in the record that are yet to be deployed, and that no other client knows of.
+func (r *run) planApart(kind string, count int) {
 	known := len(r.addresses)
-	r.plan(kindFresh, freshServices)
+	r.plan(kind, count)
 	r.addresses = r.addresses[:known]
 }
 

@@ -41,6 +41,8 @@ type checkpoints struct {
 	writingBytes int64 // about
 	starved      bool  // the one being written was refused disk space
 
+	streamsShortAt time.Duration // when they last had little that was unwritten
+
 	imageDue bool // the last entry has asked for a shared image, which is not cut yet
 	sharing  bool // the one being written is such an image
 
@@ -93,7 +95,7 @@ func (a *applier) applied(bytes int, facts *control.Facts) {
 		a.hasTurn = true
 		a.awaitTurn(a.r.cfg.Replicas)
 	}
-	if facts.GetPinImage() && a.leader == nil && !a.starved {
+	if facts.GetPinImage() && a.leader == nil && !a.starved && a.rerun.target.index == 0 {
 		a.imageDue = true
 		a.stock()
 	}
@@ -125,6 +127,7 @@ func (a *applier) maybeCheckpoint() {
 		a.needed = min(a.needed, index)
 		return
 	}
+	a.reviewStreams()
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case index < a.rerun.target.index:
 	case index == a.rerun.target.index:
@@ -136,6 +139,20 @@ func (a *applier) maybeCheckpoint() {
 	case !a.tidying && (wanted || dirty > a.dirtyLimit() || a.hasTurn || a.r.world.Elapsed() >= a.dueAt) && !a.crowded():
 		a.tidying = true
 		a.tidy()
+	}
+}
+
+// reviewStreams asks for a checkpoint when the streams have gathered much, so that it is written while there is space.
+//
+// A checkpoint that is cut can never shrink. So one that the reserve alone couldn't hold waits a little, for the streams may yet
+// drain. So does the registry, whose streams are long for a moment with every module.
+func (a *applier) reviewStreams() {
+	_, once := a.machine.UnsavedStreams()
+	now := a.r.world.Elapsed()
+	if once <= 2*a.dirtyLimit() || !a.r.space.Usage().Allows(diskspace.Growth) {
+		a.streamsShortAt = now
+	} else if a.host != nil && int64(once) <= a.r.space.Usage().Reserve/2 || a.r.cfg.Limits.Host.Stalled.Reached(now-a.streamsShortAt) {
+		a.needed = max(a.needed, a.machine.Index())
 	}
 }
 
@@ -153,7 +170,8 @@ func (a *applier) tidy() {
 
 func (a *applier) cut() {
 	m, index := a.machine, a.machine.Index()
-	a.writingBytes = int64(a.r.store.Dirty())
+	_, pieces := m.UnsavedStreams()
+	a.writingBytes = int64(a.r.store.Dirty() + pieces)
 	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()

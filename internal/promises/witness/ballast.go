@@ -34,9 +34,9 @@ func churn(c *sdk.Context, r Receipt) {
 		return
 	}
 	if block, version := Churn(r, blocks); version == Absent {
-		c.Delete(key("b", block))
+		c.Delete(Key("b", block))
 	} else {
-		c.Put(key("b", block), Block(c.Self(), block, version))
+		c.Put(Key("b", block), Block(c.Self(), block, version))
 	}
 }
 
@@ -49,13 +49,19 @@ func Block(service string, block, version int) []byte {
 
 func content(block, version int) []byte {
 	b := binary.LittleEndian.AppendUint64(make([]byte, 0, BlockSize), uint64(version))
-	for x := uint64(block+1)*0x9e3779b97f4a7c15 + uint64(version); len(b) < BlockSize; {
-		x ^= x << 13
-		x ^= x >> 7
-		x ^= x << 17
+	for x := seed(block, version); len(b) < BlockSize; {
+		x = shuffle(x)
 		b = binary.LittleEndian.AppendUint64(b, x)
 	}
 	return b
+}
+
+func seed(block, version int) uint64 { return uint64(block+1)*0x9e3779b97f4a7c15 + uint64(version) }
+
+func shuffle(x uint64) uint64 {
+	x ^= x << 13
+	x ^= x >> 7
+	return x ^ x<<17
 }
 
 // Payload returns incompressible bytes that depend on their number.
@@ -67,11 +73,28 @@ func Payload(size int) []byte {
 	return b[:size]
 }
 
+// isPayload compares every byte with Payload's, a word at a time. Making a payload of 1 MiB to compare with would take most of a handler's fuel.
+func isPayload(b []byte) bool {
+	size, whole := len(b), len(b)/BlockSize
+	for block := range whole {
+		words, x := (*[BlockSize]byte)(b[block*BlockSize:]), seed(block, size)
+		differs := binary.LittleEndian.Uint64(words[:]) ^ uint64(size)
+		for at := 8; at < BlockSize; at += 8 {
+			x = shuffle(x)
+			differs |= binary.LittleEndian.Uint64(words[at:]) ^ x
+		}
+		if differs != 0 {
+			return false
+		}
+	}
+	return bytes.HasPrefix(content(whole, size), b[whole*BlockSize:])
+}
+
 // fill takes "FROM TO", and writes those blocks at version 0. It is called in order, before anything else.
 func fill(c *sdk.Context, body []byte) ([]byte, error) {
 	from, to := span(body)
 	for block := from; block < to; block++ {
-		c.Put(key("b", block), Block(c.Self(), block, 0))
+		c.Put(Key("b", block), Block(c.Self(), block, 0))
 	}
 	c.Put("blocks", []byte(strconv.Itoa(to)))
 	return nil, nil
@@ -82,7 +105,7 @@ func audit(c *sdk.Context, body []byte) (reply []byte, _ error) {
 	from, to := span(body)
 	for block := from; block < to; block++ {
 		version := Absent
-		if value, ok := c.Get(key("b", block)); ok {
+		if value, ok := c.Get(Key("b", block)); ok {
 			version = Garbled
 			if len(value) == BlockSize {
 				if v := int(binary.LittleEndian.Uint64(value)); bytes.Equal(value, Block(c.Self(), block, v)) {
@@ -102,5 +125,5 @@ func span(body []byte) (from, to int) {
 	return from, to
 }
 
-// key sorts in the order of the numbers.
-func key(prefix string, n int) string { return prefix + strconv.Itoa(1_000_000_000+n) }
+// Key is that of an entry ("e") or a block ("b"). It sorts in the order of the numbers.
+func Key(prefix string, n int) string { return prefix + strconv.Itoa(1_000_000_000+n) }
