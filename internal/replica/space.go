@@ -165,8 +165,12 @@ func (r *Replica) logBacklog() int64 {
 }
 
 // awaitedBacklog is logBacklog, less what only a further entry can free. An index is stable only once a later entry says that it is
-// witnessed, so that entry must not wait for it.
+// witnessed, so that entry must not wait for it. Likewise a laggard's checkpoint may have no witnesses but the next entries, since
+// peers forget their traces. It takes those only as fast as it applies them.
 func (r *Replica) awaitedBacklog() int64 {
+	if g := &r.state.agreement; g.cut != 0 && g.stalled() && r.leader == nil && r.log.Last() <= r.state.applied {
+		return 0
+	}
 	if r.state.erased || r.state.restoring || r.node.Stable() < r.state.agreement.logged {
 		return r.logBacklog()
 	}
