@@ -20,8 +20,9 @@ func (r *Registry) Request(in machine.Request) {
 	r.tick()
 	asker := &record.Asker{Gateway: uint32(in.Gateway), Id: in.ID}
 	c := new(request.Command)
-	if err := proto.Unmarshal(in.Body, c); err != nil {
-		r.respond(asker, request.NewResponse(nil, err))
+	if proto.Unmarshal(in.Body, c) != nil {
+		// The response is in the trace, and protobuf's own words differ on purpose from one build to the next.
+		r.respond(asker, request.NewResponse(nil, invalid("the command is malformed")))
 		return
 	}
 	if where := c.GetWhere(); where != nil { // a read: answering it again is right

@@ -14,6 +14,15 @@ import (
 	"meridian/internal/registry/request"
 )
 
+// A replica of another build must give the same response, or it takes itself to have diverged.
+func TestAMalformedCommandIsRefusedInTheSameWordsByEveryBuild(t *testing.T) {
+	h := newHarness(t, true)
+	h.apply(machine.Inputs(nil).Request(machine.Request{ID: 1, Body: []byte{0xff}}))
+	if r, _ := request.Decode(h.responses[1][0], nil); r.Code != request.Response_INVALID || r.Reason != "the command is malformed" {
+		t.Fatalf("the response is %v", r)
+	}
+}
+
 // runWaves orders moves, and then again and again finishes all that have begun. It returns how often.
 func (h *harness) runWaves(o *request.Order) (waves int) {
 	h.told = nil
