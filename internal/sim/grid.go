@@ -20,7 +20,7 @@ type group struct {
 	committed committed
 	diskShort bool // one of its disks has been nearly full
 	destroyed bool // with whatever it held
-	diverged  bool // one of its replicas has, at any time
+	diverged  bool // what it sends has been forged, at any time
 }
 
 // tolerates reports whether the promises still bind if these members go down and, if spoil, come back with

@@ -277,7 +277,7 @@ func (m *member) event(name string) {
 		m.admitted = m.admitted || name == "admitted"
 		m.steady = m.steady || name == "log caught up" || name == "log remembered"
 		if name == "wrong digest" && !m.s.hasDivergedSource(m.group) {
-			m.s.fail("a copy on replica %v did not match its digest, though no replica of any of its sources had diverged", m.id)
+			m.s.fail("a copy on replica %v did not match its digest, though nothing from its sources was forged", m.id)
 		}
 		if name == "damaged state set aside" && !m.everSpoiled {
 			m.s.fail("replica %v has given up its whole state, though at most a copy in it was damaged", m.id)
@@ -287,8 +287,8 @@ func (m *member) event(name string) {
 	}
 }
 
-// hasDivergedSource reports whether a group has had a move from one in which a replica has diverged. A copy that doesn't
-// match only aborts its move, which breaks no promise. But it needs such a replica.
+// hasDivergedSource reports whether a group has had a move from one whose frames were forged. A copy that doesn't
+// match only aborts its move, which breaks no promise. But a divergence alone must not spoil one.
 func (s *simulation) hasDivergedSource(g *group) bool {
 	for _, move := range s.watch.moves {
 		if move.destination == g.id && s.group(move.source).diverged {
@@ -365,7 +365,7 @@ func (m *member) Stray() bool {
 	}
 	m.s.say("%v diverges after index %d", m.id, m.applied)
 	m.s.count("replica diverged")
-	m.stray, m.group.diverged = stray{since: m.applied + 1, stubborn: m.stray.stubborn}, true
+	m.stray = stray{since: m.applied + 1, stubborn: m.stray.stubborn}
 	return true
 }
 
