@@ -244,11 +244,15 @@ var wideMutants = []mutant{
 		"internal/host/doubts.go",
 		"	if ok && p.handler > 0 &&",
 		"	if false && ok && p.handler > 0 &&",
+	}, { // the copies of outcomes came later, and hide it while they have room
+		"internal/host/given.go",
+		"	if !ok || s.deleted || !w.diskAllows(diskspace.Growth) {",
+		"	if true || !ok {",
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
 		"internal/host/tickets.go",
-		"	case s.tickets.len() == 0:",
-		"	case true:",
+		"	if s.tickets.len() > 0 && to > s.countedTo &&",
+		"	if false && to > s.countedTo &&",
 	}, {
 		"internal/host/tickets.go",
 		"at <= s.clock && at.Add(waits[id]) > s.clock",
