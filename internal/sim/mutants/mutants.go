@@ -247,7 +247,7 @@ var wideMutants = []mutant{
 	}, { // the copies of outcomes came later, and hide it while they have room
 		"internal/host/given.go",
 		"	if !ok || s.deleted || !w.diskAllows(diskspace.Growth) {",
-		"	if true || !ok {",
+		"	if !ok || true || !w.diskAllows(diskspace.Growth) {",
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
 		"internal/host/tickets.go",
