@@ -42,15 +42,33 @@ A group that reports a dispute is still helped by an operator who knows which re
 
 ## It can fail
 
-`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug. The seeds that caught them pass without the mutant.
+`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug. The seeds that caught them pass without the mutant. A seed replays only at its own commit: the first three
+rows are from `a9434d1`, and the others from a little later, where only seeds that begin with the fitting trial were tried.
 
+| bug | mutant | caught by seed | as |
+|---|---|---|---|
+| L2 | `erase-on-the-stable-index-alone` | 196 | a group could not rebuild its state without a minority |
+| L6 | `tolerate-only-one-old-disk` | 10 | the same |
+| L7 | `vouch-for-any-life` | 68 | replicas differ at an index |
+| L15 | `believe-lost-at-once` | 27 | an outcome is said to be lost, and isn't |
+| L18 | `count-an-outage-against-a-reply` | 7 | a caller is told of no reply, which isn't so |
+| S3 | `charge-arriving-writes-to-nothing` | 39 | a stream to the destination never drains |
+| S6 | `lead-on-without-commits` | 22 | calls have no outcome |
+| S9 | `delete-nothing-that-is-in-a-move` | 13 | a dead group can't be retired |
 
+L15's mutant also takes out the callees' copies of outcomes. With those in place it survived 200 seeds, since a copy is sent before `Lost` would be.
 
 ## What it found
 
 [S75](S75-one-cut-link-parts-two-groups.md), in four forms, within its first 110 seeds.
 
+Seed 3172 found a bug that two changes made together, before either was merged. A handler that was cut short put its caller's record back as it had been, though the copies of
+outcomes that this record names had been erased. They were erased again, so the service's digest was wrong for good, and no move of it could be verified.
+`internal/host/given_test.go` has the case.
 
+About 3,700 wide seeds were run while the code changed, and none showed lost data or a wrong answer. At `a9434d1`, seeds 1 to 200 and 329 from 5,000 pass. One takes about 2 s.
+
+One ordinary seed in 1,000, 75000311 at `7c6faa3`, missed its minute, and nothing was changed for it. It gives an entry 1 µs for handlers. Its group served 8 calls a second, with 1,500 messages waiting.
 
 **Wrong guesses.** The check was wrong six times. It exported by a cached route, where a gateway asks the registry. It didn't know that a deleted service of a dead group gets an heir with no move.
 Its operator waited for moves from a dead group to be aborted one by one, where the refusal of `delete` says to cancel them. It gave up a deletion that it was told to try again. It wanted a reply whose timer waited for disk space. And it gave a service of 5 MB a minute to move in pages of 128 bytes.
