@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"meridian/internal/diskspace"
@@ -68,11 +69,30 @@ func (a *applier) schedule() {
 }
 
 // needCheckpoint may be called from any lane.
-func (a *applier) needCheckpoint(index uint64) {
-	a.lane.Do(func() {
-		a.needed = max(a.needed, index)
-		a.maybeCheckpoint()
-	})
+func (a *applier) needCheckpoint(index uint64) { a.wishFor(index, 0) }
+
+// wishes gathers the requests for checkpoints until the machine lane takes them. A peer repeats its own a hundred times a
+// second, and with a task for each, a slow lane would never get to the entries that the checkpoint is waiting for.
+type wishes struct {
+	mu               sync.Mutex
+	needed, askedFor uint64
+}
+
+func (a *applier) wishFor(needed, askedFor uint64) {
+	w := &a.wishes
+	w.mu.Lock()
+	first := w.needed == 0
+	w.needed, w.askedFor = max(w.needed, needed), max(w.askedFor, askedFor)
+	w.mu.Unlock()
+	if first {
+		a.lane.Do(func() {
+			w.mu.Lock()
+			a.needed, a.askedFor = max(a.needed, w.needed), max(a.askedFor, w.askedFor)
+			w.needed, w.askedFor = 0, 0
+			w.mu.Unlock()
+			a.maybeCheckpoint()
+		})
+	}
 }
 
 // takeReplayCost estimates how long the entries since its last call would take with an empty cache.

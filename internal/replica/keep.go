@@ -40,10 +40,7 @@ func (a *applier) lend(finals []*store.Duplicate) {
 }
 
 // askForCheckpoint is needCheckpoint for the sake of another replica.
-func (a *applier) askForCheckpoint(index uint64) {
-	a.lane.Do(func() { a.askedFor = max(a.askedFor, index) })
-	a.needCheckpoint(index)
-}
+func (a *applier) askForCheckpoint(index uint64) { a.wishFor(index, index) }
 
 // keepFinals returns what the writer's lane must do before it writes a checkpoint of an index.
 //
