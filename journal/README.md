@@ -11,8 +11,9 @@ when it was written; [the architecture](../docs/architecture.md) tells how they 
 - [cost-of-an-entry](cost-of-an-entry.md): why a leader keeps a gap between entries.
 - [prompt-followers](prompt-followers.md): flushing each entry on five replicas, not seven, and waking up on time.
 - [crews](crews.md): running a group's services side by side, with the same result in any order.
-- [transcripts](transcripts.md): running a handler on two replicas, not seven.
+- [transcripts](transcripts.md): running a handler on some replicas, not all seven.
 - [simulation](simulation.md): the real code under seeded faults, and the planted bugs that test the test.
+- [wide-seeds](wide-seeds.md): seeds whose troubles last, and the fixes whose removal they notice.
 - [checking-the-holders](checking-the-holders.md): checking at every step, and in a model, that a group could lose a minority during a move.
 - [checking-changed-tests](checking-changed-tests.md): which tests two redesigns had weakened, and the bugs that this hid.
 - [drawing-the-limits](drawing-the-limits.md): why 30,000 seeds missed three bugs, and how each seed now shrinks the bounds and leaves machines down.
@@ -163,6 +164,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S30](S30-a-reply-holds-up-a-full-groups-move.md): one reply keeps a very full group from giving a service to its sender.
 - [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md): a large backlog for a dead group stops a group whose disks then fill.
 - [S37](S37-a-restarted-holder-confirms-no-state.md): a lone holder that has restarted can confirm no waiting replica's state.
+- [S55](S55-a-full-log-waits-for-a-later-entry.md): a full log waited for an entry that it wouldn't take.
+- [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
+- [S60](S60-an-append-larger-than-the-disk-has-left.md): a log took an append that was larger than its disk had left.
+- [S75](S75-one-cut-link-parts-two-groups.md): one cut link between two leaders parted their groups.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -181,6 +186,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [H16](H16-a-replicas-key-draws-calls.md): one replica's stolen key draws other groups' calls.
 - [H17](H17-any-deploy-token-reads-any-code.md): any `deploy` token reads any service's code.
 - [H23](H23-a-large-pool-loses-calls.md): a large pool of honest connections lost calls.
+- [H30](H30-a-replicas-key-speaks-for-any-service.md): one replica's stolen key speaks for any service.
+- [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
+- [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.
+- [H42](H42-headers-beyond-their-limit.md): headers of 19 KiB were let in.
 - [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
 - [P2](P2-an-orders-key.md): an order's key didn't hold.
 - [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
@@ -193,8 +202,12 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P8](P8-readyz.md): `/readyz` never said that a gateway was stopping.
 - [P9](P9-the-demo-passed-without-relief.md): the demo said PASS though the waits had not fallen.
 - [P10](P10-a-pause-that-had-not-begun.md): a paused leader's group answered in 9 ms, and CI failed.
+- [P11](P11-a-frozen-service-and-a-silent-registry.md): a frozen service waited for a registry that was down.
 - [P11](P11-where-the-documents-promised-less.md): where the documents promised less than the design asked.
 - [P12](P12-healthy-before-its-groups.md): a new grid was called healthy before its groups were.
 - [P13](P13-an-import-that-denied-its-digest.md): an import that had succeeded said that its digest was wrong.
 - [P17](P17-a-check-cut-short-refuses.md): a check that was cut short said that a dead group was not down.
 - [P30](P30-a-flood-that-was-measured-too-early.md): a test's flood was no flood, and the test failed.
+- [P45](P45-a-node-that-ignored-sigterm.md): a node whose disk hung never ended on SIGTERM.
+- [P46](P46-a-group-joined-before-it-ran.md): a group that wasn't running was let in.
+- [P47](P47-retired-nodes-were-restarted.md): `restart` said that retired nodes were ready again.
