@@ -13,3 +13,5 @@ If they differ again, a third replica is given the last witnessed state, runs th
 **The tests.** `TestSettlingADisputeKeepsTheSoundState`, and for a fault that repeats `TestADisputedStateIsNotCopied`, in `internal/sim`. In half of the seeds a replica that diverges now does so each time that it runs that entry.
 
 **What it costs.** A group in a tie used to serve on, rightly or not. Now its calls wait: for 2 s and a replay, or if the fault repeats until another replica is started.
+
+**Attacked.** With [L32](L32-a-diverged-replica-is-believed.md), whose stories ran the log again during moves and exports. No way was found to lose the sound state.

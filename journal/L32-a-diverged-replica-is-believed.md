@@ -52,3 +52,8 @@ Entries are nearly empty at that rate, so this is mostly the price of packets. I
 
 **Found in the fix.** Each of these has a story in `believed_test.go` or `stale_export_test.go`. A second run stopped for good at an entry that had asked for an image (seed 287). A leader confirmed that its streams were empty while
 slices waited for witnesses, on which a group could have been retired. And a leader whose followers were only slow kept running its log again for an export.
+
+**Attacked.** A second person looked for harm that takes no divergence. In 500 random stories a minority died for good in mid-move, while survivors were behind, cut off from the source or opened again. In 240 more, slow groups of 1 to 7 had
+wiped disks and power cuts. All went on, and no replica took itself to have diverged; in 55 one ran its log again. Three minutes of the check from outside held too, with groups of 7.
+Small disks broke it twice, each time with a group that stopped until it was given space: [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md) and [S92](S92-a-leader-that-replayed-nothing-made-nothing-stable.md).
+[S91](S91-a-response-in-the-words-of-one-build.md) is an answer that depended on the build.

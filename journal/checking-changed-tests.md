@@ -149,3 +149,13 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 | `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
 
 None of them hid a bug in the system.
+
+## The simulation's changes for L32
+
+| change | is it as strict as before? |
+|---|---|
+| `raves` excuses the alarms of a replica's handlers | Yes. It holds only for a replica that has diverged, in a seed where that changes its calls. The sound replicas run the same entries with no excuse. |
+| `Stray` no longer has the scribe go wrong in its own way, and may repeat | Stricter. |
+| Stories that needed a diverged source forge frames | Yes, they demand the same of the destination. **But a wrong copy was still excused by any divergence at its source,** which L32 now rules out. Only forged frames excuse one now. |
+| The stories of disputes let the laggard be given a state | Forced by the fix. Every trace is still checked, and they now demand that the sound state is kept with no operator. |
+| `TestALeaderThatDivergesDuringABadMoveIsRebuilt` awaits one divergence, not two | Yes. The other was the source's, which is now a forgery. |

@@ -294,6 +294,22 @@ func (r *Replica) readAhead() {
 	r.release()
 }
 
+// readBack learns what the entries up to an applied index say is witnessed. A state that came from a checkpoint has not run
+// them, and followers with full logs may take no other entry until its leader has made those stable.
+func (r *Replica) readBack(index uint64) {
+	g := &r.state.agreement
+	for index = min(index, r.log.Last()); index > max(g.logged, r.node.Stable()); index-- {
+		entries, err := r.log.Entries(index, index+1, 0)
+		if err != nil {
+			r.fail(err)
+			return
+		}
+		if entry, err := machine.OpenEntry(entries[0].Data); err == nil {
+			g.logged = max(g.logged, loggedIn(entry.Facts).index)
+		}
+	}
+}
+
 func loggedIn(facts *control.Facts) mark {
 	return mark{facts.GetWitnessed(), facts.GetWitnessedTrace()}
 }

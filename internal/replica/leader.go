@@ -63,6 +63,7 @@ func newLeader(r *Replica) *leader {
 func (l *leader) begin(index uint64, streams []stream.Update, overtime []*control.Overtime) {
 	l.whenWitnessed(index, func() { l.courier.begin(streams) })
 	l.r.release()
+	l.r.readBack(index)
 	l.wake, l.overtime = 0, append(l.overtime, overtime...)
 }
 

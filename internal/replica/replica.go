@@ -434,7 +434,7 @@ func (r *Replica) onProgress(p progress) {
 	if r.leader != nil && len(s.chores.Reached) > 0 && s.agreement.logged < p.logged {
 		news = true // a takeover may have become stable
 	}
-	s.agreement.logged = p.logged
+	s.agreement.logged = max(s.agreement.logged, p.logged)
 	if moved && r.leader == nil && r.known.Known {
 		r.sendTrace(r.known.Index, r.testify(p.applied))
 	}

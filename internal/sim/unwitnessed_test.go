@@ -6,11 +6,34 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
+
+// withSmallReserve is a group of three that keeps a long log and few traces.
+func withSmallReserve() setup {
+	shape := calm(1, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Replica.ReserveBytes.Set(1 << 20)
+		l.Replica.KeptTraces.Set(16)
+		l.Consensus.MaxMessageBytes.Set(8 << 10) // in proportion to the reserve
+		l.Consensus.MaxInflightBytes.Set(16 << 10)
+	}
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.KeepLogBytes = 64 << 20
+		return t
+	}
+	return shape
+}
+
+// carrying is a task that takes much of the log, and little of the state.
+func carrying(c *service, bytes int) witness.Task {
+	return witness.Task{Path: []string{c.address, strings.Repeat("x", bytes)}}
+}
 
 // The laggard's log takes no more until it has written a checkpoint. Its peers have forgotten their traces of that time, so
 // only the entries that it refuses can say that its state is witnessed. The group needs it, since another replica is dead.
@@ -18,24 +41,12 @@ func TestALaggardWithLittleSpaceCatchesUpWithPeersThatHaveForgottenItsTraces(t *
 	for _, left := range []int64{20, 32} {
 		for _, bytes := range []int{8 << 10, 28 << 10} {
 			t.Run(fmt.Sprintf("%d 32nds of the reserve, calls of %d bytes", left, bytes), func(t *testing.T) {
-				shape := calm(1, 3)
-				shape.limits = func(l *limits.Set) {
-					l.Replica.ReserveBytes.Set(1 << 20)
-					l.Replica.KeptTraces.Set(16)
-					l.Consensus.MaxMessageBytes.Set(8 << 10) // in proportion to the reserve
-					l.Consensus.MaxInflightBytes.Set(16 << 10)
-				}
-				shape.tuning = func() replica.Tuning {
-					t := smallTuning()
-					t.KeepLogBytes = 64 << 20
-					return t
-				}
-				story(t, shape, func(s *simulation) {
+				story(t, withSmallReserve(), func(s *simulation) {
 					c, g := s.deployOn(0)[0], s.groups[0]
 					followers := except(g.members, g.leader())
 					laggard, mend := followers[0], s.cutOff(followers[0])
 					for range max(60, 1<<20/bytes) {
-						s.outcomeOf(s.ask(c, witness.Task{Path: []string{c.address, strings.Repeat("x", bytes)}}))
+						s.outcomeOf(s.ask(c, carrying(c, bytes)))
 					}
 					laggard.fill(0, left)
 					restart := s.killOne(followers[1])
@@ -49,4 +60,36 @@ func TestALaggardWithLittleSpaceCatchesUpWithPeersThatHaveForgottenItsTraces(t *
 			})
 		}
 	}
+}
+
+// The leader restarts from a checkpoint of its last entry, so it runs none of those that say what is witnessed. The others
+// have run them, and take no entry until their logs can be cut.
+func TestAGroupWithFullLogsGoesOnUnderALeaderThatHasReplayedNothing(t *testing.T) {
+	story(t, withSmallReserve(), func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		leader := g.leader()
+		followers := except(g.members, leader)
+		s.Forge = func(from, _ grid.NodeID, frame []byte) []byte { // so that no disk knows of a stable index
+			if from.Group == g.id && grid.FrameKind(frame[0]) == grid.FrameStanding {
+				return nil
+			}
+			return frame
+		}
+		for range 20 {
+			s.outcomeOf(s.ask(c, carrying(c, 10<<10)))
+		}
+		s.exportDigest(g, 1) // for the checkpoint
+		s.expect(leader.replica.Health().Checkpoint == leader.applied, "the leader has something to replay")
+		for _, m := range followers {
+			m.fill(0, 14)
+		}
+		s.cutPower(g.members)
+		s.Forge = nil
+		s.restart(g.members)
+		s.expect(s.awaitLeader(g) == leader, "another replica leads")
+		s.outcomeOf(s.ask(c, witness.Task{}))
+		for _, m := range followers {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
 }
