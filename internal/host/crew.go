@@ -147,7 +147,7 @@ func (h *Host) merge(w *crew) {
 			h.env.Trace(xxh3.Hash(message))
 			h.Deliver(slices.Clone(message))
 		} else {
-			h.env.Streams.SendFor(item.from, group, message)
+			h.env.SendFor(item.from, group, message)
 		}
 	}
 	for item, answer := range w.answers.drain {

@@ -125,7 +125,7 @@ func (h *Host) forward(r *row, message []byte) {
 	h.env.Note("forwarded")
 	h.meters.forwarded++
 	h.message = grid.Restamp(h.message[:0], message, r.Epoch)
-	h.env.Streams.SendFor(to, r.Owner, h.message)
+	h.env.SendFor(to, r.Owner, h.message)
 	h.env.Streams.Hurry(r.Owner)
 }
 

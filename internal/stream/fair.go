@@ -43,8 +43,8 @@ type run struct {
 // spareSenders is how many more senders a round leaves room for than it has seen.
 const spareSenders = 4
 
-// SendFor is Send for a message that may wait for other senders' messages, and be passed by them.
-func (s *Set) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) {
+// SendFor is Send for a message that may wait for other senders' messages, and be passed by them. It reports whether it waits.
+func (s *Set) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) (waits bool) {
 	e, long := s.touch(to), &s.limits.LongStreamBytes
 	switch w := &e.senders; {
 	case w.bytes == 0 && !long.Reached(e.bytes):
@@ -62,7 +62,9 @@ func (s *Set) SendFor(sender grid.ServiceID, to grid.GroupID, message []byte) {
 		before := len(last.data)
 		last.data = wire.Bytes(last.data, message)
 		w.count(q, len(last.data)-before)
+		return true
 	}
+	return false
 }
 
 func (w *senders) pass(sender grid.ServiceID, bytes int) {
