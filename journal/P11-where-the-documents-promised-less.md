@@ -56,3 +56,13 @@ After a power cut replicas vote before even their logs have caught up. There no 
 
 **The documents also disagreed.** security.md said that a service can't hold up its group, while overload.md lists how it can. promises.md gave a restart 3 s without the conditions that guarantees.md has.
 Each now says what the other does. Those are corrections of the text: the waits themselves are as they were.
+
+**Attacked.** W5 and W6 were both broken in a corner, and are mended.
+
+- Random resends among jumps of the clock, full disks, restarts, a delete and names that are used again ran no call twice, and none after `expired` (1,000 seeds of `host`'s `TestRandomResendsRunOnceAndGetOnlyTheirOwnOutcomes`).
+  But in a tenth of the seeds a late call that had never run, so that no mark covered it, got the outcome of the next session with its name. A stamp that is over 5 minutes from the outcome's is now told `expired`
+  (`TestALateCallThatNeverRanIsNotGivenTheOutcomeOfTheNextSessionWithItsName`).
+- A caller whose calls an inquiry had rejected was never asked for its consent again, so its last copies stayed for ever, and could take all the room for those of other callers. It is asked now, and only its record stays
+  (`TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed`). That record has one more byte (`savedFormat`). The twins now count copies, shelves and marks against the space, through their moves, and demand that every copy goes in the end.
+
+One subject can still push the outcomes of others off a service's shelf, once those have had their 5 minutes.

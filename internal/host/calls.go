@@ -145,6 +145,11 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 				w.send(&grid.Message{Kind: grid.KindMayForget, To: m.From, From: s.id, Number: c.lastRun}) // for the next step
 				break
 			}
+			if c.skippedCalls {
+				c.askAt = grid.Never
+				s.callers.put(s, callerID(m.From), c)
+				break
+			}
 			w.env.Note("forgot a caller")
 			s.callers.remove(s, callerID(m.From))
 		}
@@ -156,7 +161,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	before, known := s.callers.get(callerID(m.From))
 	c := before
 	switch {
-	case c.skippedCalls() && m.Number <= c.lastRun:
+	case c.skippedCalls && m.Number <= c.lastRun:
 		w.env.Note("late call dropped")
 		w.discard(message)
 		return 0
@@ -168,9 +173,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	case isStub(m) && w.unstow(m) == nil:
 		return 0
 	}
-	if c.lastRun = m.Number; !c.skippedCalls() {
-		c.askAt = s.clock.Add(s.remembersCallers())
-	}
+	c.lastRun, c.askAt = m.Number, s.clock.Add(s.remembersCallers())
 	w.confirmGiven(s, m.From, &c, m.Received)
 	before.given = c.given // those copies are gone, even if the handler is cut short
 	s.callers.put(s, callerID(m.From), c)

@@ -223,7 +223,9 @@ func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, mess
 	w.env.Note("resend answered from its record")
 	o := readOutcome(s.savedOutcome(id))
 	w.charge(outcomeWork, len(o.body)*writeByteWork)
-	if o.stamp != c.FirstSent && c.FirstSent != 0 && s.forgot(id.session, c.FirstSent) { // of an earlier session with this name
+	// A call of an earlier session with this name need not have run, and then no mark covers it.
+	apart := w.env.Limits.Client.OutcomeLife.Exceeded(o.stamp.Sub(c.FirstSent).Abs())
+	if o.stamp != c.FirstSent && c.FirstSent != 0 && (apart || s.forgot(id.session, c.FirstSent)) {
 		w.refuse(message, grid.Expired)
 		return
 	}

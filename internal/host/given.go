@@ -30,7 +30,7 @@ func readGiven(value []byte) (number uint64, status grid.Status, body []byte) {
 
 func (w *crew) keepGiven(s *service, to *asker, status grid.Status, body []byte) {
 	c, ok := s.callers.get(callerID(to.service))
-	if !ok || s.deleted || !w.diskAllows(diskspace.Growth) {
+	if !ok || c.askAt == grid.Never || s.deleted || !w.diskAllows(diskspace.Growth) {
 		return
 	}
 	w.copyValue = append(wire.Uint(wire.Uint(emptied(w.copyValue), to.number), status), body...)

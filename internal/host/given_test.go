@@ -85,3 +85,30 @@ func TestAHandlerThatIsCutShortBringsNoDroppedCopyBack(t *testing.T) {
 	g.expectGiven(1)
 	g.expectShelvesCounted()
 }
+
+// The inquiry rejects call 2, so the caller's record has to stay for ever.
+func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
+	g := newBench(t)
+	consent := func() {
+		g.sent = nil
+		g.acknowledgeAll(1)
+		g.passSeconds(2 * defaults.Host.ForgetAfter.Get())
+		for _, m := range g.sent {
+			if m.Kind == grid.KindMayForget {
+				g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: m.Number}).Append(nil))
+			}
+		}
+	}
+	g.stream(1, callHaving(1, 0), inquiry(1, 2))
+	g.expectGiven(1)
+	consent()
+	g.expectGiven(0)
+	g.stream(1, callHaving(3, 2))
+	g.expectGiven(1)
+	consent()
+	g.expectGiven(0)
+	consent()
+	g.expect(len(g.sent), "0")
+	g.stream(1, callHaving(2, 0))
+	g.expect(g.ran, "[a:1 a:3]")
+}

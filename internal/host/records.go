@@ -187,7 +187,10 @@ type (
 	callerID grid.ServiceID
 	caller   struct {
 		lastRun uint64
-		askAt   grid.Time // when to ask whether it may be forgotten; see skippedCalls for Never
+		askAt   grid.Time // when to ask whether it may be forgotten; Never if it has agreed, and the record has to stay
+		// An inquiry has rejected calls of its that had not arrived. The record is then kept for ever, since such a call may
+		// be waiting in a third group, for any length of time.
+		skippedCalls bool
 		given
 	}
 )
@@ -195,11 +198,11 @@ type (
 func (id callerID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCaller), id) }
 
 func (c caller) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.lastRun), c.askAt), c.first), c.next)
+	return wire.Uint(wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, c.lastRun), c.askAt), c.skippedCalls), c.first), c.next)
 }
 
 func readCaller(r *wire.Reader) caller {
-	return caller{r.Uint(), grid.Time(r.Uint()), given{r.Uint(), r.Uint()}}
+	return caller{r.Uint(), grid.Time(r.Uint()), r.Bool(), given{r.Uint(), r.Uint()}}
 }
 
 // An asker is whoever waits for the outcome of a call: a service, or if that is 0 a client.

@@ -120,14 +120,12 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	if m.Number <= c.lastRun {
 		return
 	}
-	s.callers.put(s, callerID(m.From), caller{lastRun: m.Number, askAt: grid.Never, given: c.given})
+	c.lastRun, c.askAt, c.skippedCalls = m.Number, s.clock.Add(s.remembersCallers()), true
+	s.callers.put(s, callerID(m.From), c)
+	s.sweepBy(c.askAt)
 	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
 	s.releaseEarly(earlyKey{m.From, m.Number})
 }
-
-// skippedCalls reports whether an inquiry has rejected calls of this caller that had not arrived. The record is
-// then kept for ever, since such a call may be waiting in a third group, for any length of time.
-func (c caller) skippedCalls() bool { return c.askAt == grid.Never }
 
 func (s *service) dropEarly(drop func(earlyKey) bool) {
 	for key, message := range s.early {

@@ -84,6 +84,17 @@ func TestALateResendIsNotTakenForACallOfTheNextSessionWithItsName(t *testing.T) 
 	g.expect(g.ran, "[a:1 a:2 a:1]")
 }
 
+func TestALateCallThatNeverRanIsNotGivenTheOutcomeOfTheNextSessionWithItsName(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "set")
+	g.wait(time.Second)
+	late := g.now
+	g.passSeconds(2 * grid.SessionLife)
+	g.client(1, g.now, "set")
+	g.expect(g.client(2, g.now, "set"), "2 replied 1")
+	g.expect(g.client(2, late, "set"), "2 expired")
+}
+
 // The wrong time is the only one that the group has known. Then the true time passes through the stamps of that hour.
 func TestStampsFromTheFutureStopOnlyTheirOwnSessions(t *testing.T) {
 	const ahead = 2 * time.Hour

@@ -389,17 +389,22 @@ func (p *play) checkSums(r *twin) {
 	}
 	for s := range r.host.services {
 		var sum store.Sum
+		var bytes [256]int64
 		r.store.Scan(s.space, nil, nil, func(key, value []byte) bool {
-			sum = sum.Plus(store.SumOf(key, value))
+			sum, bytes[key[0]] = sum.Plus(store.SumOf(key, value)), bytes[key[0]]+int64(len(key)+len(value))
 			return true
 		})
+		counted := [...]int64{s.givenBytes, s.overdueOutcomes.bytes, s.marks.bytes}
+		if stored := [...]int64{bytes[tagGiven], bytes[tagOverdue], bytes[tagMark] + bytes[tagMarkOrder]}; counted != stored && s.deleted == s.buried {
+			p.t.Fatalf("service %d counts %v bytes of copies, shelved outcomes and marks, and has %v", s.id, counted, stored)
+		}
 		if sum != s.sum {
 			p.t.Fatalf("service %d has the sum %v, and its space adds up to %v", s.id, s.sum, sum)
 		}
 	}
 }
 
-// conclude ends the trouble, and waits for every call to have been heard of, and every deleted service to have been freed.
+// conclude ends the trouble, and waits for every call to have been heard of, and every copy of an outcome and deleted service to have been freed.
 func (p *play) conclude() {
 	p.calm, p.broken = true, false
 	for _, g := range p.groups {
@@ -414,7 +419,7 @@ func (p *play) conclude() {
 			for s := range h.services {
 				owed := 0
 				h.env.Store.Scan(s.space, []byte{tagData, 'o'}, []byte{tagData, 'o' + 1}, func(_, _ []byte) bool { owed++; return true })
-				if counts := [...]int{owed, s.pending.len(), s.kept.len(), s.timers.len(), s.tickets.len(), s.mail.len()}; counts != [len(counts)]int{} || s.deleted != s.buried {
+				if counts := [...]int{owed, s.pending.len(), s.kept.len(), s.timers.len(), s.tickets.len(), s.mail.len(), int(s.givenBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
 					left = append(left, fmt.Sprint("service ", s.id, counts, h.stuck()))
 				}
 			}
