@@ -25,3 +25,5 @@ looks for one in the store. It changes what an entry does (`entryFormat`), and a
 
 **Attacked.** Broken, and mended. A service's timers and calls take from the same allowance as its sessions, but were left out. One whose timers had used that up was refused its 129th session and still wasn't short,
 so after an outage it would have told new clients `busy` for up to a day. They count now (`host`: `TestAServiceWhoseOtherRecordsLeaveNoRoomForgetsItsSessionsAfterAnOutage`). Such a service is truly short from 65 sessions on.
+
+The marks held under random resends ([P11](P11-where-the-documents-promised-less.md) has what else those found). But they hid the first bug from its own story, which passed with that fix taken out. It now leaves no room for marks.

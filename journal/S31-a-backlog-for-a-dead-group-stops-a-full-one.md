@@ -20,3 +20,6 @@ two sets that save at different moments. `store`: `TestPiecesAreWrittenOnceAndGi
 `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` (`sim`), in which one handler sends twice the reserve and the disks fill in the same instant, is expected to fail.
 
 **What it costs.** One more table in a checkpoint for each long stream, and earlier checkpoints while a backlog grows. It changes `stateFormat` and the store's format.
+
+**Attacked.** The pieces held: 150 seeds of `TestPiecesSurviveCrashesRewindsAndCatchUps` (`machine`) cut the power within checkpoints, drop ones that are cut, restore from an image whose pieces go meanwhile, and close streams,
+on a real store. They don't run out of space, or change peers within a catch-up. Without pieces both stories of a backlog fail. But what waited in a sender's queue was in no trace: [L95](L95-a-waiting-call-was-not-in-the-trace.md).

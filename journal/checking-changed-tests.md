@@ -149,3 +149,16 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 | `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
 
 None of them hid a bug in the system.
+
+## Shelves, copies and pieces
+
+Someone who wrote none of the code read the changes to the tests of `host`'s records, of `stream`, and to the stories of clocks, retirements and full disks, since `7c6faa3`. With each of six fixes taken out (W5, W6, W13, S29, S30, S31), its stories fail.
+
+| change | is it as strict as before? |
+|---|---|
+| tests that expect `expired` or `Lost` now leave no room on the shelves | Yes. The fixes force it, their demands are the same, and others test the same with room. |
+| `TestACallThatAnInquiryHasRejectedNeverRuns` wants the reply in place of `Lost` | Stricter. |
+| the streams' model saves to piles, and compares two sets | Stricter. |
+| marks of known bugs are gone, and two new ones cover what is left | Stricter. |
+| no change: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock` | **Marks had made it pass without its fix.** It has no room for them now, and fails without it. |
+| no change: the seeds excuse `expired` after 5 minutes | As before, so only stories and `host`'s tests check that an outcome is shelved. |

@@ -100,8 +100,14 @@ func noMemoryForRecords() setup {
 	return shape
 }
 
+// It has no room for marks either, which would hide that it had forgotten.
 func TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock(t *testing.T) {
-	story(t, noMemoryForRecords(), func(s *simulation) {
+	shape := calm(1, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Host.RecordBytes.Set(1)
+		l.Host.ShelfBytes.Set(1)
+	}
+	story(t, shape, func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.runAhead(c, 10, time.Hour)
 		s.expectFreshCallServed(c)
