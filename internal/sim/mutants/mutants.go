@@ -246,7 +246,7 @@ var wideMutants = []mutant{
 		"	if false && ok && p.handler > 0 &&",
 	}, { // the copies of outcomes came later, and hide it while they have room
 		"internal/host/given.go",
-		"	if !ok || s.deleted || !w.diskAllows(diskspace.Growth) {",
+		"	if !ok || c.askAt == grid.Never || s.deleted || !w.diskAllows(diskspace.Growth) {",
 		"	if !ok || true || !w.diskAllows(diskspace.Growth) {",
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
