@@ -304,6 +304,8 @@ type rerun struct {
 	former mark // how far the state that was dropped had got
 }
 
+const rerunEvent = "log run again"
+
 // rerun drops all that is not on disk. Of two states that differ neither is chosen, so no guess can lose the sound one.
 // If they differ again, the checkpoint lets a third replica run the same entries, and break the tie.
 func (r *Replica) rerun(why string) {
@@ -311,7 +313,7 @@ func (r *Replica) rerun(why string) {
 	r.cfg.Log.Warn("running the log again from the last checkpoint", "why", why, "checkpoint", s.checkpoint, "index", s.applied)
 	r.reranFrom = s.agreement.witnessed.index
 	again := rerun{s.agreement.witnessed, mark{s.applied, s.trace}}
-	r.reopenState("log run again", func(done func()) {
+	r.reopenState(rerunEvent, func(done func()) {
 		if err := r.store.Rewind(); err != nil {
 			r.fail(err)
 			return

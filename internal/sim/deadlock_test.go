@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,9 +14,15 @@ import (
 // last commit, and they are too few to commit anything. The state that is needed was once as of that commit. It is now
 // as of the stable index, so the story passes even if no follower tells its leader of a commit.
 func TestACommitThatOnlyReplicasWithoutAStateKnowIsShared(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) { loseLeaderOfStatelessMinority(t, seed+1) })
+	}
+}
+
+func loseLeaderOfStatelessMinority(t *testing.T, seed uint64) {
 	shape := calm(1, 7)
 	shape.tuning = shortLog
-	story(t, shape, func(s *simulation) {
+	storyWithSeed(t, seed, shape, func(s *simulation) {
 		keeper, g := s.deployOn(0)[0], s.groups[0]
 		leader := g.leader()
 		followers := except(g.members, leader)

@@ -90,7 +90,10 @@ func (p *Puller) requestImage(l *pull) {
 		l.requested, l.requestedAt = true, now
 		p.NeedImage(true)
 	}
-	l.unshared = p.Limits.SharedImagePatience.Reached(now - l.requestedAt)
+	waited := l.unshared
+	if l.unshared = p.Limits.SharedImagePatience.Reached(now - l.requestedAt); l.unshared && !waited {
+		l.turnedAt = now // the peer is only now asked for a checkpoint of its own
+	}
 }
 
 // dropImage makes a catch-up begin again.
