@@ -159,3 +159,15 @@ None of them hid a bug in the system.
 | Stories that needed a diverged source forge frames | Yes, they demand the same of the destination. **But a wrong copy was still excused by any divergence at its source,** which L32 now rules out. Only forged frames excuse one now. |
 | The stories of disputes let the laggard be given a state | Forced by the fix. Every trace is still checked, and they now demand that the sound state is kept with no operator. |
 | `TestALeaderThatDivergesDuringABadMoveIsRebuilt` awaits one divergence, not two | Yes. The other was the source's, which is now a forgery. |
+## Shelves, copies and pieces
+
+Someone who wrote none of the code read the changes to the tests of `host`'s records, of `stream`, and to the stories of clocks, retirements and full disks, since `7c6faa3`. With each of six fixes taken out (W5, W6, W13, S29, S30, S31), its stories fail.
+
+| change | is it as strict as before? |
+|---|---|
+| tests that expect `expired` or `Lost` now leave no room on the shelves | Yes. The fixes force it, their demands are the same, and others test the same with room. |
+| `TestACallThatAnInquiryHasRejectedNeverRuns` wants the reply in place of `Lost` | Stricter. |
+| the streams' model saves to piles, and compares two sets | Stricter. |
+| marks of known bugs are gone, and two new ones cover what is left | Stricter. |
+| no change: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock` | **Marks had made it pass without its fix.** It has no room for them now, and fails without it. |
+| no change: the seeds excuse `expired` after 5 minutes | As before, so only stories and `host`'s tests check that an outcome is shelved. |
