@@ -22,7 +22,7 @@ In two stories the destination's own services stopped, with a majority up and in
 3. That left the case in which the source is down *and* a whole minority of holders is. Nobody then has a majority above it, and nobody can confirm the lone holder's state, so room for two states would not have helped.
    Now **a replica that has taken a service over gives its peers the service as it arrived** (`replica/keep.go`). They ask for it when the source fails them, before they would give up a state, and verify it against the seal.
    Until its next checkpoint the holder reads it from its disk and the last of the source's writes. If the takeover isn't stable by that checkpoint, it first writes a duplicate, which is dropped when the move is settled. If there is no room
-   for that, the checkpoint waits, unless a peer needs one and none has come for the copy in 15 s. No rule for giving up a state has changed.
+   for that, the checkpoint waits, unless it is in the way, of a peer or [of the takeover itself](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md), and none has come for the copy in 15 s. No rule for giving up a state has changed.
 
    The model has the duplicate, and a search in which the source goes down with the lost minority. It finds nothing in 1.7 million states of three replicas or 270,000 of five, and a wait without the duplicate. It also found what is open.
 

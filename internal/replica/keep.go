@@ -48,13 +48,16 @@ func (a *applier) askForCheckpoint(index uint64) {
 // keepFinals returns what the writer's lane must do before it writes a checkpoint of an index.
 //
 // If there is no room for a duplicate, the checkpoint waits as for any other space, and the copy can still be fetched. But the
-// takeover may instead need a peer to be given a state. So the copy is let go if that is asked for, and nobody comes for the copy.
+// takeover may instead need a peer to be given a state. Or the entry that says it is witnessed may be waiting for this very
+// checkpoint, to be logged or to be applied. In those cases the copy is let go if nobody comes for it.
 func (a *applier) keepFinals(index uint64) func() error {
 	r, finals, now := a.r, a.finals, a.r.world.Elapsed()
 	if a.heldSince == 0 || !a.starved {
 		a.heldSince = now
 	}
-	unwanted := a.askedFor > a.saved && r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((now-max(a.heldSince, r.server.LentAt()))/3)
+	unsaid := slices.ContainsFunc(finals, func(d *store.Duplicate) bool { return a.logged < d.At })
+	inTheWay := a.askedFor > a.saved || unsaid && (a.overfull() || !r.space.Usage().Allows(diskspace.LogBacklog))
+	unwanted := inTheWay && r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((now-max(a.heldSince, r.server.LentAt()))/3)
 	return func() error {
 		for _, d := range finals {
 			wanted := func() bool { return d.At <= index && r.stable.saved.Load() < d.At }

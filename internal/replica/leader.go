@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/machine"
@@ -108,6 +109,18 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 // and with them whatever is to free space.
 func (l *leader) wouldBlock(size int) bool { return l.r.tooLargeForLog(size) }
 
+// wouldCrowd reports whether large calls, with those ahead of them, might leave our disk or a majority's no space for any other
+// call. The figures may not show the latest entries yet, so all since the checkpoint count.
+func (l *leader) wouldCrowd(size int) bool {
+	r, usage := l.r, l.r.space.Usage()
+	if int64(size) <= usage.Batch()/4 {
+		return false
+	} else if l.facts.credit != nil {
+		usage.Available = min(usage.Available, l.facts.available)
+	}
+	return usage.Spare(diskspace.ClientCall) < r.log.Bytes(r.state.checkpoint)+int64(l.queuedBytes+size)
+}
+
 // fillsEntry reports whether a batch of this size is too large. On a small disk, that is what the log can't always take.
 func (l *leader) fillsEntry(size int) bool {
 	return l.r.limits.EntryBytes.Exceeded(size) || int64(size) > l.r.space.Usage().Batch()/4
@@ -139,7 +152,7 @@ func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQue
 // onCalls queues a frame of clients' calls. Clients may fill half of the room, so that they can't crowd out the
 // streams. They have that half whatever the streams hold: after an outage, those keep the queue full for seconds.
 func (l *leader) onCalls(gateway uint16, calls []byte) {
-	if l.r.limits.MaxQueuedBytes.Reached(2*l.queuedCallBytes) || l.wouldBlock(len(calls)) {
+	if l.r.limits.MaxQueuedBytes.Reached(2*l.queuedCallBytes) || l.wouldBlock(len(calls)) || l.wouldCrowd(len(calls)) {
 		if calls = l.refuseCalls(gateway, calls); len(calls) == 0 {
 			return
 		}

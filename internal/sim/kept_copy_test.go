@@ -121,6 +121,26 @@ func TestALoneHolderWithAFullDiskGivesItsPeersTheCopy(t *testing.T) {
 	})
 }
 
+// A large call shares the takeover's entry, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
+// once a further entry has made the takeover stable.
+func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
+	storyWithSeed(t, 7200000, cramped(2, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 1, 1), s.groups[1]
+		mover, doomed, read := services[0], services[1], services[2]
+		_, thaw := s.freeze(mover, 1)
+		for _, m := range g.members {
+			m.fill(0, 20)
+		}
+		s.pass(1500 * time.Millisecond)
+		s.watch.promptly = phaseCommitted
+		s.when(phaseCommitted, func(*sighting) { s.ask(read, largeCall(200<<10)) })
+		thaw()
+		s.expectEvent("checkpoint waited for disk space")
+		s.pass(time.Minute)
+		s.expectToCheckpointAndRead(doomed, read, g)
+	})
+}
+
 // The only holder that survives has fallen behind the log, so no replica of the group has the service's final state.
 func TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog(t *testing.T) {
 	if knownbug.Open(t, "S8", `calls have no outcome`) {

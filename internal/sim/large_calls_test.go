@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"meridian/internal/knownbug"
+	"meridian/internal/sim/simdisk"
+	"meridian/internal/sim/witness"
+)
+
+// largeCall takes room in the log, and leaves nothing in its service.
+func largeCall(bytes int) witness.Task {
+	return witness.Task{Ending: witness.Reject, Path: []string{strings.Repeat("x", bytes)}}
+}
+
+// outliveLargeCalls leaves some disks just their reserve of 1 MiB, and after a while sends one service six large calls
+// at once. Another must still be served.
+func (s *simulation) outliveLargeCalls(full []*member, after time.Duration, bytes int) (large []*call) {
+	services := s.deployOn(0, 0)
+	for _, m := range full {
+		m.fill(0, 32)
+	}
+	s.pass(after)
+	for range 6 {
+		large = append(large, s.ask(services[0], largeCall(bytes)))
+	}
+	s.pass(10 * time.Second)
+	small := s.ask(services[1], witness.Task{})
+	s.pass(10 * time.Second)
+	s.expect(small.outcome != nil, "a small call has no outcome\n%s", s.describe())
+	for _, m := range full {
+		m.disk.SetFree(simdisk.Capacity)
+	}
+	return large
+}
+
+func TestLargeCallsDoNotStopAFullGroup(t *testing.T) {
+	for _, bytes := range []int{450 << 10, 900 << 10} {
+		t.Run(fmt.Sprint(bytes>>10, " KiB, all full"), func(t *testing.T) {
+			storyWithSeed(t, 7200100, cramped(1, 3), func(s *simulation) {
+				for _, c := range s.outliveLargeCalls(s.groups[0].members, 3*time.Second, bytes) {
+					s.expect(c.outcome != nil || bytes > 512<<10, "a call that fits has no outcome")
+				}
+			})
+		})
+		t.Run(fmt.Sprint(bytes>>10, " KiB, the followers full"), func(t *testing.T) {
+			story(t, cramped(1, 3), func(s *simulation) {
+				s.outliveLargeCalls(except(s.groups[0].members, s.groups[0].leader()), 3*time.Second, bytes)
+			})
+		})
+	}
+}
+
+// The leader takes the calls before it has heard that the disks are full.
+func TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen(t *testing.T) {
+	if knownbug.Open(t, "S101", `a small call has no outcome`) {
+		return
+	}
+	story(t, cramped(1, 3), func(s *simulation) {
+		s.outliveLargeCalls(except(s.groups[0].members, s.groups[0].leader()), 0, 900<<10)
+	})
+}
