@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,4 +89,36 @@ func TestAnyTwoReplicasThatDivergeInOneEntryAreOutvoted(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The follower gets the entry late, so any transcript is there before it. The check of every trace finds it if it reads the scribe's.
+func TestAScribeThatGoesWrongAloneMisleadsNoFollower(t *testing.T) {
+	shape := calm(1, 7)
+	shape.limits = func(l *limits.Set) { l.Replica.ScribeTerm.Set(2 * time.Second) }
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.ScribeAbove = 0
+		return t
+	}
+	story(t, shape, func(s *simulation) {
+		c, g := s.deployOn(0)[0], s.groups[0]
+		stop := s.keepCalling(c, 5*time.Millisecond, witness.Task{Writes: 1})
+		s.expectEvent("read a transcript")
+		stop()
+		s.awaitCalls()
+		s.pass(100 * time.Millisecond) // until all have applied those calls
+
+		leader := g.leader()
+		followers := except(g.members, leader)
+		i := slices.IndexFunc(followers, func(m *member) bool { return m.mayBeScribeOf(m.applied) })
+		s.expect(i >= 0, "the group has no scribe")
+		late := followers[(i+len(followers)-1)%len(followers)] // the last that would be summoned
+		mend := s.sever(func(from, to grid.NodeID) bool { return from == leader.id && to == late.id })
+		followers[i].stray = stray{armed: true}
+		s.outcomeOf(s.ask(c, witness.Task{Writes: 1}))
+		s.pass(50 * time.Millisecond)
+		mend()
+		s.outvote(c)
+		s.expect(s.reached["replica diverged"] == 1, "%d replicas have diverged", s.reached["replica diverged"])
+	})
 }
