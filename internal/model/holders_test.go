@@ -52,7 +52,7 @@ func TestEachRuleForHoldersIsNeeded(t *testing.T) {
 		"releasing the copy early":               {replicas: 3, lose: 1, without: releasesAtStable},
 		"counting entries that aren't flushed":   {replicas: 3, lose: 1, restarts: true, without: countsFlushed},
 		"pairing reports of different times":     {replicas: 3, lose: 1, restarts: true, without: reportsBoth},
-		"forgetting the stable index":            {replicas: 3, lose: 1, without: savesStable | keepsForPeers},
+		"forgetting the stable index":            {replicas: 3, lose: 1, restarts: true, without: savesStable},
 		"never fetching a copy again":            {replicas: 3, lose: 1, without: fetchesAgain},
 		"giving up a state with a damaged copy":  {replicas: 3, lose: 1, badCopies: true, without: erasesOnlyCopy},
 		"trusting a copy that is not read again": {replicas: 3, lose: 1, rot: true, without: readsAfterTakeover},
