@@ -29,3 +29,6 @@ An end could also pass on a decision that only it has heard. That was not built:
 
 **What it costs.** A freeze waits for a round trip from the source to the registry, if that is longer than the one to its followers. A move whose source can't hear the registry just then is aborted, where it used to be committed.
 The host's saved state has one more field, and what an entry does has changed.
+
+**Attacked.** In 80 stories the registry was down or cut off from just before the freeze until about the moment of the thaw, while clients and two other groups kept calling. Either end's leader was killed, paused or cut off, or its group lost power.
+Held calls had been copied in all of them. 22 thawed by themselves and 58 were committed, each service then moved twice more, and no promise was broken.

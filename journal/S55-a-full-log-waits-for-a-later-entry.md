@@ -10,3 +10,5 @@ so it answered no read and deleted nothing, until it was given space.
 **The test.** `TestAFullGroupGoesOnAfterALargeLastEntry` (`sim`).
 
 **What it costs.** A full group's log can be longer by one more eighth of the reserve. No format changes.
+
+**Attacked.** Broken by a takeover in that last entry, and mended: [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md).

@@ -18,3 +18,6 @@ and `TestALeaderThatCannotReachAnotherGroupDoesNotAlwaysGiveWayToTheSameFollower
 
 **What it costs.** Both leaders may give way, where one would have been enough. While a group is silent, each group that waits for it sends one probe to each of its replicas,
 and not just to one, five times a second, and one more to its last leader at each tick. No format changes.
+
+**Attacked.** 16 stories cut 45% of the links between three groups of three that called each other, for a minute. Each settled on leaders that reach each other, after at most three elections in all, and had none after the first 15 s.
+In each of them such leaders existed. Where none do, the lead goes round by design, no faster than `LeastTenure` allows.

@@ -48,3 +48,6 @@ For the third part, a replica holds an arriving service's writes in memory for t
 A replica that can get the copy from nobody takes a state one round of questions later. The store has a new kind of space, and replicas fetch copies within their group, which changes the protocol.
 
 **Attacked.** Broken: the first rule let one diverged replica give its state to all the others. See [L42](L42-lone-holder-copied-unchecked.md). The second held in the stories of [L14](L14-damage-before-the-takeover.md), and the stories of holders fail if one rank fewer is asked for.
+
+**Attacked again,** for the third part. 16 stories cut a lone holder and its peers off, cut their power, and had the holder forge its pages, and then moved the service away and back. No wrong copy was believed, and no duplicate
+was left. Broken twice on full disks, and mended: [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md) and [S102](S102-no-room-for-a-copy-that-the-group-needs.md). The memory that the writes take was only read, and not measured.

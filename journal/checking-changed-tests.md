@@ -149,3 +149,14 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 | `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
 
 None of them hid a bug in the system.
+
+## Copies for peers, the thaw, and full logs
+
+| change | as strict? |
+|---|---|
+| the model of holders: steps for the duplicate, and no rule of ranks | Yes. Both follow the code, except that the model never lets a duplicate go for want of room. |
+| the model's excuse for a copy that no survivor can use | Yes. It applies only to the new searches without the source, is the open part of S8, and leaves the search able to find a missing duplicate. |
+| "forgetting the stable index" also took the duplicate away | **No: it no longer showed that this one rule is needed.** It takes only that away again, in a search with restarts. |
+| `kept_copy_test.go`: the other holders live until they have witnessed the checkpoint | Yes. L32 forces it, and the takeover is still not stable, or no peer would fetch the copy. |
+| `TestACopyThatIsWrongCostsOnlyThatCopy` forges pages | Yes. A diverged replica no longer sends any. |
+| the marks of S8, S22 and S37 are gone | Yes. The bodies are as they were. |

@@ -29,7 +29,8 @@ const (
 	// Write is any other change that doesn't make a service smaller, since an overwritten value stays on the disk
 	// until it is compacted; and a call to a service, whose outcome may bring such a change.
 	Write Rank = 16
-	// Copy is the tables of a service that is moving in. They never touch the reserve.
+	// Copy is the tables of a service that is moving in. They leave the reserve alone, unless the group may be waiting
+	// for them at the takeover: then they rank as CatchUp.
 	Copy Rank = 16
 	// CatchUp is the tables of a peer's state, which must fit wherever the peer still answers reads.
 	CatchUp Rank = 8

@@ -179,6 +179,8 @@ func (r *Replica) discardCopy(space store.SpaceID) {
 // missedCopy reports whether the replica is waiting for a copy that it can't fetch, and may take a peer's state instead.
 func (r *Replica) missedCopy() bool {
 	s := &r.state
+	// Until the takeover is stable it may take no state, and its group may be unable to go on without it.
+	r.store.SetCopiesUrgent(s.awaited != 0 && r.node.Stable() <= s.applied)
 	unavailable := func(c transfer.Status) bool { return c.Move == s.awaited && c.Unavailable }
 	if s.awaited == 0 || !slices.ContainsFunc(s.copies, unavailable) {
 		return false

@@ -121,6 +121,29 @@ func TestALoneHolderWithAFullDiskGivesItsPeersTheCopy(t *testing.T) {
 	})
 }
 
+// Two of five have only their reserves left for the copy, and one of the three holders is lost at the commit.
+func TestADestinationOutlivesAHolderThoughAMinorityIsFull(t *testing.T) {
+	story(t, cramped(2, 5), func(s *simulation) {
+		services, g := s.deployOn(0, 1), s.groups[1]
+		mover, resident, followers := services[0], services[1], except(g.members, g.leader())
+		for _, m := range followers[:2] {
+			m.fill(0, 32)
+		}
+		id, allowFreeze := s.checkWithout(mover, followers[:2]...)
+		s.watch.promptly = phasePrepared
+		s.when(phasePrepared, func(*sighting) { followers[2].kill() })
+		allowFreeze()
+		s.awaitPhase(id, phaseCommitted)
+		s.MendAll()
+		s.pass(45 * time.Second)
+		o := s.outcomeOf(s.ask(resident, witness.Task{})) // a reject, since most of the disks that are left are full
+		s.expect(o.waited < 5*time.Second, "a call waited for %v", o.waited)
+		for _, m := range g.members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
+
 // A large call shares the takeover's entry, so the log waits for a checkpoint. That has no room for a duplicate, and needs none
 // once a further entry has made the takeover stable.
 func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {

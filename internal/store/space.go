@@ -31,13 +31,16 @@ func (s *Store) rankOf(category vfs.DiskWriteCategory) diskspace.Rank {
 		return diskspace.Checkpoint
 	case category == CategoryCompaction:
 		return s.compactions.rank()
-	case category == CategoryIntake && restoring:
+	case category == CategoryIntake && (restoring || s.copiesUrgent.Load()):
 		return diskspace.CatchUp
 	case category == CategoryIntake:
 		return diskspace.Copy
 	}
 	return diskspace.Essential
 }
+
+// SetCopiesUrgent says, from any lane, whether copies may take as much of the disk as a restore may.
+func (s *Store) SetCopiesUrgent(urgent bool) { s.copiesUrgent.Store(urgent) }
 
 // Dropping reports whether a space has been dropped since the last cut, so that a checkpoint would free it.
 func (s *Store) Dropping() bool { return len(s.drops) > 0 }

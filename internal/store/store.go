@@ -105,6 +105,8 @@ type Store struct {
 	dropped  recentDrops
 	owned    recentDrops
 
+	copiesUrgent atomic.Bool
+
 	copies     copies
 	increments increments
 	warm       warmCaches
