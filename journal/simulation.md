@@ -280,5 +280,9 @@ The survivor took 273 seeds when it was written. At `7167b5d`, 1 of 7,452 seeds 
 `TestTwoStatesOneEntryApartCanVouchForEachOther` catches it at once. Each figure is one run: `rely-on-old-disks-without-a-power-cut` took 219
 seeds a few commits earlier. So a run of a hundred seeds is weak evidence for several rules.
 
+Since a majority must witness each entry, and peers lend each other copies, two more mutants survive seeds 1 to 600 (at `a9434d1`). Neither is harmless, and a story catches each at once.
+With `scribe-speaks-alone` only a follower that is late reads a wrong transcript: `TestAScribeThatGoesWrongAloneMisleadsNoFollower`. With `give-up-a-state-at-the-takeover`, replicas that
+would have got the copy from a peer wait for a state instead: `TestALoneHolderStillHasTheCopyAfterAPowerCut`.
+
 The command counts any failing seed as a catch. At `d1efd46` two mutants were "caught" by seed 590, which failed without them too, so the same
 seeds must first be run unbroken.

@@ -143,6 +143,7 @@ var mutants = []mutant{
 		"agreed[len(agreed)-majority]",
 		"agreed[len(agreed)-1]",
 	}}},
+	// Seeds rarely catch this one. TestAScribeThatGoesWrongAloneMisleadsNoFollower does.
 	{"scribe-speaks-alone", []edit{{
 		"internal/replica/scribe.go",
 		" && own.digest == voucher.digest",
@@ -207,6 +208,7 @@ var mutants = []mutant{
 		"min(s.Stable(), s.commit)",
 		"s.commit",
 	}}},
+	// Seeds rarely catch this one. TestALoneHolderStillHasTheCopyAfterAPowerCut does.
 	{"give-up-a-state-at-the-takeover", []edit{{
 		"internal/replica/copies.go",
 		"return r.outdated()",
