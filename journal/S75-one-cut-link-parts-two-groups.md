@@ -21,3 +21,6 @@ and not just to one, five times a second, and one more to its last leader at eac
 
 **Attacked.** 16 stories cut 45% of the links between three groups of three that called each other, for a minute. Each settled on leaders that reach each other, after at most three elections in all, and had none after the first 15 s.
 In each of them such leaders existed. Where none do, the lead goes round by design, no faster than `LeastTenure` allows.
+
+Broken by wide seed 7100009, and mended. If neither leader reaches *any* replica of the other group, no follower is answered by a leader, so nobody gave way. Now an answer from any replica counts, as it did before, but only while the leader itself gets
+none. The test is `TestLeadersGiveWayThoughNoFollowerReachesTheOtherLeader`. A standing has one more field, which changes the protocol.

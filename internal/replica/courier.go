@@ -42,6 +42,7 @@ type link struct {
 	group    grid.GroupID
 	leader   grid.Leadership
 	heardAt  time.Duration // from that leader
+	hintedAt time.Duration // when any replica last said who leads
 	pingedAt time.Duration
 	probed   int // the replica last asked who leads
 	doubt    doubt
@@ -382,7 +383,7 @@ func (c *courier) onHint(from grid.NodeID, content []byte) {
 	if err != nil || k == nil || int(hint.Index) >= c.r.cfg.Replicas {
 		return
 	}
-	if c.learn(k, from, hint) {
+	if k.hintedAt = c.r.world.Elapsed(); c.learn(k, from, hint) {
 		c.sendWith(k, stream.Header{})
 	} else if hint == k.leader && from.Index == hint.Index {
 		c.endDoubt(k)

@@ -85,7 +85,7 @@ func (r *Replica) onStanding(from int, content []byte) {
 	case s.SpaceAdvice != nil:
 		r.onSpaceAdvice(from, s.SpaceAdvice)
 	case s.Reach != nil:
-		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s.Answered)
+		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s)
 	case r.leader != nil:
 		r.leader.facts.take(from, s)
 	}

@@ -10,6 +10,7 @@ import (
 // A leader whose followers hear it stays in office, though it may have lost its links to another group, and
 // with them its streams. Those run from leader to leader, so it is no help that the group's other replicas answer. When
 // its leader doesn't, a follower is told to try. If that gets through to a leader, and ours still doesn't, the follower takes over.
+// If none of that group answers ours, it is enough that one answers the follower: that group's leader may have to give way too.
 // A follower also passes on that a group has asked it who leads: that may be all that the leader learns of the trouble.
 
 // A doubt is a leader's inquiry into a group's silence. An answer from that group's leader ends it, and so does news
@@ -51,13 +52,14 @@ func (c *courier) doubtSelf(k *link) {
 	}
 }
 
-func (r *Replica) heardAsFollower(group grid.GroupID, answered bool) {
+func (r *Replica) heardAsFollower(group grid.GroupID, how *control.Standing) {
 	if r.leader == nil && r.known.Known && group != r.cfg.Self.Group && group <= grid.Registry {
-		r.sendStanding(int(r.known.Index), &control.Standing{Reach: new(uint32(group)), Answered: answered})
+		how.Reach = new(uint32(group))
+		r.sendStanding(int(r.known.Index), how)
 	}
 }
 
-func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
+func (r *Replica) onReach(from int, group grid.GroupID, how *control.Standing) {
 	l, now := r.leader, r.world.Elapsed()
 	if l == nil {
 		if r.known.Known && from == int(r.known.Index) {
@@ -71,10 +73,13 @@ func (r *Replica) onReach(from int, group grid.GroupID, answered bool) {
 		return
 	}
 	k := l.courier.link(group)
+	if how.NotByLeader && !r.limits.DoubtLife.Reached(now-k.hintedAt) {
+		return // we get as far
+	}
 	if k.doubt.askedAt == 0 && !r.limits.DoubtLife.Reached(now-k.doubt.answeredAt) {
 		return
 	}
-	if k.doubt.until = now + r.limits.DoubtLife.Get(); !answered {
+	if k.doubt.until = now + r.limits.DoubtLife.Get(); !how.Answered {
 		return
 	}
 	if !k.doubt.getsThrough(r) {

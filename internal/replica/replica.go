@@ -220,12 +220,12 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		if l != nil && from.Group <= grid.Registry {
 			l.courier.onHint(from.NodeID, content)
 		}
-		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known && hint.Index == from.Index {
-			r.heardAsFollower(from.Group, true)
+		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known {
+			r.heardAsFollower(from.Group, &control.Standing{Answered: true, NotByLeader: hint.Index != from.Index})
 		}
 	case kind == grid.FrameProbe || l == nil:
 		r.tellLeadership(from)
-		r.heardAsFollower(from.Group, false)
+		r.heardAsFollower(from.Group, &control.Standing{})
 	case kind == grid.FrameSlices && !fromPeer:
 		l.courier.onSlices(from.NodeID, content)
 	case kind == grid.FrameCalls && fromGateway:

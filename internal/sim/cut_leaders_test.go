@@ -74,3 +74,18 @@ func TestALeaderThatCannotReachAnotherGroupDoesNotAlwaysGiveWayToTheSameFollower
 		s.outcomeOf(s.ask(services[0], relayAndWait(services[1], 1)))
 	})
 }
+
+// No follower of either group reaches the other's leader, so both leaders have to give way.
+func TestLeadersGiveWayThoughNoFollowerReachesTheOtherLeader(t *testing.T) {
+	story(t, calm(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		task := relayAndWait(services[1], 1)
+		s.outcomeOf(s.ask(services[0], task))
+		s.pass(3 * time.Second)
+
+		a, b := s.groups[0].leader().id, s.groups[1].leader().id
+		s.Cut(func(from, to grid.NodeID) bool { return from == a && to.Group == 1 || from == b && to.Group == 0 })
+		o := s.outcomeOf(s.ask(services[0], task))
+		s.expect(o.waited < 6*time.Second, "the call waited %v", o.waited)
+	})
+}

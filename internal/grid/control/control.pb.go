@@ -2591,8 +2591,9 @@ type Standing struct {
 	FlushNanos    int64  `protobuf:"varint,11,opt,name=flush_nanos,json=flushNanos,proto3" json:"flush_nanos,omitempty"`          // that its log's flushes have lately taken
 	StolenPercent uint32 `protobuf:"varint,19,opt,name=stolen_percent,json=stolenPercent,proto3" json:"stolen_percent,omitempty"` // of the CPU time that its machine has lately wanted, and was denied by a hypervisor
 	// From the leader instead: see whether this group answers. To the leader: it has been heard from.
-	Reach    *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
-	Answered bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"` // and that was an answer, so the link works both ways
+	Reach       *uint32 `protobuf:"varint,12,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
+	Answered    bool    `protobuf:"varint,13,opt,name=answered,proto3" json:"answered,omitempty"`                            // and that was an answer, so the link works both ways
+	NotByLeader bool    `protobuf:"varint,82,opt,name=not_by_leader,json=notByLeader,proto3" json:"not_by_leader,omitempty"` // but from one of its followers
 	// While it waits for a peer's image: a random number, which is new each time that its catch-up begins.
 	ImageRequest uint64 `protobuf:"fixed64,60,opt,name=image_request,json=imageRequest,proto3" json:"image_request,omitempty"`
 	// It has been unable to write for some time, for lack of disk space.
@@ -2803,6 +2804,13 @@ func (x *Standing) GetReach() uint32 {
 func (x *Standing) GetAnswered() bool {
 	if x != nil {
 		return x.Answered
+	}
+	return false
+}
+
+func (x *Standing) GetNotByLeader() bool {
+	if x != nil {
+		return x.NotByLeader
 	}
 	return false
 }
@@ -4959,7 +4967,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xfe\a\n" +
+	"compaction\"\xa2\b\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4990,7 +4998,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"flushNanos\x12%\n" +
 	"\x0estolen_percent\x18\x13 \x01(\rR\rstolenPercent\x12\x19\n" +
 	"\x05reach\x18\f \x01(\rH\x00R\x05reach\x88\x01\x01\x12\x1a\n" +
-	"\banswered\x18\r \x01(\bR\banswered\x12#\n" +
+	"\banswered\x18\r \x01(\bR\banswered\x12\"\n" +
+	"\rnot_by_leader\x18R \x01(\bR\vnotByLeader\x12#\n" +
 	"\rimage_request\x18< \x01(\x06R\fimageRequest\x12\x18\n" +
 	"\astarved\x18$ \x01(\bR\astarved\x12@\n" +
 	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdvice\x12#\n" +
