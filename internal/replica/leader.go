@@ -389,6 +389,7 @@ func (l *leader) tick() {
 		l.handOverTo(holder)
 	} else if successor, ok := l.facts.leastStolen(); ok && r.limits.LeastTenure.Reached(r.world.Elapsed()-l.since) {
 		r.cfg.Log.Warn("this leader's machine is denied CPU time", "stolen_percent", r.steal.percent(), "follower", successor)
+		r.relievedAt[successor] = r.world.Elapsed()
 		l.handOverTo(successor)
 	}
 }

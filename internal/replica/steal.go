@@ -56,11 +56,19 @@ func (f *facts) leastStolen() (successor int, ok bool) {
 	}
 	least := f.r.steal.percent() / stealRatio
 	for i, s := range f.standings {
-		if s.GetStolenPercent() <= least && f.maySucceed(i, f.keepsUp) {
+		if s.GetStolenPercent() <= least && f.maySucceed(i, f.keepsUp) && !f.gaveBack(i) {
 			successor, ok, least = i, true, s.StolenPercent
 		}
 	}
 	return successor, ok
+}
+
+// gaveBack reports whether we have lately handed over to a follower for that reason, and lead again. It may be unable to
+// commit anything, and each try then stops the group for seconds.
+func (f *facts) gaveBack(index int) bool {
+	const tenures = 30
+	at := f.r.relievedAt[index]
+	return at != 0 && at < f.r.leader.since && f.r.world.Elapsed()-at < tenures*f.r.limits.LeastTenure.Get()
 }
 
 // keepsUp reports whether a replica could serve at once if it were to lead, and would not hand over for lack of a copy.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/sim/witness"
 )
 
 // Streams run from leader to leader. Only that one link is cut, so each leader is still answered by the other's followers.
@@ -87,5 +88,26 @@ func TestLeadersGiveWayThoughNoFollowerReachesTheOtherLeader(t *testing.T) {
 		s.Cut(func(from, to grid.NodeID) bool { return from == a && to.Group == 1 || from == b && to.Group == 0 })
 		o := s.outcomeOf(s.ask(services[0], task))
 		s.expect(o.waited < 6*time.Second, "the call waited %v", o.waited)
+	})
+}
+
+// The only replica with a whole machine reaches just the leader and one with no space. It commits nothing, and gives the lead back.
+func TestALeaderThatIsDeniedCPUTimeDoesNotKeepHandingOverToOneThatCommitsNothing(t *testing.T) {
+	story(t, cramped(1, 5), func(s *simulation) {
+		defer s.keepCalling(s.deployOn(0)[0], 50*time.Millisecond, witness.Task{})()
+		g := s.groups[0]
+		followers := except(g.members, g.leader())
+		spared, full, far := followers[0], followers[1], followers[2:]
+		s.untilOver(s.takeAllSpace(full))
+		s.Cut(func(from, to grid.NodeID) bool {
+			return from == spared.id && among(far, to) || to == spared.id && among(far, from)
+		})
+		s.pass(10 * time.Second)
+		for _, m := range except(g.members, spared) {
+			m.cpu.denied = 0.9
+		}
+		s.pass(40 * time.Second)
+		n := s.reached["event: leader that commits nothing gave way"]
+		s.expect(n == 1, "the lead was given back %d times", n)
 	})
 }
