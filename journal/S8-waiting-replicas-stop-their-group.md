@@ -22,7 +22,7 @@ In two stories the destination's own services stopped, with a majority up and in
 3. That left the case in which the source is down *and* a whole minority of holders is. Nobody then has a majority above it, and nobody can confirm the lone holder's state, so room for two states would not have helped.
    Now **a replica that has taken a service over gives its peers the service as it arrived** (`replica/keep.go`). They ask for it when the source fails them, before they would give up a state, and verify it against the seal.
    Until its next checkpoint the holder reads it from its disk and the last of the source's writes. If the takeover isn't stable by that checkpoint, it first writes a duplicate, which is dropped when the move is settled. If there is no room
-   for that, the checkpoint waits, unless a peer needs one and none has come for the copy in 15 s. No rule for giving up a state has changed.
+   for that, the checkpoint waits, unless it is in the way, of a peer or [of the takeover itself](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md), and none has come for the copy in 15 s. No rule for giving up a state has changed.
 
    The model has the duplicate, and a search in which the source goes down with the lost minority. It finds nothing in 1.7 million states of three replicas or 270,000 of five, and a wait without the duplicate. It also found what is open.
 
@@ -48,3 +48,6 @@ For the third part, a replica holds an arriving service's writes in memory for t
 A replica that can get the copy from nobody takes a state one round of questions later. The store has a new kind of space, and replicas fetch copies within their group, which changes the protocol.
 
 **Attacked.** Broken: the first rule let one diverged replica give its state to all the others. See [L42](L42-lone-holder-copied-unchecked.md). The second held in the stories of [L14](L14-damage-before-the-takeover.md), and the stories of holders fail if one rank fewer is asked for.
+
+**Attacked again,** for the third part. 16 stories cut a lone holder and its peers off, cut their power, and had the holder forge its pages, and then moved the service away and back. No wrong copy was believed, and no duplicate
+was left. Broken twice on full disks, and mended: [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md) and [S102](S102-no-room-for-a-copy-that-the-group-needs.md). The memory that the writes take was only read, and not measured.

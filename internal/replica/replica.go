@@ -56,6 +56,7 @@ type Replica struct {
 	gateways   map[uint16]gateway // by index
 	state      state
 	known      grid.Leadership
+	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for lack of CPU time
 	steady     followerClock
 	wall       *world.WallClock
 	stoodAt    time.Duration // when it last told the leader its standing
@@ -220,12 +221,12 @@ func (r *Replica) dispatch(from sender, kind grid.FrameKind, content []byte) {
 		if l != nil && from.Group <= grid.Registry {
 			l.courier.onHint(from.NodeID, content)
 		}
-		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known && hint.Index == from.Index {
-			r.heardAsFollower(from.Group, true)
+		if hint, err := grid.DecodeLeadership(content); err == nil && hint.Known {
+			r.heardAsFollower(from.Group, &control.Standing{Answered: true, NotByLeader: hint.Index != from.Index})
 		}
 	case kind == grid.FrameProbe || l == nil:
 		r.tellLeadership(from)
-		r.heardAsFollower(from.Group, false)
+		r.heardAsFollower(from.Group, &control.Standing{})
 	case kind == grid.FrameSlices && !fromPeer:
 		l.courier.onSlices(from.NodeID, content)
 	case kind == grid.FrameCalls && fromGateway:
