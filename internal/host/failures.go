@@ -185,7 +185,7 @@ func (w *crew) hear(s *service, id keptID, k keptOutcome, body []byte) (used int
 	used, err := w.run(s, sandbox.Message{
 		Kind: sandbox.KindOutcome, Method: k.note[:k.handler], Context: k.note[k.handler:],
 		Status: sandbox.Status(k.status), Body: body, Caller: w.host.rows[k.callee].address,
-	}, nil, legacy{serves: k.serves})
+	}, nil, legacy{serves: k.serves, kept: k.failure != nil})
 	switch w.handler.verdict {
 	case decided:
 		s.giveBack(k.serves, s.replyClock().Sub(k.sentAt))

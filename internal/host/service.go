@@ -95,6 +95,7 @@ type head struct {
 
 	marks, overdueOutcomes shelf
 	givenBytes             int64 // see given.go
+	drawn                  seeds // see trials.go
 }
 
 func appendSum(b []byte, s store.Sum) []byte {
@@ -111,6 +112,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
 	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(b, d.standIn))), d.givenBytes)
+	b = d.drawn.append(b)
 	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
 
@@ -120,7 +122,7 @@ func readHead(r *wire.Reader) head {
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
-		marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()),
+		marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()), drawn: readSeeds(r),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }

@@ -76,7 +76,7 @@ func (w *crew) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
-	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, legacy{t.serves, t.charge(name)})
+	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, legacy{serves: t.serves, freed: t.charge(name)})
 	switch w.handler.verdict {
 	case decided:
 		s.giveBack(t.serves, s.overdue(t))

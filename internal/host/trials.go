@@ -1,6 +1,9 @@
 package host
 
-import "meridian/internal/sandbox"
+import (
+	"meridian/internal/sandbox"
+	"meridian/internal/wire"
+)
 
 // Nothing shows that a handler is long until it has run, so a crowd of them that begin at once would each hold up the group
 // before it counted as slow. A group that has lately had a long step, and has many services waiting, is therefore wary: it runs
@@ -11,6 +14,49 @@ import "meridian/internal/sandbox"
 // nothing, and all of this goes by fuel, which is the same on every replica.
 
 const maxTrials = 3
+
+// A run that is cut short leaves its seed for the next. With a new one, the draws that lead to little work would come more
+// often than the others. Each source of work has its own, or 0, since another's may run in between.
+type seeds [sources]uint64
+
+const (
+	fromMail = iota
+	fromClients
+	fromTimers
+	fromKept
+	sources
+)
+
+// newSeed takes in the trials, which tell apart the runs that handled doesn't count.
+func (s *service) newSeed() uint64 {
+	return (s.handled<<32|uint64(s.id))*0x9e3779b97f4a7c15 ^ uint64(s.calendar) ^ uint64(s.trials)<<60
+}
+
+func sourceOf(kind sandbox.Kind, from *asker, left legacy) int {
+	switch {
+	case kind == sandbox.KindTimer:
+		return fromTimers
+	case left.kept:
+		return fromKept
+	case from != nil && from.service == 0:
+		return fromClients
+	}
+	return fromMail
+}
+
+func (d seeds) append(b []byte) []byte {
+	for _, seed := range d {
+		b = wire.Uint(b, seed)
+	}
+	return b
+}
+
+func readSeeds(r *wire.Reader) (d seeds) {
+	for i := range d {
+		d[i] = r.Uint()
+	}
+	return d
+}
 
 // noteSlowSteps is called between rounds. A crew's own slowUntil may forget, at a restart, a service that has left.
 func (h *Host) noteSlowSteps() {

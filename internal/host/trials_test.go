@@ -116,3 +116,42 @@ func TestEveryKindOfHandlerOfACrowdIsPutBackAndRunsOnce(t *testing.T) {
 		})
 	}
 }
+
+// Heads takes long, and tails doesn't. Clients' calls come between the others, and the group restarts.
+func TestTrialsDoNotLoadAHandlersDice(t *testing.T) {
+	const crowd, each = 100, 10
+	g, heads := newBench(t), 0
+	first, drawn, used := g.addServices(crowd), map[string]uint64{}, map[uint64]bool{}
+	redrawn := 0
+	g.handler = func(_ sandbox.Host, m *sandbox.Message) error {
+		name := fmt.Sprint(m.Self, " ", m.Caller, " ", m.Body)
+		if seed, ok := drawn[name]; ok && seed != m.Seed {
+			redrawn++
+		}
+		drawn[name] = m.Seed
+		return nil
+	}
+	toss, tosses := func(m *sandbox.Message) int { return int(m.Seed * 0x9e3779b97f4a7c15 >> 63) }, 0
+	p := costly{g, func(m *sandbox.Message) time.Duration {
+		return time.Microsecond + time.Duration(toss(m))*15*time.Millisecond
+	}, func(m *sandbox.Message) { heads, tosses, used[m.Seed] = heads+toss(m), tosses+1, true }}
+	p.install()
+	for n := range uint64(each) {
+		for id := range grid.ServiceID(crowd) {
+			g.host.Deliver(call(first+id, n+1, n, "toss"))
+		}
+	}
+	for entry := uint64(0); tosses < 2*crowd*each; entry++ {
+		g.atMost("entries", int(entry), 100_000)
+		if n := entry / crowd; n < each {
+			c := grid.ClientCall{To: first + grid.ServiceID(entry%crowd), Epoch: 1, Number: n + 1, FirstSent: g.now, Method: []byte("toss"), Body: fmt.Append(nil, n)}
+			g.host.Deliver(c.Append(nil))
+		}
+		if g.wait(time.Millisecond); entry%397 == 0 {
+			p.install()
+		}
+	}
+	if heads < tosses*45/100 || heads > tosses*55/100 || redrawn > 0 || len(used) != tosses {
+		t.Errorf("%d heads in %d tosses, with %d different seeds, and %d were drawn again", heads, tosses, len(used), redrawn)
+	}
+}
