@@ -40,3 +40,14 @@ questions piled up on a slow stream. A seed found that a fixed allowance for eac
 **What it costs.** An idle group with a deferred reply makes two entries a second, and sends as many small messages for each callee that owes such a service an outcome. "No reply" comes up to 6 s later for each
 outage. A hitch of under 1.5 s with no election, or of under 2 s in a callee's group, is not told from a busy entry, and counts. Word of an outage goes up at least seven services whose calls serve no ticket, and a ticket's own calls are waited for at any depth.
 There are two new kinds of message: the protocol's version, and `entryFormat`.
+
+**Attacked again.** No way was found to keep a forgotten reply from ending, short of an outage that lasts. Two ways to end one by faults were made into tests.
+
+*An outcome in a group that its caller has left.* If that group was down, the callee saw nothing amiss, and the time ran out. Now a service with tickets asks its callees once, at its first pulse after a move, for
+[their copies](../internal/host/given.go) of the outcomes that it lacks (`recall`). That is an inquiry with no number, which settles nothing. So the reply is given during the outage
+(`TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft`, `TestAskingForCopiesSettlesNoCall`). Outcomes that are on their way just then are sent twice. It changes `savedFormat`, `entryFormat` and the protocol's version.
+
+**Open.** That doesn't help if the callee has no copy (`TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy`). Nor, by reading, while the callee's group also doesn't hear the registry, and so doesn't know where to answer.
+
+**Open.** *Hitches.* 150 pauses of 0.9 s, with 15 s between them in all, end a reply (`TestManyHitchesDoNotUseUpTheTimeForAReply`). Excusing all that a pulse is late was built and run. That test then passed, but 300 pauses of 0.4 s did
+the same harm, and nine tests failed because a group with slow entries took longer than it may to say "no reply". It was not kept.

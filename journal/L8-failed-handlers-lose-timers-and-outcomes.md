@@ -28,3 +28,5 @@ and whose handlers each need two calls or more, stays so until it is upgraded. A
 **Attacked.** It held. `TestTwinsThatRestartAllTheTimeAgreeAndLoseNoOutcome` gives each of three groups three replicas: one never restarts, one reads transcripts, and one runs its crews
 side by side and restarts every ten entries. They are compared after each entry, among trapping handlers, full disks, small pools, moves through the log, deletions, jumps of the clock and
 retirements. In over 1,000 seeds none differed, and each outcome and timer was handled once.
+
+**The older SDK's `unknown method`, attacked** only by reading. It errs toward keeping: a module from that SDK whose outcome handler has the name of the callee's method, and returns the callee's `unknown method` as its own error, is tried again until it is upgraded.

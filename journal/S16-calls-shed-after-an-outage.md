@@ -29,3 +29,6 @@ and the estimate of the wait are as they were. If the service leaves, its stowed
 and the simulation has lost its excuse for calls that were shed for memory.
 
 **What it costs.** Such a call is written once more, and may take disk space up to the point at which services can't grow. Its stub takes about 70 bytes, as a shed call did. `entryFormat` and `savedFormat` change.
+
+**The stubs, attacked.** They held. In 300 seeds of the twins, with bodies long enough to be stowed, no call ran before an earlier one of its caller, and the stubs matched the store at each restart. The package passed under the race detector, with crews
+side by side. A stub that follows by the overflow can be overtaken, but the later call names it, and waits.

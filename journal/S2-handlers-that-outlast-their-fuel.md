@@ -73,3 +73,7 @@ They were left: such a service then rests, and a test at each store would slow e
 
 The new prices could have failed `TestAFloodIsRefusedAndLeavesNothingRunning`. It asks for as many steps as take 5.4 ms, and all of a message's fuel lasted only 4.1 ms on a quiet
 core. Its handler now takes the same time for a third of the fuel. [P30](P30-a-flood-that-was-measured-too-early.md) has the other handlers of tests that were near their limit.
+
+**The trials, attacked.** Broken once, and mended: a run that was cut short drew a new seed ([L110](L110-trials-load-the-dice.md)). Each caller of a handler was read for what it changes beforehand, and nothing else was left undone.
+300 seeds of the twins passed with handlers that make all of their writes, calls, timers and tickets before they are cut short, and that check the order of each caller's calls.
+A suspect was not starved: beside 20 to 1,000 neighbours that never rest, with handlers of up to 2.9 ms and four budgets, it ran within 900 entries in each of 51 runs.

@@ -149,3 +149,18 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 | `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
 
 None of them hid a bug in the system.
+
+## Trials, stubs and pulses
+
+Someone who wrote none of these read them. None had to be put back.
+
+| change | is it as strict as before? |
+|---|---|
+| `TestCallsFromTheFirstSecondOfAnOutageAllRun` | Yes. The old one bounded what senders hold, so that nothing would be shed. This one has the same callers, and demands that every call runs, whole and in order, within the receiver's memory. |
+| `TestCallsThatHaveNoRoomRunInOrder` | Stricter: every call must be replied to. It now acknowledges as it goes, or large replies would be refused. Shedding on full disks has a case in `TestCallsThatHaveNoRoomWaitOnTheDisk`. |
+| two tests of forgotten replies use `passInTouch` | Forced: a group that acknowledges nothing is now an outage. The times are the same. |
+| `freezeA` sends the seal | Forced: an unsealed freeze now ends by itself. It only makes the freezes last as they did. |
+| the twins | Stricter. Even seeds have other limits, so that they run on trial. |
+| the flood test's rate | The same at up to 6 million steps, and the same overload beyond that. |
+| `slow_test`, `late_resend_test` use `unrolled` | The same steps and demands, for a third of the fuel. |
+| `carry` and `hoard` use `isPayload` | It compares every byte, as before. But they no longer make a long step, so they load a group less. |

@@ -130,7 +130,7 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 	case grid.KindInquireAgain:
 		if _, unanswered := s.callees.get(calleeID(m.From)); unanswered {
 			w.charge(s.pending.len()*reviewWork, 0)
-			w.inquire(s, func(callee grid.ServiceID) bool { return callee == m.From })
+			w.inquire(s, true, func(callee grid.ServiceID) bool { return callee == m.From })
 		}
 	case grid.KindInquiry:
 		w.onInquiry(s, &m)

@@ -7,6 +7,7 @@ import (
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/knownbug"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 )
@@ -209,4 +210,67 @@ func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
 		g.wait(time.Millisecond)
 	}
 	g.expect(g.told(), "1 no reply")
+}
+
+// The group is up for a tenth of a second between pauses, none of which is long enough for an election.
+func TestManyHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
+	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
+		return
+	}
+	g := newBench(t)
+	g.client(1, g.now, "defer")
+	for range 150 {
+		g.wait(900 * time.Millisecond)
+		g.wait(100 * time.Millisecond)
+	}
+	g.expect(g.told(), "")
+}
+
+// strandOutcome has a come from group 2, which took the outcome of its call to b, and went down before it had passed that on. The
+// outcome is to bring a reply that another handler has put off. It returns what the client is told.
+func (g *bench) strandOutcome() string {
+	g.rows(&control.Row{Service: 4, Address: "other", Owner: 2, Epoch: 1})
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		switch string(m.Method) {
+		case "defer":
+			_, err = h.Defer()
+		case "ask":
+			err = h.Call([]byte("b"), []byte("get"), nil, []byte("heard"), nil, 0)
+		case "heard":
+			err = h.ReplyTo(1, nil)
+		}
+		return err
+	}
+	g.client(1, g.now, "defer")
+	g.host.rows[b].service.restUntil = g.now.Add(time.Millisecond)
+	g.expect(g.client(2, g.now, "ask"), "2 replied")
+	g.host.rows[a].Owner = 2
+	g.wait(time.Millisecond)
+	g.expect(g.outcomes(), "[1:replied]")
+	g.acknowledgeAll(2)
+	g.host.rows[a].Route = grid.Route{Epoch: 2}
+	g.passSeconds(2 * grid.MaxReplyWait)
+	return g.told()
+}
+
+func TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft(t *testing.T) {
+	g := newBench(t)
+	g.expect(g.strandOutcome(), "1 replied")
+}
+
+func TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy(t *testing.T) {
+	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
+		return
+	}
+	lower(t, &defaults.Host.ShelfBytes, 1)
+	g := newBench(t)
+	g.expect(g.strandOutcome(), "")
+}
+
+// The second call is on its way. The question must not be taken for an inquiry, which would reject it.
+func TestAskingForCopiesSettlesNoCall(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 1, 0, "set"))
+	g.stream(1, (&grid.Message{Kind: grid.KindInquiry, To: a, Epoch: 1, From: far, Body: []byte{1, 2}}).Append(nil), call(a, 2, 1, "set"))
+	g.expect(g.outcomes(), "[1:replied 1:replied 2:replied]")
 }

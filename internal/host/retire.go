@@ -56,7 +56,7 @@ func (h *Host) onRetire(m *control.Retire) {
 			_, lost := slices.BinarySearch(m.LostServices, uint32(key.from))
 			return lost
 		})
-		s.crew.inquire(s, func(grid.ServiceID) bool { return true })
+		s.crew.inquire(s, true, func(grid.ServiceID) bool { return true })
 		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
 			s.crew.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})
 		}
@@ -64,8 +64,9 @@ func (h *Host) onRetire(m *control.Retire) {
 	}
 }
 
-// inquire changes nothing in the service, which may be frozen.
-func (w *crew) inquire(s *service, of func(callee grid.ServiceID) bool) {
+// inquire changes nothing in the service, which may be frozen. An inquiry that is not to settle the calls has no number, and only
+// brings the copies of their outcomes.
+func (w *crew) inquire(s *service, settle bool, of func(callee grid.ServiceID) bool) {
 	unanswered := map[grid.ServiceID][]callNumber{}
 	for number, p := range s.pending.rows.all {
 		if of(p.callee) {
@@ -78,6 +79,9 @@ func (w *crew) inquire(s *service, of func(callee grid.ServiceID) bool) {
 			numbers = wire.Uint(numbers, number)
 		}
 		c, _ := s.callees.get(calleeID(to))
+		if !settle {
+			c.last = 0
+		}
 		w.send(&grid.Message{Kind: grid.KindInquiry, To: to, From: s.id, Number: c.last, CallersEpoch: w.host.rows[s.id].Epoch, Body: numbers})
 	}
 }
@@ -106,7 +110,9 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	for r := wire.Read(m.Body); r.More(); {
 		unsettled[r.Uint()] = true
 	}
-	w.sendGiven(s, m.From, unsettled)
+	if w.sendGiven(s, m.From, unsettled); m.Number == 0 {
+		return
+	}
 	for r := wire.Read(m.Body); r.More(); {
 		w.charge(outcomeWork, 0)
 		switch to := (&asker{service: m.From, number: r.Uint()}); {

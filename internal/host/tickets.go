@@ -81,6 +81,17 @@ func (w *crew) pulse(s *service) {
 	if heldUp {
 		s.standStill(w.host.standstill())
 	}
+	w.recall(s)
+}
+
+// recall asks, once after a move, for copies of the outcomes that the service lacks. The group that it has left may have
+// them, and be down, which no callee could see. A callee answers once its group knows the new route, so later outcomes come by that.
+func (w *crew) recall(s *service) {
+	if !s.recalled && w.host.rows[s.id].Epoch > 1 {
+		s.recalled = true
+		w.charge(s.pending.len()*reviewWork, 0)
+		w.inquire(s, false, func(grid.ServiceID) bool { return true })
+	}
 }
 
 func (h *Host) silent(group grid.GroupID) bool {
