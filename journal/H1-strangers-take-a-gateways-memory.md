@@ -31,3 +31,7 @@ This is the longest that a call on a new connection took in 10 s of pings, with 
 
 The lobby has no room for 8,000, so those are closed and dial again without rest. That is a flood of connections, which is not defended.
 The tests are `TestAFloodOfPingsDoesNotHoldUpANewConnection` and `TestAStrangerIsReadSlowlyUntilItShowsATokenOrIsClosed`. It costs a first request with over 4 KiB of handshake and headers 4 ms for each 4 KiB more, and seconds during a flood.
+
+That cost broke an honest call. A client of HTTP/1 may put its token and 16 KiB of its body in one record of TLS, which can't be opened before all of it is read. That took two turns or more, and with 1,000 flooders a turn comes every 4 s.
+Such a client may now send one record more, and nobody is read beyond what is left of its helping (`TestALargeFirstRequestNeedsNoTurn`, in which no turn ever comes). So a stranger can have 21 KiB of requests over HTTP/1 answered for each handshake.
+A client of HTTP/2 that puts its headers and a large body in one record still takes turns.

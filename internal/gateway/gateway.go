@@ -139,6 +139,7 @@ func New(cfg Config) (*Gateway, error) {
 	if cfg.TLS != nil {
 		g.server.TLSConfig = cfg.TLS.Clone()
 		g.server.TLSConfig.MinVersion = max(cfg.TLS.MinVersion, tls.VersionTLS12)
+		g.server.TLSConfig.GetConfigForClient = allowForARecord
 	}
 	g.running.Go(g.keepHouse)
 	g.running.Go(func() { g.admin.Run(g.ctx) })

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ const (
 	// For more it takes turns with all such connections, at a helping each helpingTime.
 	helping, trickle = 4 << 10, 256
 	helpingTime      = 4 * time.Millisecond
+	// largestRecord is that of TLS, with room for its framing.
+	largestRecord = 17 << 10
 )
 
 // A lobby bounds what is held for those who have not been let in. When it is full, whoever has been there longest loses
@@ -123,7 +126,11 @@ type visitor struct {
 func (v *visitor) Read(p []byte) (int, error) {
 	strange := v.strangeness.Err() == nil
 	if strange {
-		p = p[:min(len(p), helping)]
+		most := helping
+		if left := int(v.allowance.Tokens()); left >= trickle {
+			most = left // so that a token which is among those bytes is seen without a turn
+		}
+		p = p[:min(len(p), most)]
 	}
 	n, err := v.Conn.Read(p)
 	if v.weight.Load() < mostWeight && v.weight.Add(byteWeight*int64(n)) > leastWeight {
@@ -143,6 +150,15 @@ func (v *visitor) awaitHelping() {
 		v.allowance = rate.NewLimiter(trickle, helping)
 	case <-v.strangeness.Done():
 	}
+}
+
+// allowForARecord is for a client of HTTP/1, which may put its token and the start of its body in one record. Nothing of that
+// can be read before all of it has. One of HTTP/2 gets no more, since it could fill the record with pings.
+func allowForARecord(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if v, ok := hello.Conn.(*visitor); ok && !slices.Contains(hello.SupportedProtos, "h2") {
+		v.allowance = rate.NewLimiter(trickle, helping+largestRecord)
+	}
+	return nil, nil
 }
 
 func (v *visitor) Close() error {

@@ -1,10 +1,19 @@
 package gateway
 
 import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
+
+	"meridian/internal/token"
 )
 
 // An endless connection always has more to be read.
@@ -27,4 +36,43 @@ func TestAStrangerIsReadSlowlyUntilItShowsATokenOrIsClosed(t *testing.T) {
 		go release(v)
 		io.CopyN(io.Discard, v, 100*helping)
 	}
+}
+
+// A flood can keep a turn from coming for longer than headers may take. The token is in the first bytes, but a record
+// of TLS has to be read whole, and the server reads ahead.
+func TestALargeFirstRequestNeedsNoTurn(t *testing.T) {
+	source := httptest.NewTLSServer(nil)
+	source.Close()
+	g := newTestGrid(t)
+	gateway := g.open(0, Config{TLS: &tls.Config{Certificates: source.TLS.Certificates}})
+	gateway.strangers.turn <- struct{}{}
+	secret, body := g.token(token.Claims{Role: token.Call}), strings.Repeat("x", 60<<10)
+	roots := x509.NewCertPool()
+	roots.AddCert(source.Certificate())
+
+	t.Run("HTTP/1, in full records", func(t *testing.T) {
+		conn, err := tls.Dial("tcp", strings.TrimPrefix(gateway.url, "https://"), &tls.Config{RootCAs: roots, DynamicRecordSizingDisabled: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(2 * headerTimeout))
+		go fmt.Fprintf(conn, "POST /v1/call/s/add HTTP/1.1\nHost: grid\nAuthorization: Bearer %s\nContent-Length: %d\n\n%s", secret, len(body), body)
+		if response, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || response.StatusCode != http.StatusOK {
+			t.Error(response, err)
+		}
+	})
+	t.Run("HTTP/2", func(t *testing.T) {
+		transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+		defer transport.CloseIdleConnections()
+		request, _ := http.NewRequest(http.MethodPost, gateway.url+"/v1/call/s/add", strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+secret)
+		response, err := (&http.Client{Transport: transport, Timeout: 2 * headerTimeout}).Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK || response.ProtoMajor != 2 {
+			t.Error(response)
+		}
+	})
 }
