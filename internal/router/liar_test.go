@@ -3,6 +3,7 @@ package router
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
@@ -82,4 +83,24 @@ func TestAnAddressThatOnlyOneGroupHasIsNotUnknown(t *testing.T) {
 	s.call("b", 1)
 	s.lookUpWith(map[grid.GroupID]*control.Row{0: row("b", 0, 1), 1: nil})
 	s.wantOutcomes("")
+}
+
+// The last owner and a bystander are cut off from the registry, and agree that the service has not moved.
+func TestTwoGroupsThatAreBehindDoNotHideAMove(t *testing.T) {
+	s := newScript(t, func(c *Config) { c.Groups = 3 })
+	s.lead(node(2, 0), 0, 1)
+	s.call("a", 2)
+	for s.byAddress["a"].route != moved {
+		if len(s.outcomes) > 0 {
+			t.Fatal("the call has ended, and the service was not found:", s.outcomes)
+		}
+		s.passLed(time.Millisecond)
+		for _, f := range s.take(grid.FrameAsk) {
+			known := row("a", 0, 1)
+			if f.to.Group == 1 || f.to.Group == grid.Registry {
+				known = row("a", 1, 2)
+			}
+			s.respond(f, &control.Report{Rows: &control.Rows{Rows: []*control.Row{known}}})
+		}
+	}
 }

@@ -21,7 +21,7 @@ func (r *Router) Resolve(address string, timeout time.Duration, done func(*contr
 
 func (r *Router) resolve(address string, deadline time.Duration, done func(*control.Row, error)) {
 	var found *control.Row
-	r.search([]string{address}, func(row *control.Row) { found = row }, func(_ []string, certain bool) {
+	r.search([]string{address}, r.nextInTurn(), func(row *control.Row) { found = row }, func(_ []string, certain bool) {
 		switch {
 		case found != nil:
 			done(found, nil)
@@ -60,15 +60,19 @@ func (r *Router) lookUpAgain(s *service) {
 func (r *Router) startLookups() {
 	for l := &r.lookups; r.mayLookUp(); {
 		var addresses []string
+		first := r.nextInTurn()
 		for ; len(l.queue) > 0 && !r.limits.LookupAddresses.Reached(len(addresses)); l.queue = l.queue[1:] {
 			if s := l.queue[0]; s.id == 0 && s.calls.first == nil {
 				r.notFound(s, false) // nobody waits for it, or is charged for it, any longer
 			} else {
 				addresses = append(addresses, s.address)
+				if s.rumours > 1 {
+					s.rumours, first = 0, nil // two groups that are behind may be agreeing each time, so the registry is asked
+				}
 			}
 		}
 		l.running++
-		r.search(addresses, r.takeRow, func(missing []string, certain bool) {
+		r.search(addresses, first, r.takeRow, func(missing []string, certain bool) {
 			l.running--
 			for _, address := range missing {
 				r.notFound(r.byAddress[address], certain)
@@ -124,9 +128,9 @@ type claim struct {
 	row *control.Row
 }
 
-func (r *Router) search(addresses []string, found func(*control.Row), done func(missing []string, certain bool)) {
+func (r *Router) search(addresses []string, first []*group, found func(*control.Row), done func(missing []string, certain bool)) {
 	s := &search{addresses, found, map[string][]claim{}}
-	r.consult(s, r.nextInTurn(), false, func(bool) {
+	r.consult(s, first, false, func(bool) {
 		r.consult(s, []*group{r.group(grid.Registry)}, true, func(certain bool) {
 			if certain {
 				done(s.missing, true)
@@ -178,7 +182,7 @@ func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(a
 			if errors.Is(err, ErrTimeout) {
 				r.limits.LookupTimeout.Use()
 			}
-			if left == 0 {
+			if r.noteRumours(report.GetRows().GetRows()); left == 0 {
 				return
 			}
 			all = all && err == nil && report.Error == ""
@@ -188,6 +192,14 @@ func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(a
 				done(all)
 			}
 		})
+	}
+}
+
+func (r *Router) noteRumours(rows []*control.Row) {
+	for _, row := range rows {
+		if s := r.byAddress[row.Address]; s != nil && s.id != 0 && grid.Epoch(row.Epoch) > s.route.Epoch {
+			s.rumours++
+		}
 	}
 }
 

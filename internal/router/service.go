@@ -32,6 +32,7 @@ type service struct {
 
 	lookingUp bool
 	lookedUp  time.Duration
+	rumours   int // how often a lookup has brought a newer route that was not believed
 
 	waits waits
 }
@@ -135,7 +136,7 @@ func (r *Router) learnRoute(s *service, route grid.Route) {
 		r.counts.reroutes.Add(1)
 		s.waits.watch(r.now)
 	}
-	s.route, s.group = route, r.group(route.Owner)
+	s.route, s.group, s.rumours = route, r.group(route.Owner), 0
 	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
 	// owner had no room says nothing of the new one.
 	if r.measureAfresh(s); s.pause > 0 {
