@@ -24,7 +24,7 @@ could have answered a service. A group that is added later is told of the retire
 
 **Open: when the retired groups are the majority.** A gateway that knows groups 0 to 2, and reaches only 0 and 1, can't tell whether those two were retired together, or the registry and group 2 are down.
 Asking for all groups would stop every call when the registry and any one group are down, and would still leave the gateway whose groups have all been retired, which sees exactly what it would with only the registry down.
-A live group that has not heard counts like a retired one, and `retire --dead` passes over one that is silent and owns no service. Also, the deleted services' heir rejects calls from the moment that the retirement is saved, so for the
+What is left of this is at the end.
 11 s or more until the command returns, a gateway that is cut off with the group can still be answered by it.
 
 **The tests.** In `internal/e2e`: `TestARestartedGatewayRemembersThatAGroupIsRetired`, `TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup`, `TestAGatewayThatIsCutOffWithARetiredGroupIsNotAnsweredByIt` and
@@ -34,3 +34,21 @@ The simulation's gateways have no lease.
 **What it costs.** When the registry *and* at least half of the groups are down or out of reach, a gateway stops sending calls after at most 10 s, and is not ready. With two groups, that is the registry and one of them.
 Each gateway adds an empty entry to the registry's log every 2 s, and to each group's while the registry is silent. `retire --dead` takes 11 s longer, and doesn't succeed while a group that owns services is down.
 It relies on monotonic clocks that run within a tenth of each other, and go on while a gateway is paused. There is a new question (the protocol's version), and adding a group sends more (`entryFormat`).
+
+**Attacked.** On real processes it broke in the two ways that had been left open. One is mended, and the other is narrower.
+
+- *The heir and the old copy both answered,* for up to 10 s: a counter replied 6 after its heir had spoken. Now there are two steps. The registry first *condemns* the group, which it and the other groups tell gateways, and which
+  closes the group to services. It retires the group only when the leases have ended (`TestAServiceDoesNotReplyOnceItsHeirHasAnswered`, with a lease from either source).
+- *Two of three groups were retired, and gave a lease* to a gateway that had been down. Now, if the groups that may never know (retired, or silent and passed over) are more than half of the grid's first groups,
+  the second step waits until every gateway has saved the news (`TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows`).
+
+The lease could also stop calls. A group that a command had only asked after, such as one that failed to join, counted as a silent one until the gateway was restarted. With one real group, the registry's outage then stopped everything.
+Only members count now (`TestAGroupThatWasOnlyAskedAfterHasNoSay`). It held on real processes for a gateway that was paused for 12 s, and for a registry that was paused for 18 s after one group had been added and another retired,
+also across a gateway's restart: no call took over 23 ms. Full disks were not tried.
+
+**Still open** is a gateway that has an old disk too, or a replaced gateway's old machine. If all the groups that it knows have been retired, it sees exactly what it would with only the registry down, when calls must flow.
+So only refusing such a retirement for good would close it. Then a grid that has lost most of its groups, or its only first one, could never deploy again, since a deploy waits for every group that isn't retired.
+ATTEMPT
+
+The two steps cost this. Calls between services that were lost with the group get their outcomes 11 s later. Nothing is retired while a group that owns services is down, or, in the second case, a gateway.
+There is a new command and a new notice (`entryFormat`), the registry and the groups save who is condemned (`stateFormat`, `savedFormat`), and gateways ask each other one question (the protocol's version).

@@ -3,9 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -194,53 +196,115 @@ func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainReques
 
 // RetireGroup refuses unless Drain would call it safe or, for a dead group, unless that is down.
 func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.RetireGroupRequest]) (*connect.Response[apiv1.RetireGroupResponse], error) {
-	check := s.checkDrained
 	if r.Msg.Dead {
-		check = s.checkDead
+		return respond(new(apiv1.RetireGroupResponse), s.retireDead(ctx, r.Msg))
 	}
 	c := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
-	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, check(ctx, r.Msg.Group))
-	if err != nil {
-		return nil, err
+	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, s.checkDrained(ctx, r.Msg.Group))
+	if err == nil {
+		s.shun(grid.GroupID(r.Msg.Group))
 	}
-	s.shun(grid.GroupID(r.Msg.Group))
-	if r.Msg.Dead {
-		err = s.awaitShunned(ctx, r.Msg.Group)
-	}
-	return respond(response.Msg, err)
+	return response, err
 }
 
-// awaitShunned returns once nobody will take a retired group's word, should it come back. The other groups have then closed
-// their streams to it, and tell any gateway that asks. The gateways that have not asked have stopped: see router/lease.go.
-// Like checkDead, it passes over a group that is silent and owns no service.
-func (s *Server) awaitShunned(ctx context.Context, id uint32) error {
-	ctx, cancel := context.WithTimeout(ctx, deployTimeout)
+// retireDead returns once nobody will take a group's word, should it come back. It is condemned first, which the other groups
+// tell any gateway that asks. The gateways that don't ask stop: see router/lease.go. Only then is it retired, so that nobody
+// is told that a service is gone while the group could still answer for it. At that the other groups close their streams to it.
+func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
+	id := q.Group
+	condemn := &request.Command{Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
+	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, id)); err != nil {
+		return err
+	}
+	s.shun(grid.GroupID(id))
+	ctx, cancel := context.WithTimeout(WithKey(ctx, ""), deployTimeout) // the key is the first step's, and the second may be repeated
 	defer cancel()
-	const saved = "the retirement is saved, but %s: keep the machines of group %d off, and run this again"
-	survey, err := s.survey(ctx, false, queryTimeout)
-	if err != nil {
-		return unavailable(saved, "the registry no longer answers", id)
-	}
-	q := &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
-	heard := inParallel(survey.Groups, func(g *apiv1.Group) bool {
-		for {
-			report, err := s.ask(ctx, grid.GroupID(g.Group), q, queryTimeout)
-			if slices.Contains(report.GetRetired(), id) || err != nil && g.Services == 0 {
-				return true
-			}
-			if !process.Sleep(ctx, electionPoll) {
-				return false
-			}
-		}
+	informed, err := s.awaitHeard(ctx, id, func(r *control.Report) bool {
+		return slices.Contains(r.GetCondemned(), id) || slices.Contains(r.GetRetired(), id)
 	})
-	if i := slices.Index(heard, false); i >= 0 {
-		return unavailable(saved, fmt.Sprintf("group %d has not heard of it", survey.Groups[i].Group), id)
+	if err == nil {
+		err = s.awaitGateways(ctx, id, informed)
 	}
-	if lease := s.cfg.Router.Lease(); !process.Sleep(ctx, lease+lease/10) { // clocks don't run at quite the same rate
-		return unavailable(saved, "a gateway that is cut off may not have stopped yet", id)
+	if lease := s.cfg.Router.Lease(); err == nil && !process.Sleep(ctx, lease+lease/10) { // clocks don't run at quite the same rate
+		err = errors.New("a gateway that is cut off may not have stopped yet")
+	}
+	if err == nil {
+		err = s.submit(ctx, &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: q}}, nil, commandTimeout)
+	}
+	if err == nil {
+		_, err = s.awaitHeard(ctx, id, func(r *control.Report) bool { return slices.Contains(r.GetRetired(), id) })
+	}
+	if err != nil {
+		return unavailable("the retirement has begun, and is not over (%v): keep the machines of group %d off, and run this again", err, id)
 	}
 	return nil
 }
+
+var retiredQuestion = &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
+
+// awaitHeard asks the other groups which are retired, until all have the news, and returns how many that is. Like checkDead, it
+// passes over a group that is silent and owns no service.
+func (s *Server) awaitHeard(ctx context.Context, id uint32, hasNews func(*control.Report) bool) (informed int, err error) {
+	survey, err := s.survey(ctx, false, queryTimeout)
+	if err != nil {
+		return 0, errors.New("the registry no longer answers")
+	}
+	var count atomic.Int64
+	heard := inParallel(survey.Groups, func(g *apiv1.Group) bool {
+		for g.Group != id {
+			report, err := s.ask(ctx, grid.GroupID(g.Group), retiredQuestion, queryTimeout)
+			if hasNews(report) {
+				count.Add(1)
+				break
+			} else if err != nil && g.Services == 0 {
+				break
+			} else if !process.Sleep(ctx, electionPoll) {
+				return false
+			}
+		}
+		return true
+	})
+	if i := slices.Index(heard, false); i >= 0 {
+		return 0, fmt.Errorf("group %d has not heard of it", survey.Groups[i].Group)
+	}
+	return int(count.Load()), nil
+}
+
+// awaitGateways waits for every gateway to save that a group is condemned, if the groups that may never know could give one
+// a lease by themselves. A gateway knows of the first groups at least.
+func (s *Server) awaitGateways(ctx context.Context, id uint32, informed int) error {
+	listed := new(apiv1.DirectoryResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
+		return errors.New("the registry no longer answers")
+	}
+	if 2*(len(listed.Groups)-informed) <= len(s.cfg.Groups) {
+		return nil
+	}
+	gateways := s.cfg.Router.Gateways()
+	for _, r := range listed.Replicas {
+		if r.Group == grid.Gateways.String() {
+			gateways = max(gateways, int(r.Index)+1)
+		}
+	}
+	if err := s.learn(listed); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, gatewayPatience)
+	defer cancel()
+	for index := range gateways {
+		for node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self(); {
+			if report, _ := s.askNode(ctx, node, retiredQuestion, glanceTimeout); slices.Contains(report.GetRetired(), id) {
+				break
+			} else if !process.Sleep(ctx, electionPoll) {
+				return fmt.Errorf("so many groups are gone that every gateway must know, and %v doesn't: bring it back, or replace it", node)
+			}
+		}
+	}
+	return nil
+}
+
+// gatewayPatience ends well before a command's default timeout, so that the operator is told which gateway it is.
+const gatewayPatience = 20 * time.Second
 
 // shun has this gateway ignore a retired group, now and after a restart.
 func (s *Server) shun(id grid.GroupID) {

@@ -3,9 +3,13 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
 )
@@ -104,4 +108,70 @@ func TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup(t *testing.T) {
 	u := newUser(t)
 	u.retireOwnerOfVisits(2)
 	u.expectNoStaleReply(1, "1m")
+}
+
+// Until the command returns, the group is still the owner to one gateway, and must not have an heir at the other.
+// With four groups the first goes on getting leases from the rest.
+func TestAServiceDoesNotReplyOnceItsHeirHasAnswered(t *testing.T) {
+	t.Parallel()
+	for groups, unreached := range map[int][]grid.GroupID{2: {0}, 4: nil} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			t.Parallel()
+			u := newUser(t)
+			u.run("up --detach --groups %d --replicas 1 --gateways 2 --port 0", groups)
+			u.run("deploy examples/counter --address visits --group 1")
+			cutOff, other := u.through(1), u.through(0)
+			u.prints("call visits add 5"+cutOff, "5")
+			u.must(u.gateway(0).Cut(1, grid.Gateways))
+			u.onEachReplica(1, func(n *localgrid.Node) error { return n.Cut(0, 2, 3, grid.Registry) })
+			u.waitUntil("visits is deleted", func() bool {
+				u.try(nil, "delete visits --timeout 1s"+other)
+				return !strings.Contains(u.run("services%s", other), "visits")
+			})
+			u.must(u.gateway(1).Cut(append(unreached, grid.Registry, grid.Gateways)...)) // its lease outlasts the watch on the group
+			retired := make(chan error, 1)
+			go func() {
+				_, _, err := u.try(nil, "retire 1 --dead"+other)
+				retired <- err
+			}()
+			u.waitUntil("the heir answers", func() bool {
+				_, stderr, _ := u.try(nil, "call visits get --timeout 200ms"+other)
+				return strings.Contains(stderr, "deleted") || strings.Contains(stderr, "expired")
+			})
+			if reply, _, err := u.try(nil, "call visits add 1 --timeout 2s"+cutOff); err == nil {
+				t.Errorf("the service has replied %s after its heir", reply)
+			}
+			u.must(<-retired)
+		})
+	}
+}
+
+// Groups 1 and 2 are most of those that gateway 1 knows, so they could give it a lease.
+func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 3 --replicas 1 --gateways 2 --port 0")
+	u.run("deploy examples/counter --address visits --group 1")
+	u.prints("call visits add 5", "5")
+	u.fault("kill", "1", "2")
+	u.must(u.gateway(1).Kill())
+	u.waitUntil("visits is deleted", func() bool {
+		u.try(nil, "delete visits --timeout 1s")
+		return !strings.Contains(u.run("services"), "visits")
+	})
+	u.waitUntil("the retirement is held up by the gateway", func() bool {
+		_, err := u.dialGrid().Grid().RetireGroup(u.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1, Dead: true}))
+		if err == nil {
+			u.Fatal("the group was retired, and a gateway doesn't know")
+		}
+		return strings.Contains(err.Error(), "every gateway must know")
+	})
+	u.fails("drain 1 --undo", "is being retired")
+	u.must(u.gateway(1).Restart())
+	u.mentions("retire 1 --dead"+u.through(0), "retired")
+	for _, group := range []grid.GroupID{grid.Gateways, grid.Registry, 0} {
+		u.onEachReplica(group, (*localgrid.Node).Kill)
+	}
+	u.fault("restart", "2")
+	u.expectNoStaleReply(1, "10s")
 }

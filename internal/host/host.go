@@ -78,7 +78,9 @@ type Host struct {
 	overrun      int64 // fuel that entries have spent beyond their budgets, and not yet made up for
 	lastSlowCrew int
 	slowUntil    grid.Time // no service has been found slow beyond this
-	storeBehind  bool      // in this entry
+
+	condemned   []uint32 // groups that are being retired as dead, or have been
+	storeBehind bool     // in this entry
 
 	departures map[grid.MoveID]*departure
 	oldCopies  map[grid.MoveID]*oldCopy

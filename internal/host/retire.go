@@ -33,8 +33,15 @@ const (
 	reasonOutcomeLost = "the outcome was lost with a group that was retired while it was down"
 )
 
+// Condemned lists the groups that gateways must not call: see machine.Answer.
+func (h *Host) Condemned() []uint32 { return slices.Clone(h.condemned) }
+
 // onRetire comes after the rows that leave the retired group without services, so nothing is routed to it again.
 func (h *Host) onRetire(m *control.Retire) {
+	if m.Condemned {
+		h.condemned = append(h.condemned, m.Group)
+		return
+	}
 	for _, slice := range h.env.Streams.Close(grid.GroupID(m.Group)) {
 		for r := wire.Read(slice.Data); r.More(); {
 			// Unlike a call, an outcome may safely arrive twice.

@@ -129,3 +129,12 @@ func TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun(t *testing.
 	g.stream(1, inquiry(1, 2))
 	g.expect(g.outcomes(), "[1:replied 1:lost 2:rejected]")
 }
+
+func TestACondemnedGroupIsRememberedAndStillHeard(t *testing.T) {
+	g := newBench(t)
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: 2, Condemned: true}}}).Encode())
+	g.restart()
+	g.stream(2, call(a, 1, 0, "set"))
+	g.expect(g.ran, "[a:1]")
+	g.expect(g.host.Condemned(), "[2]")
+}

@@ -63,6 +63,9 @@ func (h *Host) Save() (parts [][]byte) {
 	}
 	h.track()
 	b = h.appendMoves(h.appendOverflows(h.doubts.append(b)))
+	for _, group := range h.condemned {
+		b = wire.Uint(b, group)
+	}
 	parts, h.savedParts = append(h.savedParts, b), nil
 	return parts
 }
@@ -160,7 +163,10 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	}
 	h.doubts = readDoubts(&r)
 	h.readOverflows(&r)
-	if h.readMoves(&r); r.Err() != nil {
+	for h.readMoves(&r); r.More(); {
+		h.condemned = append(h.condemned, uint32(r.Uint()))
+	}
+	if r.Err() != nil {
 		return nil, fmt.Errorf("%w: the group's saved state: %w", store.ErrDamaged, r.Err())
 	}
 	h.track()

@@ -52,6 +52,10 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
 		Groups: len(config.Groups), Replicas: config.Replicas, Lease: lease, Timeline: n.timeline,
+		Keep: func(groups []grid.GroupID) bool {
+			n.follower.retired(groups)
+			return n.retirees.allSaved()
+		},
 	}, w)
 	for _, group := range n.retirees.all() { // or it could still reach them through a gateway that has not heard
 		config.Router.Retire(group)

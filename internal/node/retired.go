@@ -47,6 +47,12 @@ func (r *retirees) all() []grid.GroupID {
 	return slices.Clone(r.groups)
 }
 
+func (r *retirees) allSaved() bool {
+	r.adding.Lock()
+	defer r.adding.Unlock()
+	return r.saved == len(r.all())
+}
+
 // add reports whether any of the groups is news.
 func (r *retirees) add(groups []grid.GroupID) bool {
 	r.adding.Lock()

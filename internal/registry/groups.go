@@ -171,8 +171,8 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 	r.state.Groups = slices.Insert(r.state.Groups, i, &record.Group{Id: add.Group})
 	r.sendTable(add.Group, 0)
 	for _, g := range r.state.Groups {
-		if g.Retired { // gateways ask it, when the registry is down
-			r.tell(add.Group, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: g.Id}}})
+		if g.Retired || g.Condemned { // gateways ask it, when the registry is down
+			r.tell(add.Group, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: g.Id, Condemned: !g.Retired}}})
 		}
 	}
 	r.audit(c, 0, "add-group", "%d", add.Group)
@@ -234,6 +234,8 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 	}
 	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
 	switch {
+	case g.Condemned:
+		return conflict("group %d is being retired: run meridian retire %[1]d --dead again", g.Id)
 	case d.Undo && g.Draining:
 		r.audit(c, 0, "undrain", "%d", g.Id)
 	case d.Undo:

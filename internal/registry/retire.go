@@ -10,6 +10,45 @@ import (
 	"meridian/internal/registry/request"
 )
 
+// condemn has gateways give up a dead group, for good. Its deleted services get an heir only when they all have, or the two
+// could both answer. So it refuses what retire would, and sees to it that the group is given no service meanwhile.
+func (r *Registry) condemn(c *request.Command, id uint32) error {
+	if g := r.group(id); g.GetRetired() || g.GetCondemned() {
+		return nil
+	}
+	g, err := r.member(id)
+	if err != nil {
+		return err
+	}
+	if _, err := r.heirOf(g); err != nil {
+		return err
+	}
+	for _, m := range r.movesOfGroup(id) {
+		if undecided(m) {
+			r.abort(m, "group %d was retired", id)
+		}
+	}
+	g.Condemned, g.Draining = true, true
+	for _, other := range r.state.Groups {
+		if !other.Retired && other != g {
+			r.tell(other.Id, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: id, Condemned: true}}})
+		}
+	}
+	r.state.DirectoryVersion++
+	r.audit(c, 0, "condemn-group", "%d", id)
+	return nil
+}
+
+// Condemned lists the groups that gateways must not call: see machine.Answer.
+func (r *Registry) Condemned() (groups []uint32) {
+	for _, g := range r.state.Groups {
+		if g.Condemned {
+			groups = append(groups, g.Id)
+		}
+	}
+	return groups
+}
+
 // retire takes a group out of the grid, and has every other group close its streams to it.
 //
 // It checks what the registry can know. The gateway, which can ask the groups, checks the rest: that a live group
@@ -83,12 +122,9 @@ func (r *Registry) movesOfGroup(id uint32) []*record.Move {
 // nothing has changed.
 func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
 	deleted := r.deletedOn(g.Id)
-	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
-	switch {
-	case g.Services > 0:
-		return nil, conflict("group %d still owns %d services: bring it back, or delete them", g.Id, g.Services)
-	case len(deleted) > 0 && len(heirs) == 0:
-		return nil, conflict("no other group could reject the calls to the deleted services of group %d", g.Id)
+	heir, err := r.heirOf(g)
+	if err != nil {
+		return nil, err
 	}
 	// A move that was committed away from the group needs nothing more of it, and ends by itself.
 	for _, m := range r.movesOfGroup(g.Id) {
@@ -102,10 +138,24 @@ func (r *Registry) abandon(g *record.Group) (lost []uint32, err error) {
 		r.state.Version++
 	}
 	for _, s := range deleted {
-		s.Owner = heirs[0].Id
+		s.Owner = heir.Id
 		s.Epoch++
 		r.publish(s, g.Id)
 		lost = append(lost, s.Id)
 	}
 	return lost, nil
+}
+
+// heirOf returns who would get a dead group's deleted services, or why it can't be retired. With none of those, that may be nobody.
+func (r *Registry) heirOf(g *record.Group) (*record.Group, error) {
+	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
+	switch {
+	case g.Services > 0:
+		return nil, conflict("group %d still owns %d services: bring it back, or delete them", g.Id, g.Services)
+	case len(heirs) > 0:
+		return heirs[0], nil
+	case len(r.deletedOn(g.Id)) > 0:
+		return nil, conflict("no other group could reject the calls to the deleted services of group %d", g.Id)
+	}
+	return nil, nil
 }

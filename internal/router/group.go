@@ -21,6 +21,7 @@ type group struct {
 	suspect     bool
 	suspectedAt time.Duration
 	retired     bool // it has left the grid: it stays suspect, and is neither asked nor heard
+	member      bool // it is known to have joined the grid, and was not only asked after
 	barred      bool // it is sent no calls: see lease.go
 
 	path   path
@@ -72,7 +73,7 @@ func (r *Router) hosts() []*group {
 }
 
 // Meet has the router keep in touch with a group, even if it never has a call for it.
-func (r *Router) Meet(id grid.GroupID) { r.do(func() { r.group(id) }) }
+func (r *Router) Meet(id grid.GroupID) { r.do(func() { r.group(id).member = true }) }
 
 // Retire makes the router ignore a group for good. Should its replicas come back, they would answer from an old
 // table. Services that were last known there are looked up again.

@@ -5,13 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
 
 // A group that has been retired while it was dead doesn't know that, and if it comes back it answers from stale copies.
-// So calls are sent only for a while after someone who would know has said which groups are retired. A retirement is
-// over when the live groups have heard of it, and that while has passed: see admin/groups.go.
+// So calls are sent only for a while after someone who would know has said which groups are retired. A dead group is first
+// condemned, which is the same to a router, and retired when the live groups have heard of that, and that while has passed: see admin/groups.go.
 //
 // The registry's word gives such a lease. When it is silent, the word of more than half of the groups does. Each answer
 // is confirmed by a log, and a lease is counted from the question, so neither a deposed leader nor a delay lengthens it.
@@ -50,7 +52,7 @@ func (r *Router) renewLease() {
 func (r *Router) askGroupsForLease(grace time.Duration) {
 	asked, answered := r.now, map[*group]bool{}
 	count := func() {
-		voters := slices.DeleteFunc(r.hosts(), r.denounced)
+		voters := slices.DeleteFunc(r.hosts(), func(g *group) bool { return !g.member || r.denounced(g) })
 		all := len(voters)
 		silent := len(slices.DeleteFunc(voters, func(g *group) bool { return answered[g] }))
 		if 2*silent < all && (silent == 0 || r.now >= asked+grace) {
@@ -77,7 +79,7 @@ func (r *Router) askRetired(g *group, asked time.Duration, done func(retired []u
 		switch {
 		case err != nil:
 		case report.Error == "":
-			done(slices.DeleteFunc(report.Retired, func(id uint32) bool { return id >= grid.MaxGroups }))
+			done(slices.DeleteFunc(append(report.Retired, report.Condemned...), func(id uint32) bool { return id >= grid.MaxGroups }))
 		case r.now-asked < r.cfg.Lease/renewals: // later, the next renewal asks
 			r.after(r.limits.ProbeEvery.Get(), func() { r.askRetired(g, asked, done) })
 		}
@@ -108,4 +110,30 @@ func (r *Router) bars(g *group) bool {
 func (r *Router) denounced(g *group) bool {
 	_, is := r.lease.denounced[g.id]
 	return is
+}
+
+// Gateways returns how many there are.
+func (r *Router) Gateways() int { return r.cfg.Gateways }
+
+// takeFromGateway serves the one question that gateways put to each other: which groups has it given up, also
+// after a restart? That is for when so many are retired that they could give it a lease by themselves.
+func (r *Router) takeFromGateway(from grid.NodeID, frame []byte) {
+	switch id, _, err := grid.DecodeExchange(frame[1:]); {
+	case err != nil:
+	case grid.FrameKind(frame[0]) == grid.FrameResponse:
+		if e := r.exchanges[id]; e != nil && e.node == from {
+			r.takeResponse(from.Group, frame[1:])
+		}
+	case grid.FrameKind(frame[0]) == grid.FrameAsk && r.cfg.Keep != nil:
+		var groups []grid.GroupID
+		report := new(control.Report)
+		for _, g := range r.ordered {
+			if g.retired {
+				groups, report.Retired = append(groups, g.id), append(report.Retired, uint32(g.id))
+			}
+		}
+		if body, err := proto.Marshal(report); err == nil && r.cfg.Keep(groups) {
+			r.world.Send(from, grid.Urgent, grid.AppendExchange(nil, grid.FrameResponse, id, body))
+		}
+	}
 }

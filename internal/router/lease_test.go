@@ -103,7 +103,7 @@ func TestTheRegistryOverrulesAGroupThatCallsAnotherRetired(t *testing.T) {
 	}
 }
 
-// Groups 0 and 1 died together and were retired. To the router that is a grid whose registry and third group are down.
+// Groups 0 and 1 died together and were retired, and the gateway's disk is from before that. To the router that is a grid whose registry and third group are down.
 func TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired(t *testing.T) {
 	if knownbug.Open(t, "L31", `a call went to a retired group`) {
 		return
@@ -112,5 +112,17 @@ func TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired(t *testing.T) {
 	s.passKnowing(2*testLease, knowing{0: nil, 1: nil})
 	if s.call("a", 2); s.attempts() != "" {
 		t.Error("a call went to a retired group")
+	}
+}
+
+// A command may ask after a group that is no part of the grid, such as one that then fails to join.
+func TestAGroupThatWasOnlyAskedAfterHasNoSay(t *testing.T) {
+	s := newLeased(t, 1)
+	s.Leader(7, func(grid.Leadership) {})
+	s.passKnowing(2*testLease, knowing{0: nil})
+	s.call("b", 1)
+	s.lookUpWith(map[grid.GroupID]*control.Row{0: row("b", 0, 1)})
+	if s.attempts() == "" {
+		t.Error("with only the registry down, no call is sent")
 	}
 }

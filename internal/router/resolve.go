@@ -162,7 +162,7 @@ func (r *Router) nextInTurn() (next []*group) {
 
 // believedAlone is true of the registry, and of a grid's only group.
 func (r *Router) believedAlone(g *group) bool {
-	return g.id == grid.Registry || !slices.ContainsFunc(r.ordered, func(other *group) bool { return other != g && other.id != grid.Registry && !other.retired })
+	return g.id == grid.Registry || g.member && !slices.ContainsFunc(r.ordered, func(other *group) bool { return other != g && other.member && !other.retired })
 }
 
 // consult asks groups for what is missing. It calls done as soon as nothing is, or else says whether all of them answered.

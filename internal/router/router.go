@@ -42,6 +42,8 @@ type Config struct {
 	Repeats bool
 	// Lease, if set, is for how long calls are sent after the last word on which groups are retired: see lease.go.
 	Lease time.Duration
+	// Keep, if set, reports whether it has saved that some groups are retired. It is called on the lane, and rarely.
+	Keep func([]grid.GroupID) bool
 	// Timeline, if set, records slow calls and late attempts.
 	Timeline *timeline.Recorder
 	Limits   *limits.Set // nil for the defaults
@@ -108,7 +110,7 @@ func New(cfg Config, w world.World) *Router {
 	r.after(0, func() {
 		r.group(grid.Registry)
 		for id := range cfg.Groups {
-			r.group(grid.GroupID(id))
+			r.group(grid.GroupID(id)).member = true
 		}
 		r.after(r.limits.SurveyEvery.Use(), r.survey)
 		if cfg.Lease > 0 {
@@ -133,6 +135,8 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 		r.takeRelay(from, frame)
 	case from.Group <= grid.Registry:
 		r.take(from, grid.Path{}, frame)
+	case from.Group == grid.Gateways:
+		r.do(func() { r.takeFromGateway(from, frame) })
 	}
 }
 

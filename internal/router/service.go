@@ -137,6 +137,7 @@ func (r *Router) learnRoute(s *service, route grid.Route) {
 		s.waits.watch(r.now)
 	}
 	s.route, s.group, s.rumours = route, r.group(route.Owner), 0
+	s.group.member = true
 	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
 	// owner had no room says nothing of the new one.
 	if r.measureAfresh(s); s.pause > 0 {

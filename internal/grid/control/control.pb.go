@@ -840,6 +840,7 @@ type Retire struct {
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Dead          bool                   `protobuf:"varint,2,opt,name=dead,proto3" json:"dead,omitempty"`                                            // it was not drained, so messages may be lost with it
 	LostServices  []uint32               `protobuf:"varint,3,rep,packed,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"` // the deleted services that it still owned, in order
+	Condemned     bool                   `protobuf:"varint,4,opt,name=condemned,proto3" json:"condemned,omitempty"`                                  // it is only about to leave: gateways are to be told so, and nothing else changes yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +894,13 @@ func (x *Retire) GetLostServices() []uint32 {
 		return x.LostServices
 	}
 	return nil
+}
+
+func (x *Retire) GetCondemned() bool {
+	if x != nil {
+		return x.Condemned
+	}
+	return false
 }
 
 // Flush asks that all which is on its way between groups be delivered (host/doubts.go). A group sends an empty one to the
@@ -3522,6 +3530,7 @@ type Report struct {
 	Export        *ExportPage            `protobuf:"bytes,5,opt,name=export,proto3" json:"export,omitempty"`
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
 	Retired       []uint32               `protobuf:"varint,8,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	Condemned     []uint32               `protobuf:"varint,9,rep,packed,name=condemned,proto3" json:"condemned,omitempty"` // with retired: those that are about to be, or were
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3602,6 +3611,13 @@ func (x *Report) GetRegistry() []byte {
 func (x *Report) GetRetired() []uint32 {
 	if x != nil {
 		return x.Retired
+	}
+	return nil
+}
+
+func (x *Report) GetCondemned() []uint32 {
+	if x != nil {
+		return x.Condemned
 	}
 	return nil
 }
@@ -4819,11 +4835,12 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x1c\n" +
 	"\timporting\x18\a \x01(\bR\timporting\x12\x12\n" +
-	"\x04move\x18\b \x01(\x04R\x04move\"W\n" +
+	"\x04move\x18\b \x01(\x04R\x04move\"u\n" +
 	"\x06Retire\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18\x02 \x01(\bR\x04dead\x12#\n" +
-	"\rlost_services\x18\x03 \x03(\rR\flostServices\"5\n" +
+	"\rlost_services\x18\x03 \x03(\rR\flostServices\x12\x1c\n" +
+	"\tcondemned\x18\x04 \x01(\bR\tcondemned\"5\n" +
 	"\x05Flush\x12\x14\n" +
 	"\x05asker\x18\x01 \x01(\rR\x05asker\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\"0\n" +
@@ -5044,7 +5061,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xcc\x02\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xea\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -5052,7 +5069,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x04load\x18\x04 \x01(\v2\x16.meridian.control.LoadR\x04load\x124\n" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x12\x18\n" +
-	"\aretired\x18\b \x03(\rR\aretired\x126\n" +
+	"\aretired\x18\b \x03(\rR\aretired\x12\x1c\n" +
+	"\tcondemned\x18\t \x03(\rR\tcondemned\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xbc\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +

@@ -265,6 +265,7 @@ type Group struct {
 	Owing         bool                   `protobuf:"varint,7,opt,name=owing,proto3" json:"owing,omitempty"`                             // it has something to acknowledge,
 	OwingSince    int64                  `protobuf:"varint,8,opt,name=owing_since,json=owingSince,proto3" json:"owing_since,omitempty"` // and has acknowledged nothing since this stamp
 	MissedFrom    uint64                 `protobuf:"varint,9,opt,name=missed_from,json=missedFrom,proto3" json:"missed_from,omitempty"` // the first version whose rows were kept from it, if any
+	Condemned     bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                    // it is being retired as dead, or has been
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *Group) GetMissedFrom() uint64 {
 		return x.MissedFrom
 	}
 	return 0
+}
+
+func (x *Group) GetCondemned() bool {
+	if x != nil {
+		return x.Condemned
+	}
+	return false
 }
 
 // A Delivery is a module that has been sent to a group.
@@ -1322,7 +1330,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\x8c\x02\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xaa\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -1334,7 +1342,9 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\vowing_since\x18\b \x01(\x03R\n" +
 	"owingSince\x12\x1f\n" +
 	"\vmissed_from\x18\t \x01(\x04R\n" +
-	"missedFrom\"P\n" +
+	"missedFrom\x12\x1c\n" +
+	"\tcondemned\x18\n" +
+	" \x01(\bR\tcondemned\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +

@@ -119,6 +119,7 @@ type Command struct {
 	//	*Command_Note
 	//	*Command_LongestWaits
 	//	*Command_AwaitTable
+	//	*Command_CondemnGroup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -372,6 +373,15 @@ func (x *Command) GetAwaitTable() bool {
 	return false
 }
 
+func (x *Command) GetCondemnGroup() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CondemnGroup); ok {
+			return x.CondemnGroup
+		}
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -448,6 +458,10 @@ type Command_AwaitTable struct {
 	AwaitTable bool `protobuf:"varint,22,opt,name=await_table,json=awaitTable,proto3,oneof"` // none, once every group has the table as it is now
 }
 
+type Command_CondemnGroup struct {
+	CondemnGroup uint32 `protobuf:"varint,24,opt,name=condemn_group,json=condemnGroup,proto3,oneof"` // none. It is the first step of retiring a dead group
+}
+
 func (*Command_Where) isCommand_Kind() {}
 
 func (*Command_Deploy) isCommand_Kind() {}
@@ -483,6 +497,8 @@ func (*Command_Note) isCommand_Kind() {}
 func (*Command_LongestWaits) isCommand_Kind() {}
 
 func (*Command_AwaitTable) isCommand_Kind() {}
+
+func (*Command_CondemnGroup) isCommand_Kind() {}
 
 type Order struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1414,7 +1430,7 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xb0\t\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xd7\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -1444,7 +1460,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x04note\x18\x12 \x01(\v2\x16.meridian.request.NoteH\x00R\x04note\x12E\n" +
 	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12!\n" +
 	"\vawait_table\x18\x16 \x01(\bH\x00R\n" +
-	"awaitTableB\x06\n" +
+	"awaitTable\x12%\n" +
+	"\rcondemn_group\x18\x18 \x01(\rH\x00R\fcondemnGroupB\x06\n" +
 	"\x04kind\"\xc5\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
@@ -1642,6 +1659,7 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_Note)(nil),
 		(*Command_LongestWaits)(nil),
 		(*Command_AwaitTable)(nil),
+		(*Command_CondemnGroup)(nil),
 	}
 	file_internal_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_registry_request_request_proto_msgTypes[6].OneofWrappers = []any{
