@@ -48,7 +48,7 @@ also across a gateway's restart: no call took over 23 ms. Full disks were not tr
 
 **Still open** is a gateway that has an old disk too, or a replaced gateway's old machine. If all the groups that it knows have been retired, it sees exactly what it would with only the registry down, when calls must flow.
 So only refusing such a retirement for good would close it. Then a grid that has lost most of its groups, or its only first one, could never deploy again, since a deploy waits for every group that isn't retired.
-ATTEMPT
+A lease that needs *all* groups was built too. It passes the open test, but stops every call when the registry and any one group are down, so two tests of `lease_test.go` fail, and it leaves the gateway that knows only retired groups. It was not kept.
 
 The two steps cost this. Calls between services that were lost with the group get their outcomes 11 s later. Nothing is retired while a group that owns services is down, or, in the second case, a gateway.
 There is a new command and a new notice (`entryFormat`), the registry and the groups save who is condemned (`stateFormat`, `savedFormat`), and gateways ask each other one question (the protocol's version).
