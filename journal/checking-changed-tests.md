@@ -149,3 +149,14 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 | `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
 
 None of them hid a bug in the system.
+
+## Routes, gateways and commands
+
+| change | is it as strict as before? |
+|---|---|
+| `TestAReplyMayComeFromTheNextOwner` ([H16](H16-a-replicas-key-draws-calls.md)) | It demanded what the bug was. It still demands the reply with no word from the last owner, and the exact attempts. But all its groups are up to date, which [hid a stall](H16-a-replicas-key-draws-calls.md). |
+| `TestCatchUpEndsThoughItIsSlowerThanMovesArrive` plays four seeds | Yes. The workload and the limits are the same, seed 1 is among them, each must end, and it fails if none misses a copy. |
+| `TestAGroupsNumberIsNotTakenTwice` starts its groups | Yes. It demands the same numbers, and a group that isn't running is now rightly refused. |
+| the large pool's test has a second path | Stricter. The first only gained a header. |
+| `history` keeps a refusal's code when it has too many reasons | Yes. The totals are the same, and the demo excuses only the code `overloaded`. |
+| the twins' comparison has the condemned groups | Stricter. |
