@@ -195,3 +195,13 @@ Someone who wrote none of these read them. None had to be put back.
 | the flood test's rate | The same at up to 6 million steps, and the same overload beyond that. |
 | `slow_test`, `late_resend_test` use `unrolled` | The same steps and demands, for a third of the fuel. |
 | `carry` and `hoard` use `isPayload` | It compares every byte, as before. But they no longer make a long step, so they load a group less. |
+## Routes, gateways and commands
+
+| change | is it as strict as before? |
+|---|---|
+| `TestAReplyMayComeFromTheNextOwner` ([H16](H16-a-replicas-key-draws-calls.md)) | It demanded what the bug was. It still demands the reply with no word from the last owner, and the exact attempts. But all its groups are up to date, which [hid a stall](H16-a-replicas-key-draws-calls.md). |
+| `TestCatchUpEndsThoughItIsSlowerThanMovesArrive` plays four seeds | Yes. The workload and the limits are the same, seed 1 is among them, each must end, and it fails if none misses a copy. |
+| `TestAGroupsNumberIsNotTakenTwice` starts its groups | Yes. It demands the same numbers, and a group that isn't running is now rightly refused. |
+| the large pool's test has a second path | Stricter. The first only gained a header. |
+| `history` keeps a refusal's code when it has too many reasons | Yes. The totals are the same, and the demo excuses only the code `overloaded`. |
+| the twins' comparison has the condemned groups | Stricter. |
