@@ -149,3 +149,17 @@ up to `39e7113`. Five had become less strict, and are tightened. What a row does
 | `8805dcd`, `1fef384`: new switches in the witness, the stray replica and the gateway's test grid | Yes. They are off in every old test, and no draw has changed. |
 
 None of them hid a bug in the system.
+
+## The check from outside, once more
+
+Someone who wrote none of the code read the changes to `internal/promises` from `7c6faa3` to `6fe6ca8`, against [the list of promises](../docs/promise-list.md). One is taken back, and three are tightened.
+
+| change | is it as strict as before? |
+|---|---|
+| `3535a1a`: `carry` and `hoard` compare their payloads for a third of the fuel | It found every changed byte, as before. **But it lightened the load of `restart-loaded`,** whose limit a run had missed for want of processor time. And a handler near the end of its fuel is what once showed that a fix had raised the price of old code. The old handler is back. |
+| an upgrade may be refused while its group is down | Allowed: no promise has an upgrade succeed then, and the probe must have been without an answer for 10 s. **But the copy of a refused upgrade could fail with any error.** It must now get the first one's code. |
+| a bank may be refused a call to the dead group in `bystanders` | Allowed by D49, for that group's services and that time. **But it excused banks in groups that nobody had filled.** Now only the group that flooded is excused. |
+| rejects and lost outcomes around a retirement | Stricter. A client's call is no longer excused, and one end must have been on that group, or moving just then, as the runbook said at `f65167d`. |
+| `expect` stops waiting for a call that is owed no outcome | Yes. It is the judge's own rule, and changes only for a call of `old-calls` that was refused because its session had been idle for over 10 minutes (D4). |
+| a panic is excused only while a disk is damaged; scenarios fail if they miss their aim; `no_reply` must take its 2 minutes | Stricter. |
+| `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](P11-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |

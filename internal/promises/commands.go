@@ -87,7 +87,7 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 	address := r.byKind[kindBulk][0]
 	type answer struct {
 		version uint64
-		refused bool // for full disks, or a group that is down
+		refusal connect.Code // for full disks, or a group that is down
 	}
 	var answers []answer
 	upgrade := func(n int) answer {
@@ -97,11 +97,14 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 		if first := n == len(answers); first && err != nil && !r.refusedForSpace(err) && !r.refusedForOutage(err, sent) && stop.Err() == nil {
 			r.broken(Recovery, "upgrade %d of %s failed: %v", n, address, err)
 		}
-		return answer{resp.GetVersion(), err != nil}
+		if err != nil {
+			return answer{refusal: connect.CodeOf(err)}
+		}
+		return answer{version: resp.GetVersion()}
 	}
 	for rng, module := r.random("keys"), r.versions[0]; sleep(stop, upTo(rng, 2*time.Second)); {
 		n, earlier := len(answers), rng.IntN(len(answers)+1)
-		if answers = append(answers, upgrade(n)); !answers[n].refused {
+		if answers = append(answers, upgrade(n)); answers[n].refusal == 0 {
 			module = r.versions[n%2]
 		}
 		again := upgrade(earlier)

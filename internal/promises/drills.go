@@ -354,7 +354,7 @@ func bystanders(t *target) {
 		t.mend(dead.nodes()...)
 		if dead.id != grid.Registry {
 			t.awaitStatus(t.limit(outcomeLimit), func(s *apiv1.StatusResponse) bool { return largestBacklog(s, dead.name) < fullBacklog })
-			flood := Flood{Period: Period{began, t.now()}}
+			flood := Flood{Period: Period{began, t.now()}, Sender: uint32(t.id)}
 			for address, owner := range t.owners(t.addresses...) { // which no order has changed meanwhile
 				if owner == dead.id {
 					flood.Services = append(flood.Services, address)

@@ -58,17 +58,20 @@ func (r *run) resend(c *Call, stamp time.Time) (a Attempt) {
 const oldCalls = "old-calls"
 
 // ageCalls runs beside all else, for 11 minutes. It resends calls to moving witnesses just before and after the end of
-// their outcomes' life, and after that of their sessions. Judge sees an outcome that goes early, and a call that runs again.
+// the time for which any outcome is kept, and after the end of their sessions. Each must get its outcome, unless the room
+// may have been needed. Judge sees an outcome that changes, and a call that runs again.
 func (r *run) ageCalls() {
 	var all sync.WaitGroup
 	for _, address := range slices.Concat(r.byKind[kindAnchor], r.byKind[kindWitness]) {
 		for _, age := range []time.Duration{outcomeLife - 15*time.Second, outcomeLife + 30*time.Second, sessionLife + time.Minute} {
 			all.Go(func() {
 				c, stamp := r.newCall(address, "note", ""), time.Now()
-				r.resend(c, stamp)
+				first := r.resend(c, stamp)
 				sleep(r.alive, age-time.Since(stamp))
-				if a := r.resend(c, stamp); address == r.byKind[kindWitness][0] {
-					r.logf("%s: a resend after %v got %s %s", oldCalls, age, a.Result, a.Code)
+				a := r.resend(c, stamp)
+				r.logf("%s: a resend to %s after %v got %s %s", oldCalls, address, age, a.Result, a.Code)
+				if first.Result.isOutcome() && !a.Result.isOutcome() && r.alive.Err() == nil && !r.mayNeedRoom(address) {
+					r.broken(OneOutcome, "an outcome was dropped, though there was room for it: %v", c)
 				}
 			})
 		}
@@ -90,6 +93,23 @@ func (r *run) ageCalls() {
 		})
 	}
 	all.Wait()
+}
+
+// mayNeedRoom reports whether disks have been filled, or a service may have had more unacknowledged outcomes than it keeps.
+func (r *run) mayNeedRoom(address string) (yes bool) {
+	const kept, perOutcome = 16 << 20, 256 // a receipt with its key
+	r.write(func(rec *Record) {
+		size := 0
+		for _, c := range rec.Calls {
+			if c.Service == address && !c.Acknowledges {
+				if size += perOutcome; c.Method == "shout" {
+					size += maxBody
+				}
+			}
+		}
+		yes = size > kept || len(rec.FullDisks) > 0
+	})
+	return yes
 }
 
 // edges tries the limits of calls and commands from both sides, with no fault but the usual moves.

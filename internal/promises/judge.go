@@ -106,10 +106,10 @@ func (j *judge) diskExcuses(method, reason string, call Period) bool {
 	return method != "peek" && method != "get" && strings.Contains(reason, "disk") && call.overlapsAny(j.FullDisks)
 }
 
-// floodExcuses reports whether a handler was refused a call to a service of a dead group whose backlog had been filled.
-func (j *judge) floodExcuses(reason string, call Period, callee string) bool {
-	return strings.Contains(reason, "no room") && slices.ContainsFunc(j.Floods, func(f Flood) bool {
-		return call.overlapsAny([]Period{f.Period}) && slices.Contains(f.Services, callee)
+// floodExcuses reports whether a handler was refused a call to a service of a dead group, for which its own group had been filled.
+func (j *judge) floodExcuses(o *Attempt, call Period, callee string) bool {
+	return strings.Contains(o.Body, "no room") && slices.ContainsFunc(j.Floods, func(f Flood) bool {
+		return o.Group == f.Sender && call.overlapsAny([]Period{f.Period}) && slices.Contains(f.Services, callee)
 	})
 }
 

@@ -70,7 +70,7 @@ func (j *judge) banks() {
 				want[address] -= amount
 				want[words[2]] += amount
 			case !strings.Contains(o.Body, "not enough money") && !strings.Contains(o.Body, "no such account") && !j.lackedRoom(c) &&
-				!j.retirementExcuses(o.Body, Period{c.sent(), o.Ended}, address, words[2]) && !j.floodExcuses(o.Body, Period{c.sent(), o.Ended}, words[2]):
+				!j.retirementExcuses(o.Body, Period{c.sent(), o.Ended}, address, words[2]) && !j.floodExcuses(o, Period{c.sent(), o.Ended}, words[2]):
 				j.broken(NoReject, "a transfer failed for no reason of the banks': %v", c)
 			}
 		}

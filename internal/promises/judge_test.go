@@ -236,7 +236,11 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a call is rejected for a retired group that neither end was on", NoReject, func(s *story) { s.rejectForRetirement(7) }},
 		{"a reply that was put off is given up early", Limits, func(s *story) { s.add("silence", "b", "never", "", Attempt{Result: NoReply}) }},
 		{"a call to a live group is refused during a flood", NoReject, func(s *story) {
-			s.Floods = []Flood{{Period{0, time.Hour}, []string{"b"}}}
+			s.Floods = []Flood{{Period{0, time.Hour}, 0, []string{"b"}}}
+			s.add("refused", "east", "transfer", "main 1 west main", Attempt{Result: Reject, Body: "no room", Epoch: 1})
+		}},
+		{"a group that nobody filled refuses a call to a dead one", NoReject, func(s *story) {
+			s.Floods = []Flood{{Period{0, time.Hour}, 1, []string{"west"}}}
 			s.add("refused", "east", "transfer", "main 1 west main", Attempt{Result: Reject, Body: "no room", Epoch: 1})
 		}},
 		{"a counter is stale", NeverStale, func(s *story) { s.got("get").Body = "0" }},

@@ -200,6 +200,7 @@ type Retirement struct {
 // A Flood is a time in which a group was dead, and another was made to hold all that it may for it.
 type Flood struct {
 	Period
+	Sender   uint32   // the group that was filled
 	Services []string // of the dead group
 }
 

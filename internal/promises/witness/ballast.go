@@ -49,19 +49,13 @@ func Block(service string, block, version int) []byte {
 
 func content(block, version int) []byte {
 	b := binary.LittleEndian.AppendUint64(make([]byte, 0, BlockSize), uint64(version))
-	for x := seed(block, version); len(b) < BlockSize; {
-		x = shuffle(x)
+	for x := uint64(block+1)*0x9e3779b97f4a7c15 + uint64(version); len(b) < BlockSize; {
+		x ^= x << 13
+		x ^= x >> 7
+		x ^= x << 17
 		b = binary.LittleEndian.AppendUint64(b, x)
 	}
 	return b
-}
-
-func seed(block, version int) uint64 { return uint64(block+1)*0x9e3779b97f4a7c15 + uint64(version) }
-
-func shuffle(x uint64) uint64 {
-	x ^= x << 13
-	x ^= x >> 7
-	return x ^ x<<17
 }
 
 // Payload returns incompressible bytes that depend on their number.
@@ -71,23 +65,6 @@ func Payload(size int) []byte {
 		b = append(b, content(block, size)...)
 	}
 	return b[:size]
-}
-
-// isPayload compares every byte with Payload's, a word at a time. Making a payload of 1 MiB to compare with would take most of a handler's fuel.
-func isPayload(b []byte) bool {
-	size, whole := len(b), len(b)/BlockSize
-	for block := range whole {
-		words, x := (*[BlockSize]byte)(b[block*BlockSize:]), seed(block, size)
-		differs := binary.LittleEndian.Uint64(words[:]) ^ uint64(size)
-		for at := 8; at < BlockSize; at += 8 {
-			x = shuffle(x)
-			differs |= binary.LittleEndian.Uint64(words[at:]) ^ x
-		}
-		if differs != 0 {
-			return false
-		}
-	}
-	return bytes.HasPrefix(content(whole, size), b[whole*BlockSize:])
 }
 
 // fill takes "FROM TO", and writes those blocks at version 0. It is called in order, before anything else.

@@ -181,7 +181,7 @@ func bulk(c *sdk.Context, body []byte) ([]byte, error) {
 
 func carry(c *sdk.Context, body []byte) ([]byte, error) {
 	words := bytes.SplitN(body, []byte(" "), 3)
-	if !isPayload(words[2]) {
+	if !bytes.Equal(words[2], Payload(len(words[2]))) {
 		return nil, errors.New("the payload has changed")
 	}
 	return note(c, body[:len(body)-len(words[2])])
