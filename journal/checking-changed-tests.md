@@ -158,6 +158,7 @@ Someone who wrote none of the code read the changes to `internal/promises` from 
 |---|---|
 | `3535a1a`: `carry` and `hoard` compare their payloads for a third of the fuel | It found every changed byte, as before. **But it lightened the load of `restart-loaded`,** whose limit a run had missed for want of processor time. And a handler near the end of its fuel is what once showed that a fix had raised the price of old code. The old handler is back. |
 | an upgrade may be refused while its group is down | Allowed: no promise has an upgrade succeed then, and the probe must have been without an answer for 10 s. **But the copy of a refused upgrade could fail with any error.** It must now get the first one's code. |
+| the same, if a scenario has kept its group from hearing the registry for 10 s of the wait | The reader added this one, after seed 93105 had failed for it. The refusal is true, changes nothing, and is in the code of `f65167d` too. It covers only the long cuts of `holders-*` and `flip-*`. |
 | a bank may be refused a call to the dead group in `bystanders` | Allowed by D49, for that group's services and that time. **But it excused banks in groups that nobody had filled.** Now only the group that flooded is excused. |
 | rejects and lost outcomes around a retirement | Stricter. A client's call is no longer excused, and one end must have been on that group, or moving just then, as the runbook said at `f65167d`. |
 | `expect` stops waiting for a call that is owed no outcome | Yes. It is the judge's own rule, and changes only for a call of `old-calls` that was refused because its session had been idle for over 10 minutes (D4). |

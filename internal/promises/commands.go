@@ -129,15 +129,26 @@ func (r *run) refusedForSpace(err error) (yes bool) {
 	return yes
 }
 
-// refusedForOutage reports whether an upgrade on group 0 was refused for want of that group, and the probe there has
-// been without an answer for 10 s of its wait.
+// refusedForOutage reports whether an upgrade on group 0 was refused for want of that group, and for 10 s of its
+// wait the probe there has been without an answer, or a scenario has kept the group from hearing the registry.
 func (r *run) refusedForOutage(err error, sent time.Duration) (yes bool) {
 	r.write(func(rec *Record) {
-		yes = connect.CodeOf(err) == connect.CodeFailedPrecondition && slices.ContainsFunc(rec.Calls, func(c *Call) bool {
-			return c.Client == HTTPProbe && c.Service == r.byKind[kindAnchor][0] && min(c.end(), r.now())-max(c.sent(), sent) > outcomeLimit
+		long := func(p Period) bool { return min(p.To, r.now())-max(p.From, sent) > outcomeLimit }
+		yes = slices.ContainsFunc(rec.Unheard, long) || slices.ContainsFunc(rec.Calls, func(c *Call) bool {
+			return c.Client == HTTPProbe && c.Service == r.byKind[kindAnchor][0] && long(Period{c.sent(), c.end()})
 		})
 	})
-	return yes
+	return yes && connect.CodeOf(err) == connect.CodeFailedPrecondition
+}
+
+// unheard records that a group can't hear the registry from now until heard is called, if it is the one that is upgraded.
+func (t *target) unheard() (heard func()) {
+	if t.id != 0 {
+		return func() {}
+	}
+	var i int
+	t.write(func(rec *Record) { i, rec.Unheard = len(rec.Unheard), append(rec.Unheard, Period{t.now(), never}) })
+	return func() { t.write(func(rec *Record) { rec.Unheard[i].To = t.now() }) }
 }
 
 // planApart enters services in the record that are yet to be deployed, and that no other client knows of.

@@ -25,6 +25,7 @@ type Record struct {
 	FullDisks   []Period // in which some group's disks were made to be nearly full
 	Retirements []Retirement
 	Floods      []Flood
+	Unheard     []Period      // in which a scenario kept all of group 0 from hearing the registry
 	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
 	RightTimes  []Period      // in which every service's time must be right
 	Statuses    []Status      // in the order of asking
