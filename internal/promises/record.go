@@ -25,6 +25,7 @@ type Record struct {
 	FullDisks   []Period // in which some group's disks were made to be nearly full
 	Retirements []Retirement
 	Floods      []Flood
+	Unheard     []Period      // in which a scenario kept all of group 0 from hearing the registry
 	WrongClocks []Period      // each from a step of some clocks until clockLimit after they were put right
 	RightTimes  []Period      // in which every service's time must be right
 	Statuses    []Status      // in the order of asking
@@ -200,6 +201,7 @@ type Retirement struct {
 // A Flood is a time in which a group was dead, and another was made to hold all that it may for it.
 type Flood struct {
 	Period
+	Sender   uint32   // the group that was filled
 	Services []string // of the dead group
 }
 
