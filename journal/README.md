@@ -137,6 +137,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L32](L32-a-diverged-replica-is-believed.md): a diverged replica is believed before its peers have compared.
 - [L37](L37-old-ticket-answers-a-new-call.md): a ticket that had outlasted its session answered another call.
 - [L42](L42-lone-holder-copied-unchecked.md): a diverged replica that alone was past two takeovers gave its state to all the others.
+- [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
+- [L110](L110-trials-load-the-dice.md): trials loaded a handler's dice.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -168,6 +170,14 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
 - [S60](S60-an-append-larger-than-the-disk-has-left.md): a log took an append that was larger than its disk had left.
 - [S75](S75-one-cut-link-parts-two-groups.md): one cut link between two leaders parted their groups.
+- [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md): a laggard with little space waited for witnesses that had forgotten.
+- [S91](S91-a-response-in-the-words-of-one-build.md): a response in the words of one build.
+- [S92](S92-a-leader-that-replayed-nothing-made-nothing-stable.md): a leader that had replayed nothing made nothing stable.
+- [S95](S95-a-catch-up-left-the-peer-that-was-about-to-serve.md): a catch-up left the peer that was about to serve it.
+- [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md): a checkpoint waited for a takeover that waited for it.
+- [S101](S101-large-calls-stop-a-full-group.md): large calls stopped a group with a small reserve.
+- [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
+- [S103](S103-the-lead-goes-to-and-fro-for-cpu-time.md): the lead went to and fro for CPU time.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
