@@ -19,6 +19,7 @@ went on and drained. But disks small enough for a test never let over half a res
 
 **What it costs.** In the second case, calls are rejected that would have waited for the operator. A nearly full group takes slices a little more slowly. The leader alone decides both.
 
-**Varied.** With 10 to 300 calls on each side, every call is taken. With 45, 50 and 300 the last outcomes stay in their stream, as they do toward any group that has under half of its reserve. The simulation's disks never get a table's space back.
+**Open: the last outcomes.** With 10 to 300 calls on each side, every call is taken. With 45, 50 and 300 the last outcomes stay in their stream, as they do toward any group that has under half of its reserve. The simulation's disks never get a table's space back, which may be why;
+that was not confirmed. `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther` is expected to fail.
 
 **Attacked.** It held. In 150 seeds of `TestLeadersThatShedCallsMayFail` (`sim`) replicas were cut off and groups lost their power while slices were being shed, 1,722 in all. The audit found nothing. Without the shedding its story fails.

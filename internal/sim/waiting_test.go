@@ -214,3 +214,11 @@ func TestAFullGroupGivesServicesToAGroupThatHasMuchWaitingForIt(t *testing.T) {
 		}
 	})
 }
+
+// The calls are taken, but that leaves each group under half of its reserve, and it then takes no outcome.
+func TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther(t *testing.T) {
+	if knownbug.Open(t, "S29", `the two groups wait for each other`) {
+		return
+	}
+	fillBetween(t, 45)
+}
