@@ -137,6 +137,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L32](L32-a-diverged-replica-is-believed.md): a diverged replica is believed before its peers have compared.
 - [L37](L37-old-ticket-answers-a-new-call.md): a ticket that had outlasted its session answered another call.
 - [L42](L42-lone-holder-copied-unchecked.md): a diverged replica that alone was past two takeovers gave its state to all the others.
+- [L57](L57-a-resend-joins-a-call-with-another-stamp.md): a resend was told `expired` because of another attempt's stamp.
 - [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
 - [L110](L110-trials-load-the-dice.md): trials loaded a handler's dice.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
@@ -168,6 +169,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S37](S37-a-restarted-holder-confirms-no-state.md): a lone holder that has restarted can confirm no waiting replica's state.
 - [S55](S55-a-full-log-waits-for-a-later-entry.md): a full log waited for an entry that it wouldn't take.
 - [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
+- [S57](S57-small-modules-push-compiled-code-out.md): small modules pushed a neighbour's compiled code out of the cache.
 - [S60](S60-an-append-larger-than-the-disk-has-left.md): a log took an append that was larger than its disk had left.
 - [S75](S75-one-cut-link-parts-two-groups.md): one cut link between two leaders parted their groups.
 - [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md): a laggard with little space waited for witnesses that had forgotten.

@@ -128,6 +128,9 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 		}
 		c = r.newCall(f, in)
 		r.enqueue(s, c, f.insert(c))
+	} else if r.stampsApart(c, in) {
+		done(Outcome{Tag: in.Tag, Code: outcome.Unavailable}) // until that one has ended
+		return
 	} else if c.state == closing {
 		s.setState(c, held)
 	}
@@ -144,6 +147,12 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 		r.send(c) // it passes a queue that stands, perhaps for want of it
 	}
 	r.release(s)
+}
+
+// stampsApart reports whether a service would take two calls of one number for different ones. What it says of the one, such as
+// that it has expired, must then not be told to whoever waits for the other.
+func (r *Router) stampsApart(c *call, in *Call) bool {
+	return c.firstSent != 0 && in.FirstSent != 0 && r.cfg.Limits.Client.OutcomeLife.Exceeded(c.firstSent.Sub(in.FirstSent).Abs())
 }
 
 func (r *Router) newCall(f *flow, in *Call) *call {

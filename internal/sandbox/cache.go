@@ -34,7 +34,8 @@ type cache struct {
 const (
 	cachePatience = 20 * time.Second
 	cachePoll     = 20 * time.Millisecond
-	maxCached     = 128 // modules
+	maxCached     = 128 // small modules, and as many others
+	smallModule   = 256 << 10
 	sealName      = "seal"
 	rewrittenName = "rewritten.wasm"
 	entrySuffix   = ".v1"
@@ -156,7 +157,9 @@ func empty(dir string) error {
 }
 
 // prune removes the oldest folders beyond maxCached. A process that is using one
-// finds its files whole or missing, and in the second case compiles.
+// finds its files whole or missing, and in the second case compiles. Small modules
+// are counted apart: they cost next to nothing to send, and must not push out those
+// that take seconds to compile.
 func (c cache) prune() {
 	entries, _ := os.ReadDir(c.dir)
 	var folders []fs.FileInfo
@@ -166,7 +169,13 @@ func (c cache) prune() {
 		}
 	}
 	slices.SortFunc(folders, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
-	for _, old := range folders[min(len(folders), maxCached):] {
-		_ = os.RemoveAll(filepath.Join(c.dir, old.Name()))
+	seen := map[bool]int{}
+	for _, folder := range folders {
+		dir := filepath.Join(c.dir, folder.Name())
+		module, err := os.Stat(filepath.Join(dir, rewrittenName))
+		small := err != nil || module.Size() < smallModule
+		if seen[small]++; seen[small] > maxCached {
+			_ = os.RemoveAll(dir)
+		}
 	}
 }

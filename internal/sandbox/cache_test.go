@@ -103,6 +103,26 @@ func TestTheCacheIsBounded(t *testing.T) {
 	}
 }
 
+func TestSmallModulesPushNoLargeOneOutOfTheCache(t *testing.T) {
+	c := cache{dir: t.TempDir()}
+	add := func(name string, i, size int, at int64) {
+		dir := filepath.Join(c.dir, fmt.Sprint(name, i, entrySuffix))
+		os.Mkdir(dir, 0o700)
+		os.WriteFile(filepath.Join(dir, rewrittenName), make([]byte, size), 0o600)
+		os.Chtimes(dir, time.Time{}, time.Unix(at, 0))
+	}
+	for i := range maxCached + 5 {
+		add("large", i, smallModule, 1)
+		add("small", i, 200, 2)
+	}
+	c.prune()
+	for _, name := range []string{"large*", "small*"} {
+		if left, _ := filepath.Glob(filepath.Join(c.dir, name)); len(left) != maxCached {
+			t.Errorf("%d folders are left of %s", len(left), name)
+		}
+	}
+}
+
 func TestACachedModuleIsNotRewrittenAgain(t *testing.T) {
 	dir := t.TempDir()
 	greetThrough(t, dir, cachePatience)
