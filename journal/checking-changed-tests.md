@@ -219,3 +219,10 @@ Someone who wrote none of the code read the changes to `internal/promises` from 
 | `expect` stops waiting for a call that is owed no outcome | Yes. It is the judge's own rule, and changes only for a call of `old-calls` that was refused because its session had been idle for over 10 minutes (D4). |
 | a panic is excused only while a disk is damaged; scenarios fail if they miss their aim; `no_reply` must take its 2 minutes | Stricter. |
 | `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](P11-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |
+
+## Three tests that failed on a crowded machine
+
+- `TestCallsGoOnAfterEachScenario` missed its premise: no stream filled. One caller may have about 14 MiB unanswered, and a callee that was short of CPU had most of that in its mailbox when it was killed.
+  If the stream is not full after 5 s, a second service now sends too (`addSenders`). The load before that, and all that is demanded, are as they were.
+- `TestMovingLocalsWherePathsJoinCostsFuel` took 30 ms for what takes 0.13, five times running. It now collects the compiler's garbage first, and measures its thread's CPU time. The limit is the same.
+- `TestAHostThatIsDoneEarlyWaitsForTheNextPlay` is unchanged: see [P48](P48-the-next-play-finds-its-port-taken.md).

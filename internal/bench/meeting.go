@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"meridian/internal/process"
@@ -96,8 +97,19 @@ type presence struct {
 	left    bool
 }
 
+// listenAgain waits a little for an address that the last play has closed. A process that was being started just then holds it until it runs.
+func listenAgain(ctx context.Context, address string) (net.Listener, error) {
+	const patience = 3 * time.Second
+	for began := time.Now(); ; {
+		listener, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > patience || !process.Sleep(ctx, retryGap) {
+			return listener, err
+		}
+	}
+}
+
 func (m meeting) serve(ctx context.Context) (attendance, error) {
-	listener, err := net.Listen("tcp", net.JoinHostPort("0.0.0.0", strconv.Itoa(m.port)))
+	listener, err := listenAgain(ctx, net.JoinHostPort("0.0.0.0", strconv.Itoa(m.port)))
 	if err != nil {
 		return nil, fmt.Errorf("listening for the other hosts: %w; is another play still running here?", err)
 	}

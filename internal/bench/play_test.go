@@ -268,6 +268,20 @@ func TestAHostThatIsDoneEarlyWaitsForTheNextPlay(t *testing.T) {
 	}
 }
 
+func TestAPlayWaitsForAPortThatIsAboutToBeFree(t *testing.T) {
+	address := fmt.Sprint("127.0.0.1:", freePorts(t))
+	held, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(20*time.Millisecond, func() { held.Close() })
+	listener, err := listenAgain(t.Context(), address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener.Close()
+}
+
 func TestPlacement(t *testing.T) {
 	plan := planOf(t, strings.Replace(brief, "groups = 1, replicas = 1", "groups = 2, replicas = 3", 1))
 	for hostsFile, want := range map[string]string{ // the generators, then the registry, the groups and the gateways

@@ -67,11 +67,29 @@ func (t *target) startBulkTraffic(groups ...grid.GroupID) {
 // awaitFullBacklog returns when some group holds a full window of calls for the target, which is down.
 func (t *target) awaitFullBacklog() {
 	full := func(status *apiv1.StatusResponse) bool { return largestBacklog(status, t.name) >= fullBacklog }
-	filled := t.awaitStatus(t.limit(outcomeLimit), full)
+	filled := t.awaitStatus(fillTime, full)
+	if !filled {
+		t.addSenders()
+		filled = t.awaitStatus(t.limit(outcomeLimit), full)
+	}
 	if t.timed && t.Thorough { // among other faults, the senders may be down
 		filled = t.aimed(filled || t.awaitStatus(t.limit(outcomeLimit), full), "no stream toward the group has filled")
 	}
 	t.logf("%s:   a stream toward it is full: %v", t.name, filled)
+}
+
+// fillTime is ample for the bulk traffic to fill a stream, if it can.
+const fillTime = 5 * time.Second
+
+// addSenders has a second service of each other group send a stream's worth to the target. One caller may have only about 14 MiB
+// unanswered. If the target was slow before it went down, most of that is in its mailbox, and not on the stream.
+func (t *target) addSenders() {
+	for i, from := range t.byKind[kindAnchor] {
+		if grid.GroupID(i) != t.id && int(t.id) < len(t.byKind[kindBulk]) {
+			args := fmt.Sprint(t.byKind[kindBulk][t.id], " 1 ", bulkCallBytes)
+			t.startLoad(load{service: from, window: fullBacklog/bulkCallBytes + 1, gap: bulkGap, script: always("bulk", args)})
+		}
+	}
 }
 
 // startWriter writes to scattered blocks of a witness's ballast.

@@ -1,0 +1,11 @@
+# P48: the next play found its own port taken
+
+**How it showed.** `TestAHostThatIsDoneEarlyWaitsForTheNextPlay` failed once on a crowded machine, with "address already in use".
+
+**The cause** is inferred, and was not seen again. The first host closes its port and listens on it again at once. A child process that is being started just then holds the socket until it runs its program.
+
+**The fix.** It tries for 3 s (`listenAgain`, in `bench/meeting.go`).
+
+**The test.** `TestAPlayWaitsForAPortThatIsAboutToBeFree`.
+
+**What it costs.** If another play really has the port, the error comes 3 s later.
