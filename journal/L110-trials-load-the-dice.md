@@ -10,3 +10,6 @@ work was thrown away up to three times, and one that led to little was kept. A l
 **The test.** `TestTrialsDoNotLoadAHandlersDice` (`host`) mixes services' and clients' calls, through restarts. Without the fix it has 778 heads in 2,000.
 
 **What it costs.** Four bytes in a service's head: `savedFormat` and `entryFormat`.
+
+**Attacked.** It held. In 50 new seeds of the twins, with timers, kept outcomes, moves and restarts, about 1,600 seeds were carried over from a trial. The replicas agreed, and no seed served two decided runs of a service.
+The fairness of timers' draws was only read.

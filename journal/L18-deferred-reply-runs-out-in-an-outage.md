@@ -51,3 +51,6 @@ There are two new kinds of message: the protocol's version, and `entryFormat`.
 
 **Open.** *Hitches.* 150 pauses of 0.9 s, with 15 s between them in all, end a reply (`TestManyHitchesDoNotUseUpTheTimeForAReply`). Excusing all that a pulse is late was built and run. That test then passed, but 300 pauses of 0.4 s did
 the same harm, and nine tests failed because a group with slow entries took longer than it may to say "no reply". It was not kept.
+
+**`recall`, attacked.** It held. An outcome that comes again, at once, after a restart, or while it is kept for a handler that fails, is handled once (`TestAnOutcomeThatComesTwiceIsHandledOnce`). In 50 new seeds of the twins about 400 services
+recalled with calls unanswered, and no outcome was lost.

@@ -52,3 +52,6 @@ A lease that needs *all* groups was built too. It passes the open test, but stop
 
 The two steps cost this. Calls between services that were lost with the group get their outcomes 11 s later. Nothing is retired while a group that owns services is down, or, in the second case, a gateway.
 There is a new command and a new notice (`entryFormat`), the registry and the groups save who is condemned (`stateFormat`, `savedFormat`), and gateways ask each other one question (the protocol's version).
+
+**The first step, attacked.** It held in the registry: among random moves, swaps, deploys, drains and restarts, a condemned group is part of no move and can always be retired (`TestACondemnedGroupIsGivenNoServiceAndCanBeRetired`, which fails
+if condemning leaves the group open). The gateway's side (`retireDead`) was only read. The simulation's seeds skip this step.

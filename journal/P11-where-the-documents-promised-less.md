@@ -66,3 +66,6 @@ Each now says what the other does. Those are corrections of the text: the waits 
   (`TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed`). That record has one more byte (`savedFormat`). The twins now count copies, shelves and marks against the space, through their moves, and demand that every copy goes in the end.
 
 One subject can still push the outcomes of others off a service's shelf, once those have had their 5 minutes.
+
+**Attacked again.** The rule for distant stamps held in 300 seeds of the random resends. By reading, the Go client and the gateway give a number a new stamp only when no earlier attempt can run. The record of a caller whose calls were skipped
+was read, and ran in 70 new seeds of the twins. Nothing was found.

@@ -10,3 +10,5 @@ Since [L32](L32-a-diverged-replica-is-believed.md) the checkpoint waits for a ma
 **The test.** That story, unchanged. It also passed with 40 other seeds.
 
 **What it costs.** Nothing.
+
+**Attacked,** by reading only. No wish is lost between the lanes. A wish for index 0 would still get a task of its own each time.

@@ -10,3 +10,5 @@ the last entry that has them. For the 20 ms in which it had no machine it answer
 **The test.** The same story, with the same limit, now with 29 more seeds. With only the first half of the fix two of them fail.
 
 **What it costs.** A catch-up stays up to a second longer with the first peer that can't write a checkpoint. No format changes.
+
+**Attacked.** Without the fix 6 of the story's 30 seeds fail, the first among them. Beyond that it was only read, and nothing was found.

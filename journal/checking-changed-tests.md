@@ -219,3 +219,15 @@ Someone who wrote none of the code read the changes to `internal/promises` from 
 | `expect` stops waiting for a call that is owed no outcome | Yes. It is the judge's own rule, and changes only for a call of `old-calls` that was refused because its session had been idle for over 10 minutes (D4). |
 | a panic is excused only while a disk is damaged; scenarios fail if they miss their aim; `no_reply` must take its 2 minutes | Stricter. |
 | `old-calls` took `expired` after 5 minutes | That was the promise, and [W5](P11-where-the-documents-promised-less.md) is now a wider one. **It demands the outcome after 5:30 and 11:00,** unless disks were filled or the service may have had 16 MiB of outcomes. |
+
+## The last mends
+
+Someone who wrote none of these checked them. None had to be put back.
+
+| change | is it as strict as before? |
+|---|---|
+| `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock` has no room for marks | Stricter. Its plot and demands are the same, and it fails when shortness goes by the share alone. |
+| the twins count copies, shelves and marks | Stricter: these are only added demands. They fail when a dropped copy is miscounted by a byte. |
+| S95's story plays 30 seeds | Stricter. The old seed is the first, the limit is the same, and 6 fail without the fix. |
+| `replica.tenures` is listed as fixed | Yes. It is a new factor of `LeastTenure`, which seeds draw. |
+| the wide seeds' narrowings (read only) | They touch only the trials, which are new, so no older check is weaker. Each gives up a demand that no promise makes, except the excuse for a move that lacks copiers, which lets a real abort pass. [The limits on records](wide-seeds.md) were not listed, and are now. |

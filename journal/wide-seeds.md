@@ -38,6 +38,9 @@ In half of them some handlers trap, after up to three writes. In a quarter some 
 One has been added. With links that stay cut, a move may be aborted for lack of copies, if the destination's leader reaches only a bare majority and one of those can't reach the source.
 The service goes on where it was.
 
+The trial in which links stay cut keeps the default `Host.RecordBytes` and `Host.MaxSavedBytes` (`keepRoomForRecords`). A service at those limits refuses calls until its records expire, and a seed skips that time only while all replicas
+are ready, which in this trial they never are. So no seed has lasting cuts together with a service that is out of room for records.
+
 A group that reports a dispute is still helped by an operator who knows which replica is wrong, and a scribe still never diverges like its leader: the stories of L31 and L32 hold those cases.
 
 ## It can fail

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/knownbug"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
@@ -41,25 +42,35 @@ func TestALaggardWithLittleSpaceCatchesUpWithPeersThatHaveForgottenItsTraces(t *
 	for _, left := range []int64{20, 32} {
 		for _, bytes := range []int{8 << 10, 28 << 10} {
 			t.Run(fmt.Sprintf("%d 32nds of the reserve, calls of %d bytes", left, bytes), func(t *testing.T) {
-				story(t, withSmallReserve(), func(s *simulation) {
-					c, g := s.deployOn(0)[0], s.groups[0]
-					followers := except(g.members, g.leader())
-					laggard, mend := followers[0], s.cutOff(followers[0])
-					for range max(60, 1<<20/bytes) {
-						s.outcomeOf(s.ask(c, carrying(c, bytes)))
-					}
-					laggard.fill(0, left)
-					restart := s.killOne(followers[1])
-					s.pass(2 * time.Second)
-					mend()
-					s.outcomeOf(s.ask(c, witness.Task{}))
-					s.expect(s.reached["event: catch-up begun"] == 0, "the laggard was behind the log")
-					restart()
-					laggard.disk.SetFree(simdisk.Capacity)
-				})
+				story(t, withSmallReserve(), func(s *simulation) { s.needLaggard(left, bytes) })
 			})
 		}
 	}
+}
+
+func (s *simulation) needLaggard(left int64, bytes int) {
+	c, g := s.deployOn(0)[0], s.groups[0]
+	followers := except(g.members, g.leader())
+	laggard, mend := followers[0], s.cutOff(followers[0])
+	for range max(60, 1<<20/bytes) {
+		s.outcomeOf(s.ask(c, carrying(c, bytes)))
+	}
+	laggard.fill(0, left)
+	restart := s.killOne(followers[1])
+	s.pass(2 * time.Second)
+	mend()
+	s.outcomeOf(s.ask(c, witness.Task{}))
+	s.expect(s.reached["event: catch-up begun"] == 0, "the laggard was behind the log")
+	restart()
+	laggard.disk.SetFree(simdisk.Capacity)
+}
+
+// With this seed the catch-up leaves so many of the log's files spare that the laggard has too little space for a client's call.
+func TestALogsSpareFilesKeepNoCallOut(t *testing.T) {
+	if knownbug.Open(t, "S115", `1 calls have no outcome`) {
+		return
+	}
+	storyWithSeed(t, 2, withSmallReserve(), func(s *simulation) { s.needLaggard(20, 28<<10) })
 }
 
 // The leader restarts from a checkpoint of its last entry, so it runs none of those that say what is witnessed. The others

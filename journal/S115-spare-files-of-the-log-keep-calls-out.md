@@ -1,0 +1,10 @@
+# S115: spare files of the log kept calls out
+
+**How it showed.** In [S90's](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md) story, with 4 of 20 other seeds. A laggard had 5/8 of its reserve and no other space, and another replica of three was dead. It caught up,
+and the group then answered no call, for the minute that it was watched.
+
+**The cause.** A log keeps up to a quarter of the reserve in spare files, and an eighth for laggards, however little space is left. With the tables of the catch-up's checkpoints, that left under the quarter that a client's call needs.
+
+**Open.**
+
+**The test.** `TestALogsSpareFilesKeepNoCallOut` (`sim`).
