@@ -230,4 +230,4 @@ Someone who wrote none of these checked them. None had to be put back.
 | the twins count copies, shelves and marks | Stricter: these are only added demands. They fail when a dropped copy is miscounted by a byte. |
 | S95's story plays 30 seeds | Stricter. The old seed is the first, the limit is the same, and 6 fail without the fix. |
 | `replica.tenures` is listed as fixed | Yes. It is a new factor of `LeastTenure`, which seeds draw. |
-| the wide seeds' narrowings (read only) | They touch only the trials, which are new, so no older check is weaker. Each gives up a demand that no promise makes, except the excuse for a move that lacks copiers, which lets a real abort pass. [The limits on records](wide-seeds.md) were not listed, and are now. |
+| the wide seeds' narrowings (read only) | They touch only the trials, which are new, so no older check is weaker. Each gives up a demand that no promise makes, except the excuse for a move that lacks copiers. That lets a real abort pass, and asks only that the leader of a group of over three has cut links, not that it reaches a bare majority. [The limits on records](wide-seeds.md) were not listed, and are now. |
