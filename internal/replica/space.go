@@ -110,8 +110,8 @@ func (a *applier) crowded() bool {
 func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	r.reviewErasure(usage)
 	r.truncateLog()
-	if r.state.erased || r.state.restoring && r.disk.squeeze.on {
-		r.log.KeepSpareBytes(0) // a state needs the space more, and nothing else is left to free
+	if r.state.erased || r.state.restoring && r.disk.squeeze.on || !usage.Allows(diskspace.ClientCall) {
+		r.log.KeepSpareBytes(0) // a state or a call needs the space more, and nothing else is left to free
 	} else {
 		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
 	}

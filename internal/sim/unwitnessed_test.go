@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
 	"meridian/internal/limits"
 	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
@@ -65,11 +64,8 @@ func (s *simulation) needLaggard(left int64, bytes int) {
 	laggard.disk.SetFree(simdisk.Capacity)
 }
 
-// With this seed the catch-up leaves so many of the log's files spare that the laggard has too little space for a client's call.
+// With this seed the catch-up ends with so many spare files of the log that they would leave the laggard too little space for a client's call.
 func TestALogsSpareFilesKeepNoCallOut(t *testing.T) {
-	if knownbug.Open(t, "S115", `1 calls have no outcome`) {
-		return
-	}
 	storyWithSeed(t, 2, withSmallReserve(), func(s *simulation) { s.needLaggard(20, 28<<10) })
 }
 
