@@ -226,3 +226,14 @@ Someone who wrote none of the code read the changes to `internal/promises` from 
   If the stream is not full after 5 s, a second service now sends too (`addSenders`). The load before that, and all that is demanded, are as they were.
 - `TestMovingLocalsWherePathsJoinCostsFuel` took 30 ms for what takes 0.13, five times running. It now collects the compiler's garbage first, and measures its thread's CPU time. The limit is the same.
 - `TestAHostThatIsDoneEarlyWaitsForTheNextPlay` is unchanged: see [P48](P48-the-next-play-finds-its-port-taken.md).
+## The last mends
+
+Someone who wrote none of these checked them. None had to be put back.
+
+| change | is it as strict as before? |
+|---|---|
+| `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock` has no room for marks | Stricter. Its plot and demands are the same, and it fails when shortness goes by the share alone. |
+| the twins count copies, shelves and marks | Stricter: these are only added demands. They fail when a dropped copy is miscounted by a byte. |
+| S95's story plays 30 seeds | Stricter. The old seed is the first, the limit is the same, and 6 fail without the fix. |
+| `replica.tenures` is listed as fixed | Yes. It is a new factor of `LeastTenure`, which seeds draw. |
+| the wide seeds' narrowings (read only) | They touch only the trials, which are new, so no older check is weaker. Each gives up a demand that no promise makes, except the excuse for a move that lacks copiers. That lets a real abort pass, and asks only that the leader of a group of over three has cut links, not that it reaches a bare majority. [The limits on records](wide-seeds.md) were not listed, and are now. |
