@@ -18,6 +18,10 @@ const (
 
 	// bytesPerSync keeps tables trickling to the disk, not bursting ahead of the logs' syncs.
 	bytesPerSync = 512 << 10
+
+	// maxOpenTables sizes Pebble's file cache. An iterator holds all overlapping tables, which pile up while compactions
+	// wait for space, and each iterator opens anew those that the cache has no room for.
+	maxOpenTables = 1 << 14
 )
 
 // pebbleOptions suit a database that only ingests, and whose hot pairs are cached above it.
@@ -29,6 +33,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          int64(o.BlockCacheBytes),
 		BytesPerSync:       bytesPerSync,
+		MaxOpenFiles:       maxOpenTables,
 
 		DisableWAL:          true,
 		MemTableSize:        4 << 10, // never written
