@@ -170,6 +170,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S55](S55-a-full-log-waits-for-a-later-entry.md): a full log waited for an entry that it wouldn't take.
 - [S56](S56-requests-for-a-checkpoint-crowd-out-entries.md): requests for a checkpoint crowded out the entries.
 - [S57](S57-small-modules-push-compiled-code-out.md): small modules pushed a neighbour's compiled code out of the cache.
+- [S58](S58-tables-pile-up-on-a-full-disk.md): tables piled up on a full disk, until the replica ran out of files.
 - [S60](S60-an-append-larger-than-the-disk-has-left.md): a log took an append that was larger than its disk had left.
 - [S75](S75-one-cut-link-parts-two-groups.md): one cut link between two leaders parted their groups.
 - [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md): a laggard with little space waited for witnesses that had forgotten.
