@@ -181,6 +181,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S101](S101-large-calls-stop-a-full-group.md): large calls stopped a group with a small reserve.
 - [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
 - [S103](S103-the-lead-goes-to-and-fro-for-cpu-time.md): the lead went to and fro for CPU time.
+- [S115](S115-spare-files-of-the-log-keep-calls-out.md): spare files of the log kept calls out.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -224,3 +225,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P45](P45-a-node-that-ignored-sigterm.md): a node whose disk hung never ended on SIGTERM.
 - [P46](P46-a-group-joined-before-it-ran.md): a group that wasn't running was let in.
 - [P47](P47-retired-nodes-were-restarted.md): `restart` said that retired nodes were ready again.
+- [P48](P48-the-next-play-finds-its-port-taken.md): the next play found its own port taken.
