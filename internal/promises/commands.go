@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +34,25 @@ func (r *run) command(stop context.Context) {
 	all.Go(func() { r.exportSome(stop, r.byKind[kindWitness][2:]...) })
 	all.Go(func() { r.upgradeWithKeys(stop) })
 	all.Go(func() { r.deployFresh(stop) })
+	all.Go(func() { r.lookAround(stop) })
 	all.Wait()
+}
+
+var stackLine = regexp.MustCompile(`\.go:\d+ \+0x`)
+
+// lookAround runs the commands with which an operator watches the grid, in whatever state that is. They may fail, but not
+// crash, and what they print with --json must be JSON.
+func (r *run) lookAround(stop context.Context) {
+	witness := r.byKind[kindWitness][0]
+	commands := [][]string{{"status"}, {"status", "0"}, {"top"}, {"top", "--by", "refused"}, {"slow", witness}, {"moves"}, {"moves", "1"}, {"services"}, {"audit"}}
+	for rng := r.random("looks"); len(commands) > 0 && sleep(stop, upTo(rng, 2*time.Second)); {
+		i, asJSON := rng.IntN(len(commands)), rng.IntN(2) == 0
+		stdout, err := r.meridianUntil(stop, commands[i], "--timeout", spell, fmt.Sprint("--json=", asJSON))
+		if err != nil && stackLine.MatchString(err.Error()) || err == nil && asJSON && !json.Valid([]byte(stdout)) {
+			r.broken(Commands, "%v crashed, or printed no JSON: %v, %.200q", commands[i], err, stdout)
+			commands = slices.Delete(commands, i, i+1) // it would flood the report
+		}
+	}
 }
 
 func (r *run) exportSome(stop context.Context, addresses ...string) {
@@ -94,7 +114,7 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 		ctx := context.WithValue(stop, commandKey{}, fmt.Sprint("upgrade-", n))
 		sent := r.now()
 		resp, err := invoke(ctx, r, apiv1connect.GridClient.Upgrade, &apiv1.UpgradeRequest{Address: address, Module: &apiv1.Module{Hash: r.versions[n%2]}})
-		if first := n == len(answers); first && err != nil && !r.refusedForSpace(err) && !r.refusedForOutage(err, sent) && stop.Err() == nil {
+		if first := n == len(answers); first && err != nil && !r.refusedForSpace(err, sent) && !r.refusedForOutage(err, sent) && stop.Err() == nil {
 			r.broken(Recovery, "upgrade %d of %s failed: %v", n, address, err)
 		}
 		if err != nil {
@@ -121,10 +141,10 @@ func (r *run) upgradeWithKeys(stop context.Context) {
 	}
 }
 
-// refusedForSpace reports whether a command was refused for full disks, in a run that has filled some.
-func (r *run) refusedForSpace(err error) (yes bool) {
+// refusedForSpace reports whether a command was refused for full disks, and some have been filled since it was sent.
+func (r *run) refusedForSpace(err error, sent time.Duration) (yes bool) {
 	r.write(func(rec *Record) {
-		yes = connect.CodeOf(err) == connect.CodeResourceExhausted && len(rec.FullDisks) > 0
+		yes = connect.CodeOf(err) == connect.CodeResourceExhausted && (Period{sent, r.now()}).overlapsAny(rec.FullDisks)
 	})
 	return yes
 }
@@ -166,7 +186,8 @@ func (r *run) deployFresh(stop context.Context) {
 		address := r.byKind[kindFresh][r.report.Deploys]
 		service := &apiv1.NewService{Address: address, Group: proto.Uint32(r.record.Services[address].Home)}
 		q := &apiv1.DeployRequest{Key: fmt.Sprint("deploy-", r.asked.Add(1)), Module: &apiv1.Module{Hash: r.versions[0]}, Services: []*apiv1.NewService{service}}
-		if _, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, q); r.refusedForSpace(err) {
+		sent := r.now()
+		if _, err := invoke(r.alive, r, apiv1connect.GridClient.Deploy, q); r.refusedForSpace(err, sent) {
 			continue
 		} else if err != nil {
 			r.broken(Recovery, "deploying %s failed: %v", address, err)

@@ -39,6 +39,7 @@ var drills = []fault{
 	{"plans", plans},
 	{"autopilot", autopilot},
 	{"tokens", tokens},
+	{"full-faults", fullFaults},
 }
 
 // lastDrills change the grid's members, and so come after all that counts on its first shape.

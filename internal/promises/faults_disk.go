@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,10 +11,11 @@ import (
 
 	apiv1 "meridian/api/v1"
 	"meridian/api/v1/apiv1connect"
+	"meridian/internal/grid"
 )
 
 // diskFaults need Options.DiskBytes.
-var diskFaults = []string{"full-disk", "shrink-disk", "full-minority", "full-retried", "full-restarts", "full-arrival"}
+var diskFaults = []string{"full-disk", "shrink-disk", "full-minority", "full-retried", "full-restarts", "full-arrival", "full-faults"}
 
 const (
 	roomShrunk = 64 << 20 // bytes that are free on each disk once it has shrunk under a move
@@ -58,6 +60,42 @@ func (t *target) shrinkDisks(free int64, again bool, nodes ...*node) {
 	})
 }
 
+// watchDisks records when most disks of a group have under three eighths free, until stop is done. Services may grow until
+// an eighth is, or more while compactions are behind.
+func (r *run) watchDisks(stop context.Context) {
+	latest := map[grid.GroupID]int{} // each group's last shortage
+	for before := r.now(); sleep(stop, 50*time.Millisecond); {
+		began, short := r.now(), map[grid.GroupID]int{}
+		for _, n := range r.grid.Nodes() {
+			if n.ID.Group < grid.GroupID(r.Groups) && n.FreeBytes() < r.DiskBytes*3/8 {
+				short[n.ID.Group]++
+			}
+		}
+		r.write(func(rec *Record) {
+			for id, count := range short {
+				if count <= r.Replicas/2 {
+					continue
+				}
+				if i, ok := latest[id]; !ok || rec.Shortages[i].To < before {
+					latest[id], rec.Shortages = len(rec.Shortages), append(rec.Shortages, Shortage{Period{From: before}, uint32(id)})
+				}
+				rec.Shortages[latest[id]].To = r.now() + r.limit(spaceLimit)
+			}
+		})
+		before = began
+	}
+}
+
+// delete deletes a service, and records when that was asked for and confirmed.
+func (r *run) delete(address string) error {
+	r.write(func(rec *Record) { rec.Services[address].Doomed = cmp.Or(rec.Services[address].Doomed, r.now()) })
+	_, err := invoke(r.alive, r, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: address})
+	if err == nil {
+		r.write(func(rec *Record) { rec.Services[address].Deleted = r.now() })
+	}
+	return err
+}
+
 // fullDisk writes 1 MiB a call to two services until that is rejected, and goes on trying. The group must answer
 // reads throughout, give one of the services away, delete the other, and then take writes again.
 func fullDisk(t *target) {
@@ -85,8 +123,7 @@ func fullDisk(t *target) {
 	if m := t.awaitMove(t.orderMove(kept, other.id), nil); m.GetPhase() != apiv1.Phase_PHASE_DONE {
 		t.broken(Progress, "group %s, whose disks are full, didn't give %s away: %v", t.name, kept, m)
 	}
-	t.write(func(rec *Record) { rec.Services[deleted].Doomed = t.now() })
-	if _, err := invoke(t.alive, t.run, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: deleted}); err != nil {
+	if err := t.delete(deleted); err != nil {
 		t.broken(Progress, "group %s, whose disks are full, didn't delete %s: %v", t.name, deleted, err)
 	}
 	stopDeleted()
@@ -132,8 +169,7 @@ func fullMinority(t *target, retries bool) {
 		sleep(t.alive, retryTime)
 	}
 	t.logf("%s:   before the deletion %v MiB are free", t.name, t.freeMiB())
-	t.write(func(rec *Record) { rec.Services[hoard].Doomed = t.now() })
-	if _, err := invoke(t.alive, t.run, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: hoard}); err != nil {
+	if err := t.delete(hoard); err != nil {
 		t.broken(Progress, "group %s, whose disks are full, didn't delete %s: %v", t.name, hoard, err)
 	}
 	stop()
@@ -172,6 +208,35 @@ func shrinkDisk(t *target) {
 		t.hold(4 * spell)
 		destination.expectServed("shrink-disk: reads are answered", ReadProbe, destination.struck, outcomeLimit)
 	})
+}
+
+// fullFaults fills some or all disks of a group again and again, under timers, calls between services and moves, and each time
+// kills, pauses or cuts off replicas or links. Before the disks are freed, the group must answer reads again.
+func fullFaults(t *target) {
+	faults := slices.DeleteFunc(slices.Clone(groupFaults), func(f fault) bool {
+		return !slices.Contains([]string{"kill-leader", "pause-leader", "cut-leader", "strand-leader", "hurt-some", "cut-link", "cut-one-way", "pause-minority"}, f.name)
+	})
+	for _, i := range t.rng.Perm(len(faults)) {
+		t.putOffReplies()
+		t.startReader()
+		full := t.shuffled()[t.rng.IntN(t.minority()+1):]
+		t.shrinkDisks(roomShrunk, true, full...)
+		t.strike("take every free byte of", full, func(n *node) error { return n.FillDisk(0) })
+		whileFull := len(t.undo)
+		t.logf("%s:   %s", t.name, faults[i].name)
+		t.timed = false
+		faults[i].deal(t)
+		t.timed = true
+		t.undoSince(whileFull)
+		t.heal(t.nodes()...)
+		t.restart(t.nodes()...)
+		healed := t.now()
+		t.hold(spell)
+		t.expectServed("full-faults: reads are answered after "+faults[i].name, ReadProbe, healed, outcomeLimit)
+		t.strike("free", full, (*node).UnfillDisk)
+		t.undoSince(0)
+		t.expectHealing(func(time.Duration) {})
+	}
 }
 
 func (t *target) startReader() {

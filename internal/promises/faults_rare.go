@@ -119,8 +119,7 @@ func fullArrival(t *target) {
 	m = t.awaitMove(m, nil)
 	t.logf("%s:   the move is %v (%s), and %v MiB are free", t.name, m.GetPhase(), m.GetAbortReason(), t.freeMiB())
 	t.expectServed("full-arrival: reads are answered", ReadProbe, t.struck, outcomeLimit)
-	t.write(func(rec *Record) { rec.Services[hoard].Doomed = t.now() })
-	if _, err := invoke(t.alive, t.run, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: hoard}); err != nil {
+	if err := t.delete(hoard); err != nil {
 		t.broken(Progress, "%s was not deleted: %v", hoard, err)
 	}
 }

@@ -182,10 +182,7 @@ func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 	t.logf("%s: %s", t.name, f.name)
 	t.fault, t.struck = f.name, 0
 	f.deal(t)
-	for _, undo := range t.undo {
-		undo()
-	}
-	t.undo = nil
+	t.undoSince(0)
 	healed := t.now()
 	if t.name == everything {
 		t.mend(t.grid.Nodes()...)
@@ -198,6 +195,14 @@ func (t *target) suffer(stop context.Context, f fault, turn sync.Locker) {
 		t.expectOutcomes(f.name)
 	}
 	sleep(stop, upTo(t.rng, time.Second))
+}
+
+// undoSince ends all of the current fault but its first steps.
+func (t *target) undoSince(steps int) {
+	for _, undo := range t.undo[steps:] {
+		undo()
+	}
+	t.undo = t.undo[:steps]
 }
 
 // mend undoes whatever was done to the nodes, and waits until they are ready.

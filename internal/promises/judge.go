@@ -50,6 +50,9 @@ func Judge(r *Record) []Violation {
 	j.owners(addresses)
 	j.deadlines()
 	j.statuses()
+	if r.Thorough {
+		j.thorough(addresses)
+	}
 	return j.violations
 }
 

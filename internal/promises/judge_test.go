@@ -25,7 +25,7 @@ type story struct {
 }
 
 func tell(t *testing.T) *story {
-	s := &story{t: t, grid: sdktest.New(), epoch: 1, named: map[string]*Call{}, Record: &Record{StatusLimit: statusLimit, Services: map[string]*Service{
+	s := &story{t: t, grid: sdktest.New(), epoch: 1, named: map[string]*Call{}, Record: &Record{Thorough: true, StatusLimit: statusLimit, Services: map[string]*Service{
 		"a": {Kind: kindWitness, Blocks: 4, Owner: 1, Read: true}, "b": {Kind: kindWitness, Read: true},
 		"n": {Kind: kindCounter, Read: true}, "east": {Kind: kindBank, Total: 70, Read: true}, "west": {Kind: kindBank, Total: 30, Read: true},
 	}}}
@@ -83,7 +83,7 @@ func (s *story) add(name, service, method, args string, a Attempt) {
 func (s *story) move() {
 	s.epoch = 2
 	s.Moves = []*apiv1.Move{{Id: 1, Order: 1, Address: "a", Destination: 1, Phase: apiv1.Phase_PHASE_DONE, Receipt: &apiv1.Receipt{Epoch: 2, Version: 9}}}
-	s.Orders = []Order{{Number: 1, Again: 1, Moves: []uint64{1}}}
+	s.Orders = []Order{{Number: 1, Again: 1, Moves: []uint64{1}, MovesAgain: []uint64{1}}}
 	s.Glimpses = []Glimpse{{1, apiv1.Phase_PHASE_COMMITTED, s.clock}}
 	s.Lookups = []Lookup{{"a", s.clock + 1, s.clock + 1, 9, false, 1, 2}, {"a", s.clock + 1, s.clock + 1, 8, true, 0, 1}}
 }
@@ -159,8 +159,31 @@ func (s *story) refuseStamp(wrong Period) {
 }
 
 func (s *story) rejectForDisk(method string, full Period) {
-	s.FullDisks = []Period{full}
+	s.FullDisks, s.Shortages = []Period{full}, []Shortage{{full, 1}}
 	s.add("no room", "a", method, "", Attempt{Result: Reject, Body: "the disks are full", Group: 1, Epoch: 2})
+}
+
+// bury has a witness deleted at the given time, so that its ledger is not read.
+func (s *story) bury(address string, at time.Duration) {
+	service := s.Services[address]
+	service.Read, service.Doomed, service.Deleted = false, at, at
+}
+
+func TestAWitnessThatIsDeletedAfterItsCallsPasses(t *testing.T) {
+	for _, address := range []string{"a", "b"} {
+		s := tell(t)
+		s.bury(address, time.Hour)
+		if violations := Judge(s.Record); len(violations) > 0 {
+			t.Error(violations)
+		}
+	}
+}
+
+func TestHalfOfASwapIsNoticed(t *testing.T) {
+	q := &apiv1.OrderRequest{Moves: []*apiv1.Placement{{Address: "e"}}, Swaps: []*apiv1.Swap{{A: "a", B: "b"}, {A: "c", B: "d"}, {A: "e", B: "f"}}}
+	if got := halfSwapped(q, []*apiv1.Move{{Address: "a"}, {Address: "b"}, {Address: "d"}, {Address: "e"}}); !slices.Equal(got, []string{"d"}) {
+		t.Error(got)
+	}
 }
 
 func (s *story) missDeadline(deadline time.Duration) {
@@ -191,6 +214,18 @@ func TestAFaultlessRecordPasses(t *testing.T) {
 	s.expect(Deadline{Client: HTTPProbe})
 	s.add("in doubt", "n", "add", "7", Attempt{Result: Doubt})
 	s.named["in doubt"].Session = ""
+	if violations := Judge(s.Record); len(violations) > 0 {
+		t.Fatal(violations)
+	}
+}
+
+func TestAWitnessThatCallsItselfPasses(t *testing.T) {
+	s := tell(t)
+	s.call("itself", "relay", "a 1 later 10")
+	s.Services["a"].Ledger, s.Services["a"].Ballast = nil, nil
+	if err := readWitness(s.Services["a"], func(method, args string) (string, error) { return s.grid.Call("a", method, args) }); err != nil {
+		t.Fatal(err)
+	}
 	if violations := Judge(s.Record); len(violations) > 0 {
 		t.Fatal(violations)
 	}
@@ -301,6 +336,30 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a call waits on a healthy grid", HonestStatus, func(s *story) { s.stall(func(int) bool { return true }) }},
 		{"a write is rejected for a disk that isn't full", NoReject, func(s *story) { s.rejectForDisk("note", Period{time.Hour, 2 * time.Hour}) }},
 		{"a read is rejected for a full disk", NoReject, func(s *story) { s.rejectForDisk("peek", Period{0, time.Hour}) }},
+		{"a write is rejected for another group's disks", NoReject, func(s *story) { s.rejectForDisk("note", Period{0, time.Hour}); s.Shortages[0].Group = 0 }},
+		{"a write is rejected after the disks have space again", NoReject, func(s *story) { s.rejectForDisk("note", Period{0, time.Hour}); s.Shortages[0].To = 1 }},
+		{"a service's call is refused after the disks have space again", NoReject, func(s *story) {
+			s.FullDisks = []Period{{0, time.Hour}}
+			s.append("a", witness.Entry{Kind: witness.Refused, ID: "a#99", Peer: "b", Detail: "the disks are full"})
+		}},
+		{"a timer passes an earlier one", Timers, func(s *story) {
+			for _, e := range []witness.Entry{{Kind: witness.Set, ID: "x", Detail: "1"}, {Kind: witness.Set, ID: "y", Detail: "2"}, {Kind: witness.Fired, ID: "y"}, {Kind: witness.Fired, ID: "x"}} {
+				s.append("b", e)
+			}
+		}},
+		{"a refused order is accepted when it comes again", Decisions, func(s *story) { s.Orders = append(s.Orders, Order{Again: 2}) }},
+		{"an order's resend has other moves", Decisions, func(s *story) { s.Orders[0].MovesAgain = nil }},
+		{"half of a swap is accepted", Decisions, func(s *story) { s.Orders[0].HalfSwapped = []string{"a"} }},
+		{"a deleted service runs a client's call", OneHistory, func(s *story) { s.bury("a", s.got("third").Sent-1) }},
+		{"a deleted service runs a service's call", OneHistory, func(s *story) { s.bury("b", 1) }},
+		{"a deletion takes an outcome with it", OneOutcome, func(s *story) {
+			s.bury("a", s.clock)
+			s.resend("first", func(a *Attempt) { a.Result = Expired })
+		}},
+		{"a read is stale, of a service that is deleted later", NeverStale, func(s *story) { s.bury("a", time.Hour); s.got("look again").Body = s.got("look").Body }},
+		{"a service forks, and is deleted later", OneHistory, func(s *story) { s.bury("a", time.Hour); s.got("second").Body = s.got("first").Body }},
+		{"a service's call is rejected long before its callee's deletion", NoReject, func(s *story) { s.bury("b", time.Hour); s.entry("a", witness.Replied).Kind = witness.Rejected }},
+		{"a reply is lost long before its callee's deletion", HonestError, func(s *story) { s.bury("b", time.Hour); s.entry("a", witness.Replied).Kind = witness.NoReply }},
 		{"a move never ends", Recovery, func(s *story) { s.Moves[0].Phase = apiv1.Phase_PHASE_COMMITTED }},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -14,6 +14,7 @@ const (
 	leaderLimit   = time.Second      // for calls to be served when their group has lost its leader
 	clockLimit    = time.Minute      // from when a wrong clock is put right until calls are served as before
 	healingLimit  = 30 * time.Second // for a group to be whole again after it has lost copies, disk space or its time
+	spaceLimit    = 2 * time.Second  // for a group to take writes once its disks have space again
 	freeingLimit  = time.Minute      // from a deletion or a move's end until its space can be used again
 	statusLimit   = 10 * time.Second // for status to report a group that is down or stuck, or a wrong clock
 )

@@ -76,11 +76,11 @@ func (r *run) order(rng *rand.Rand, key string) {
 		r.broken(Recovery, "the order %v failed: %v", q, err)
 		return
 	}
-	if first.Order == 0 {
+	if first.Order == 0 && !r.Thorough {
 		return // each of its moves was refused: the service is there already, or moving
 	}
 	r.glimpse(first.Moves)
-	if cancel && sleep(r.alive, delay) {
+	if cancel && sleep(r.alive, delay) && first.Order != 0 {
 		if resp, err := invoke(r.alive, r, apiv1connect.GridClient.Cancel, &apiv1.CancelRequest{Order: first.Order}); err != nil {
 			r.broken(Decisions, "cancelling order %d failed: %v", first.Order, err)
 		} else {
@@ -88,12 +88,38 @@ func (r *run) order(rng *rand.Rand, key string) {
 		}
 	}
 	if again, err := invoke(r.alive, r, apiv1connect.GridClient.Order, q); err == nil {
-		o := Order{Key: key, Number: first.Order, Again: again.Order}
+		o := Order{Key: key, Number: first.Order, Again: again.Order, HalfSwapped: halfSwapped(q, first.Moves)}
 		for _, m := range first.Moves {
 			o.Moves = append(o.Moves, m.Id)
 		}
+		for _, m := range again.Moves {
+			o.MovesAgain = append(o.MovesAgain, m.Id)
+		}
 		r.write(func(rec *Record) { rec.Orders = append(rec.Orders, o) })
 	}
+}
+
+// halfSwapped returns the services that move for a swap whose other service doesn't. One that the order names twice may move for either.
+func halfSwapped(q *apiv1.OrderRequest, accepted []*apiv1.Move) (addresses []string) {
+	named, moves := map[string]int{}, map[string]bool{}
+	for _, p := range q.Moves {
+		named[p.Address]++
+	}
+	for _, s := range q.Swaps {
+		named[s.A]++
+		named[s.B]++
+	}
+	for _, m := range accepted {
+		moves[m.Address] = true
+	}
+	for _, s := range q.Swaps {
+		for one, other := range map[string]string{s.A: s.B, s.B: s.A} {
+			if named[one] == 1 && moves[one] && !moves[other] {
+				addresses = append(addresses, one)
+			}
+		}
+	}
+	return addresses
 }
 
 // upgrade switches witnesses between two modules that differ only in their hash.
@@ -113,9 +139,8 @@ func (r *run) doom(stop context.Context, address string) {
 	move := &apiv1.Placement{Address: address, Group: rng.Uint32N(uint32(r.Groups))}
 	_, _ = invoke(r.alive, r, apiv1connect.GridClient.Order, &apiv1.OrderRequest{Key: address, Moves: []*apiv1.Placement{move}})
 	sleep(stop, upTo(rng, 500*time.Millisecond>>rng.IntN(6)))
-	r.write(func(rec *Record) { rec.Services[address].Doomed = r.now() })
 	for {
-		_, err := invoke(r.alive, r, apiv1connect.GridClient.Delete, &apiv1.DeleteRequest{Address: address})
+		err := r.delete(address)
 		if connect.CodeOf(err) != connect.CodeFailedPrecondition || !sleep(stop, 20*time.Millisecond) {
 			r.logf("deleted %s, with the error %v", address, err)
 			return

@@ -12,6 +12,7 @@ import (
 // A Record is all that the clients and the operator saw. Its times count from the start of the run, on one clock.
 type Record struct {
 	Start    time.Time
+	Thorough bool // as in Options
 	Services map[string]*Service
 	Calls    []*Call
 	Orders   []Order
@@ -22,7 +23,8 @@ type Record struct {
 	Faults   []Fault
 
 	Deadlines   []Deadline
-	FullDisks   []Period // in which some group's disks were made to be nearly full
+	FullDisks   []Period   // in which some group's disks were made to be nearly full
+	Shortages   []Shortage // of a thorough run
 	Retirements []Retirement
 	Floods      []Flood
 	Unheard     []Period      // in which a scenario kept all of group 0 from hearing the registry
@@ -52,7 +54,8 @@ type Service struct {
 	Home   uint32 // its first group
 	Blocks int    // of ballast
 
-	Doomed time.Duration // when its deletion was first asked for, or 0
+	Doomed  time.Duration // when its deletion was first asked for, or 0
+	Deleted time.Duration // when that was confirmed, or 0
 
 	Taken   witness.Receipt // how much of Ledger was read while a steady run went on
 	Dropped int             // the position up to which the witness has said that it dropped those entries
@@ -157,9 +160,10 @@ func (c *Call) String() string {
 
 // An Order is the registry's answer to an order, and to the same order sent once more.
 type Order struct {
-	Key           string
-	Number, Again uint64
-	Moves         []uint64
+	Key               string
+	Number, Again     uint64
+	Moves, MovesAgain []uint64
+	HalfSwapped       []string // services whose moves were accepted, though those of their swaps' other halves were not
 }
 
 // A Glimpse is a phase in which a move was seen, in the answer to an order, a cancel or a listing.
@@ -203,6 +207,12 @@ type Flood struct {
 	Period
 	Sender   uint32   // the group that was filled
 	Services []string // of the dead group
+}
+
+// A Shortage is a time in which a group may refuse writes, by what its disks were seen to have free.
+type Shortage struct {
+	Period
+	Group uint32
 }
 
 // A Period is a part of the run.

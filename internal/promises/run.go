@@ -98,7 +98,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	o.Slack = cmp.Or(o.Slack, 1)
 	r := &run{Options: o, start: time.Now(), byKind: map[string][]string{}, steps: make(chan *apiv1.Move),
 		record: &Record{Services: map[string]*Service{}}}
-	r.record.Start, r.record.StatusLimit = r.start, r.limit(statusLimit)
+	r.record.Start, r.record.Thorough, r.record.StatusLimit = r.start, o.Thorough, r.limit(statusLimit)
 	r.alive, r.giveUp = context.WithCancel(ctx)
 	defer r.giveUp()
 	if err := r.open(); err != nil {
@@ -183,6 +183,9 @@ func (r *run) storm(h *havoc) {
 	all.Go(func() { r.operate(load) })
 	if r.Thorough {
 		all.Go(func() { r.command(load) })
+	}
+	if r.Thorough && r.DiskBytes > 0 {
+		all.Go(func() { r.watchDisks(load) })
 	}
 	var aging sync.WaitGroup
 	if r.Rounds > 0 && h.wants(fault{name: oldCalls}) {
