@@ -158,6 +158,14 @@ func (p *peer) conn(to *peer, channel grid.Channel) *conn {
 	return l.conn
 }
 
+// writing reports whether a goroutine has the urgent connection to write to, so that a packet would be queued for it.
+func (p *peer) writing(to *peer) bool {
+	l := p.link(linkID{to.id(), grid.Urgent})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn != nil && l.conn.writing
+}
+
 // A relay stands between two peers, and can spoil the connections that it has.
 type relay struct {
 	address string

@@ -134,8 +134,10 @@ func TestASilentlyDeadConnectionIsReplaced(t *testing.T) {
 	}
 }
 
-// sweepTogether sweeps both ends by hand, and lets what they send arrive.
+// sweepTogether sweeps both ends by hand, and lets what they send arrive. With no other writer left, a sweep writes its
+// own ping or pong, and only the next sweep takes back the flags that are awaited here.
 func sweepTogether(t *testing.T, a, b *peer) {
+	eventually(t, "the writers had finished", func() bool { return !a.writing(b) && !b.writing(a) })
 	for _, ends := range [][2]*peer{{a, b}, {b, a}} {
 		from, to := ends[0], ends[1]
 		here, there := from.conn(to, grid.Urgent), to.conn(from, grid.Urgent)
