@@ -38,6 +38,10 @@ func ordinary(err error) bool {
 	return errors.As(err, &number)
 }
 
+func (t *Transport) allow(d time.Duration) time.Duration {
+	return d * time.Duration(max(t.config.stretch, 1))
+}
+
 func (l *link) startDialling() {
 	if !l.dialling {
 		l.dialling = true
@@ -74,7 +78,7 @@ func (l *link) dial(wait time.Duration) {
 
 // awaitCrossing keeps the queue for a moment, for the peer's own dial to take.
 func (l *link) awaitCrossing() {
-	for waited := time.Duration(0); waited < maxRedial && !l.connected(); waited += minRedial {
+	for waited := time.Duration(0); waited < l.transport.allow(maxRedial) && !l.connected(); waited += minRedial {
 		l.transport.sleep(minRedial)
 	}
 }
@@ -94,7 +98,7 @@ func (l *link) connect() (err error) {
 	if l.connected() {
 		return errCrossed
 	}
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: t.allow(connectTimeout), KeepAlive: -1}
 	socket, err := dialer.DialContext(t.ctx, "tcp", member.Address)
 	if err != nil {
 		return err
@@ -179,7 +183,7 @@ func (t *Transport) accept(socket *net.TCPConn) error {
 	l := t.link(linkID{c.peer.ID(), grid.Channel(hello.data[0])})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ours := l.greeted || l.conn != nil && l.conn.dialled && time.Since(l.conn.attached) < crossingTime
+	ours := l.greeted || l.conn != nil && l.conn.dialled && time.Since(l.conn.attached) < t.allow(crossingTime)
 	if ours && topology.Compare(t.self, l.peer) < 0 {
 		return errCrossed
 	}
@@ -202,7 +206,7 @@ func checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 // handshake finds out who is at the other end.
 func (t *Transport) handshake(tcp *net.TCPConn, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
 	raw, err := tcp.SyscallConn()
-	if err = errors.Join(err, tcp.SetDeadline(time.Now().Add(handshakeTimeout))); err != nil {
+	if err = errors.Join(err, tcp.SetDeadline(time.Now().Add(t.allow(handshakeTimeout)))); err != nil {
 		return nil, err
 	}
 	c := &conn{socket: &socket{TCPConn: tcp, raw: raw}, sent: &t.counts.sent}

@@ -55,6 +55,7 @@ type peer struct {
 type peerOptions struct {
 	generation uint32
 	sweep      time.Duration
+	stretch    int
 	address    string
 }
 
@@ -67,7 +68,7 @@ func newPeer(t testing.TB, authority *pki.Authority, index uint16, o peerOptions
 	p.member = topology.Member{Node: topology.Name{Index: index}, Address: listener.Addr().String(), Generation: max(o.generation, 1)}
 	p.Transport = New(Config{
 		Credentials: must(pki.ParseCredentials(authority.Certificate(), must(authority.Issue(p.member)))),
-		Directory:   p, Node: p, Log: slog.New(slog.DiscardHandler), sweepInterval: o.sweep,
+		Directory:   p, Node: p, Log: slog.New(slog.DiscardHandler), sweepInterval: o.sweep, stretch: o.stretch,
 	})
 	p.know(p.member)
 	p.Serve(listener)

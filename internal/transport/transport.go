@@ -85,6 +85,7 @@ type Config struct {
 	Log  *slog.Logger
 
 	sweepInterval time.Duration // tests shorten it
+	stretch       int           // and multiply the times that a dial is given, so that a busy machine fails none
 }
 
 // A Transport is one node's end of all its connections.

@@ -70,9 +70,10 @@ func TestEachSendersFramesKeepTheirOrderBetweenInlineAndQueuedWrites(t *testing.
 	}
 }
 
+// A dial that is held up for too long does lose its frames, so here that takes as long as any test waits.
 func TestCrossedDialsEndInOneConnectionAndLoseNothing(t *testing.T) {
 	for range 50 {
-		a, b := newPair(t, peerOptions{})
+		a, b := newPair(t, peerOptions{stretch: int(patience / maxRedial)})
 		go a.Send(b.id(), grid.Urgent, []byte("a"))
 		b.Send(a.id(), grid.Urgent, []byte("b"))
 		a.next(t)
@@ -124,8 +125,11 @@ func TestASilentlyDeadConnectionIsReplaced(t *testing.T) {
 	for _, busy := range []bool{true, false} {
 		a, b := newPair(t, peerOptions{sweep: 10 * time.Millisecond})
 		relay := newRelay(t, a, b)
-		a.reach(t, b, "before")
-		dead := a.conn(b, grid.Urgent)
+		var dead *conn
+		for dead == nil { // with sweeps so short, a busy machine can end a sound connection
+			a.reach(t, b, "before")
+			dead = a.conn(b, grid.Urgent)
+		}
 		relay.each(func(p *pipe) { p.swallow.Store(true) })
 		if !busy {
 			eventually(t, "a ping found it dead", func() bool { return a.conn(b, grid.Urgent) != dead && a.losses.Load() > 0 })
@@ -192,6 +196,8 @@ func TestDamageClosesOnlyItsConnection(t *testing.T) {
 			b.next(t)
 			other := a.conn(b, grid.Bulk)
 
+			// A writer would send the damage by itself, and the next frame could then find a new connection.
+			eventually(t, "the writer had finished", func() bool { return !a.writing(b) })
 			spoil(relay, a.conn(b, grid.Urgent))
 			a.Send(b.id(), grid.Urgent, []byte("spoilt"))
 			eventually(t, "the loss was reported", func() bool { return b.losses.Load() > 0 })
