@@ -19,6 +19,7 @@ import (
 // "Floods of connections, from those with no token: they are timed out." Each request announces a body that never comes.
 // The longest of a gateway's timeouts is 2 minutes.
 func TestAStrangersBodyThatNeverComesIsTimedOut(t *testing.T) {
+	t.Parallel() // it mostly waits
 	s := open(t)
 	replica := strings.TrimPrefix(s.grid.Group(grid.Registry)[0].Admin(), "http://")
 	for _, c := range []struct{ name, address, line string }{
@@ -73,6 +74,7 @@ func (s *site) askAndNeverRead(path string) (sent int) {
 
 // A stranger opens 4 connections a second, which is no flood. Were they timed out, the gateway's memory would level off.
 func TestAStrangerCannotTakeAGatewaysMemory(t *testing.T) {
+	t.Parallel() // it mostly waits
 	s := open(t)
 	connections, sent := 0, 0
 	for ; connections < 800 && s.load.Err() == nil; connections++ {
