@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 )
 
 const (
@@ -42,8 +43,14 @@ func portsOutside(outgoing string) portRange {
 	return wider
 }
 
-// drawPort returns a quiet port that has so many more above it.
-func drawPort(spare int) int { return quietPorts().first + rand.IntN(quietPorts().size()-spare) }
+// portTick is how long each quiet port is on offer to new gateways.
+const portTick = 50 * time.Millisecond
+
+// portAt returns the port that is on offer at a time. A gateway that is down holds nothing, so a port that was drawn
+// by lot could be given to another grid meanwhile. The clock comes back to one only when it has offered all the others.
+func portAt(t time.Time) int {
+	return quietPorts().first + int(t.UnixNano()/int64(portTick)%int64(quietPorts().size()))
+}
 
 // chooseAddress picks where a new grid's nodes talk to each other. All of 127/8 is loopback on Linux, so
 // each grid draws an address of its own: its ports then stay free however many grids start at once, and
@@ -53,7 +60,7 @@ func chooseAddress() (host string, port int) {
 	if !canListen(host + ":0") {
 		host = "127.0.0.1"
 	}
-	return host, drawPort(portsSpan)
+	return host, quietPorts().first + rand.IntN(quietPorts().size()-portsSpan)
 }
 
 func canListen(address string) bool {
@@ -73,30 +80,36 @@ type claims struct {
 
 // claim returns a free address: with the wanted port, or else the last one, or else any.
 func (c *claims) claim(wanted int, last string) (string, error) {
-	var choices []string
-	if wanted != 0 {
-		choices = append(choices, "127.0.0.1:"+strconv.Itoa(wanted))
+	const tries = 600 // grids that start at once take turns
+	if address := "127.0.0.1:" + strconv.Itoa(wanted); wanted != 0 && c.take(address) {
+		return address, nil
 	}
-	if strings.HasPrefix(last, "127.0.0.1:") {
-		choices = append(choices, last)
+	if strings.HasPrefix(last, "127.0.0.1:") && c.take(last) {
+		return last, nil
 	}
-	for range 100 {
-		choices = append(choices, "127.0.0.1:"+strconv.Itoa(drawPort(0)))
-	}
-	for _, address := range choices {
-		claim, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		if canListen(address) {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.held = append(c.held, claim)
+	for range tries {
+		if address := "127.0.0.1:" + strconv.Itoa(portAt(time.Now())); c.take(address) {
 			return address, nil
 		}
-		claim.Close()
+		time.Sleep(portTick)
 	}
 	return "", errors.New("found no free port on 127.0.0.1 for a gateway")
+}
+
+// take claims an address, if it is free.
+func (c *claims) take(address string) bool {
+	claim, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	if !canListen(address) {
+		claim.Close()
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = append(c.held, claim)
+	return true
 }
 
 func (c *claims) release() {
