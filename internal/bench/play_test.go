@@ -150,12 +150,14 @@ faults = [
 	if r.Generator.Count != 2 || r.Setup.Hosts != 9 || r.CPUPerCall == nil || r.Control.CPUPerCall == nil || *r.PeakDisk == 0 || r.Healed == nil {
 		t.Errorf("want two generators, nine hosts, and all figures")
 	}
+	// The log is in the order of injection, and the first fault has to find its leader first.
+	slices.SortFunc(r.FaultLog, func(a, b FaultReport) int { return a.Block - b.Block })
 	var hit []int
 	for _, f := range r.FaultLog {
 		hit = append(hit, len(f.Nodes))
 	}
 	if !slices.Equal(hit, []int{1, 2, 1, 3}) {
-		t.Errorf("the faults were %+v", r.FaultLog)
+		t.Fatalf("the faults were %+v", r.FaultLog)
 	}
 	for _, n := range r.Nodes {
 		if len(n.Cores) < 4 || n.CPU == 0 || n.PeakRSS == 0 {

@@ -54,7 +54,7 @@ func TestACallPastItsDeadlineIsRejected(t *testing.T) {
 		}
 		shows("status", "group 0: visits is refused")
 		shows("top --by refused --limit 1", " deadline")
-		u.mentions("status 0", "healthy", "waiting messages")
+		u.shows("status 0", "healthy", "waiting messages")
 		u.waitUntil("status no longer names it", func() bool { return !strings.Contains(u.run("status"), "refus") })
 	})
 }

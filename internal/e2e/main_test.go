@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -149,6 +150,16 @@ func (u user) prints(line, want string) {
 func (u user) mentions(line string, phrases ...string) {
 	u.Helper()
 	u.contains(u.run("%s", line), phrases...)
+}
+
+// shows waits for a command's output to have some phrases, all at once. It is for those that wait for no node for long, and so
+// leave out one that a busy machine has held up.
+func (u user) shows(line string, phrases ...string) {
+	u.Helper()
+	u.waitUntil(fmt.Sprintf("%s shows %q", line, phrases), func() bool {
+		output := u.run("%s", line)
+		return !slices.ContainsFunc(phrases, func(p string) bool { return !strings.Contains(output, p) })
+	})
 }
 
 // fails checks that a command exits with an error, and what it says.

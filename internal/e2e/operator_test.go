@@ -84,8 +84,8 @@ func see(u user) {
 		top := decoded[struct{ Services []struct{ Address string } }](u, "top --by calls")
 		return len(top.Services) > 0 && top.Services[0].Address == "busy"
 	})
-	u.mentions("top --by bytes --limit 1", "big")
-	u.mentions("status", "healthy", "3 services")
+	u.shows("top --by bytes --limit 1", "big")
+	u.shows("status", "healthy", "3 services")
 	u.mentions("services b", "big", "busy")
 	u.mentions("__complete move b", "big", "busy")
 	u.mentions("__complete move busy --to 1", "1\t1 service")

@@ -25,6 +25,8 @@ var (
 	hiddenCommand = regexp.MustCompile(`<!-- test: (.*?) -->`)
 	expectation   = regexp.MustCompile(`^(.*?)\s+# prints (.*)$`)
 	goRun         = regexp.MustCompile(`\bgo run \./cmd/meridian\b|(^|\s)\./(bin/)?meridian\b`)
+	// These leave out a node that a busy machine has held up, so what they print is waited for.
+	glance = regexp.MustCompile(`^meridian (status|top)\b`)
 	// These have tests of their own, or are how this test was built and started.
 	testedElsewhere = regexp.MustCompile(`^(go (test|build|install)|git clone|meridian (demo|bench|sim))\b|# not run`)
 )
@@ -62,6 +64,9 @@ func blockCommands(block string) (commands []string) {
 		}
 		if m := expectation.FindStringSubmatch(line); m != nil {
 			line = fmt.Sprintf("output=$(%s); echo \"$output\"; [[ $output == *%s* ]]", m[1], quote(m[2]))
+			if glance.MatchString(m[1]) {
+				line = "while :; do " + line + " && break; sleep 0.1; done"
+			}
 		}
 		commands = append(commands, line)
 	}

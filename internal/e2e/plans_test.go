@@ -84,7 +84,7 @@ func TestABackupOfTheAuthorityIsEnoughToReplaceAMachine(t *testing.T) {
 	u := newUser(t)
 	reach, nodes := u.provisionOnLoopback(3)
 	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
-	u.must(nodes["0-1"].Process.Kill())
+	u.kill(nodes["0-1"])
 	u.run("replace 0/1 --dir backup")
 	u.startNode("backup/nodes/0-1")
 	u.waitUntil("the replacement is ready", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })
@@ -118,8 +118,7 @@ func TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	u.run("up --detach --groups 1 --replicas 3 --port 0")
-	script := "#!/bin/sh\n[ \"$1\" = node ] || exec " + gridtest.Binary(u) + " \"$@\"\nexit 1\n"
-	u.must(os.WriteFile(filepath.Join(u.home, "next"), []byte(script), 0o700))
+	u.writeScript("next", "[ \"$1\" = node ] || exec "+gridtest.Binary(u)+" \"$@\"\nexit 1\n")
 	u.fails("restart --binary next", "keeps its old program")
 	u.waitUntil("the grid is healthy", u.healthy)
 	u.run("restart 0/1")
@@ -163,7 +162,7 @@ func TestAnUncheckedReplacementDoesNotStandInTheWayOfTheNext(t *testing.T) {
 	reach, nodes := u.provisionOnLoopback(3)
 	healthy := func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil }
 	replace := func(name, flags string) {
-		u.must(nodes["0-"+name].Process.Kill())
+		u.kill(nodes["0-"+name])
 		u.run("replace 0/%s --dir grid %s", name, flags)
 		u.startNode("grid/nodes/0-" + name)
 		u.waitUntil("the replacement is ready", healthy)
@@ -173,7 +172,7 @@ func TestAnUncheckedReplacementDoesNotStandInTheWayOfTheNext(t *testing.T) {
 	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
 	replace("1", "--unchecked --endpoint http://127.0.0.1:1")
 	replace("2", "")
-	u.must(nodes["0-0"].Process.Kill())
+	u.kill(nodes["0-0"])
 	u.fails("replace 0/1 --dir backup", "other replicas of group 0 are ready")
 	u.prints("call visits get"+reach, "5")
 }
@@ -184,7 +183,7 @@ func TestABackupOfThePlanDoesNotRepeatAnUncheckedReplacement(t *testing.T) {
 	u := newUser(t)
 	reach, nodes := u.provisionOnLoopback(3)
 	u.must(os.CopyFS(filepath.Join(u.home, "backup", "authority"), os.DirFS(filepath.Join(u.home, "grid", "authority"))))
-	u.must(nodes["0-1"].Process.Kill())
+	u.kill(nodes["0-1"])
 	u.run("replace 0/1 --dir grid --unchecked --endpoint http://127.0.0.1:1")
 	u.startNode("grid/nodes/0-1")
 	u.waitUntil("the replacement is ready", func() bool { _, _, err := u.try(nil, "status --check"+reach); return err == nil })

@@ -55,7 +55,7 @@ func TestACounterGoesOnCounting(t *testing.T) {
 		}
 		u.prints("call visits add 1", "7")
 		u.waitUntil("status shows the loss", func() bool { return decoded[groupStatus](u, "status 0").Condition == "degraded" })
-		u.mentions("status 0", "4/7", "unreachable")
+		u.shows("status 0", "4/7", "unreachable")
 	})
 	u.step("after an upgrade", func(u user) {
 		u.fails("call visits count", "rejected")
@@ -66,7 +66,7 @@ func TestACounterGoesOnCounting(t *testing.T) {
 	u.step("after the whole grid has stopped", func(u user) {
 		u.run("down")
 		u.fails("call visits get", "not running", "meridian up")
-		u.run("up --detach")
+		u.run("up --detach --port 0")
 		u.prints("call visits add 1", "9")
 	})
 	u.step("until it is deleted", func(u user) {
@@ -128,6 +128,6 @@ func TestAPortInUseIsNamedAndLosesNothing(t *testing.T) {
 	u.fails(strings.Join(gateway.Command[1:], " "), address, "in use")
 	squatter.Close()
 
-	u.run("up --detach")
+	u.run("up --detach --port 0")
 	u.prints("call visits add 1", "2")
 }

@@ -80,9 +80,12 @@ func TestAMoveIsAbortedIfItsDestinationFillsUp(t *testing.T) {
 	f.store("mover", n)
 	before := f.freeMiB()[1]
 
-	id := f.move("mover", int64(n)<<20/8)
+	rate := int64(n) << 20 / 8
+	id := f.move("mover", rate)
 	f.awaitMove(id, "had copied a third", func(m *apiv1.Move) bool { return m.Copied > int64(n)<<20/3 })
+	f.pace(id, rate/16) // filling takes seconds, in which the copy must not end
 	f.each(1, func(n *localgrid.Node) error { return n.FillDisk(8 << 20) })
+	f.pace(id, rate)
 	m := f.awaitMove(id, "ended", func(m *apiv1.Move) bool {
 		f.read("resident", 0)
 		return m.Phase.Ended()

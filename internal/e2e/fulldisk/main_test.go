@@ -299,6 +299,13 @@ func (f fixture) move(address string, bytesPerSecond int64) (id uint64) {
 	return response.Msg.Moves[0].Id
 }
 
+// pace sets a move's rate, unless it has ended.
+func (f fixture) pace(id uint64, bytesPerSecond int64) {
+	f.Helper()
+	_, err := f.client.Grid().Steer(f.Context(), connect.NewRequest(&apiv1.SteerRequest{Ids: []uint64{id}, BytesPerSecond: &bytesPerSecond}))
+	f.must(err)
+}
+
 func (f fixture) awaitMove(id uint64, what string, holds func(*apiv1.Move) bool) (m *apiv1.Move) {
 	f.Helper()
 	f.await("the move "+what, func() bool {

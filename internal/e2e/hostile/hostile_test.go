@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -38,15 +39,22 @@ func TestFrozenWhileTheRegistryIsPaused(t *testing.T) {
 			_, err := r.operator.Call(r.Context(), address, "count", nil)
 			r.must(err)
 		}
-		// A slow disk at the destination makes the freezes last long enough to be seen.
-		r.each(2, func(n *localgrid.Node) error { return n.DelayFlushes(400 * time.Millisecond) })
-		order := r.order(2, r.offenders...)
-		moves := r.awaitMoves(order, apiv1.Phase_PHASE_FROZEN)
+		// A slow disk at the destination makes the freezes last long enough to be seen, unless this test is held up just then.
+		slow := func(d time.Duration) { r.each(2, func(n *localgrid.Node) error { return n.DelayFlushes(d) }) }
+		var order uint64
+		r.await(func() error {
+			slow(400 * time.Millisecond)
+			order = r.order(2, r.offenders...)
+			if slices.ContainsFunc(r.awaitMoves(order, apiv1.Phase_PHASE_FROZEN), func(m *apiv1.Move) bool { return m.Phase == apiv1.Phase_PHASE_FROZEN }) {
+				return nil
+			}
+			slow(0)
+			r.awaitMoves(order, apiv1.Phase_PHASE_DONE)
+			r.awaitMoves(r.order(0, r.offenders...), apiv1.Phase_PHASE_DONE)
+			return errors.New("no service was frozen")
+		})
 		r.each(grid.Registry, (*localgrid.Node).Pause)
-		r.each(2, func(n *localgrid.Node) error { return n.DelayFlushes(0) })
-		if !slices.ContainsFunc(moves, func(m *apiv1.Move) bool { return m.Phase == apiv1.Phase_PHASE_FROZEN }) {
-			r.Error("no service was frozen")
-		}
+		slow(0)
 		r.flood(4000, patience, "count", padded(16<<10))
 		time.Sleep(*attack)
 		r.each(grid.Registry, (*localgrid.Node).Resume)
