@@ -73,6 +73,9 @@ func (u Usage) Spare(r Rank) int64 {
 	return spare
 }
 
+// Only returns an amount of available space that allows a rank, and none of those before it.
+func (u Usage) Only(r Rank) int64 { return u.share(r) + u.share(1)/2 }
+
 // CompactionShare returns the part of the reserve that a compaction may count on.
 func (u Usage) CompactionShare() int64 { return u.share(Write - Compaction) }
 

@@ -63,6 +63,7 @@ type Tuning struct {
 	CacheBytes      int  // of the write-back cache
 	BlockCacheBytes int  // of the store's cache of disk blocks
 	SegmentBytes    int  // of one file of the log
+	MaxPile         int  // tables that may pile up while compactions wait for space; 0 for the store's default
 	Direct          bool // write the log past the page cache
 
 	CheckpointBytes int64         // of log, after which a checkpoint is due

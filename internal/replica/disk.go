@@ -105,7 +105,7 @@ func (r *Replica) openLog(early wal.EarlyReader) (err error) {
 
 func (r *Replica) storeOptions() store.Options {
 	return store.Options{
-		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, Log: r.cfg.Log, OnDamage: r.fail,
+		CacheBytes: r.cfg.CacheBytes, BlockCacheBytes: r.cfg.BlockCacheBytes, MaxPile: r.cfg.MaxPile, Log: r.cfg.Log, OnDamage: r.fail,
 		IntakeBytes: min(128*r.cfg.PageBytes, maxIntakeBytes), Space: r.space, UnrankedCompactions: r.cfg.UnrankedCompactions,
 	}
 }

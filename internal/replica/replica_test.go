@@ -22,7 +22,9 @@ type trio struct {
 	replicas []*Replica
 }
 
-func newTrio(t *testing.T) *trio {
+func newTrio(t *testing.T) *trio { return newTrioWith(t, func(*Config) {}) }
+
+func newTrioWith(t *testing.T, change func(*Config)) *trio {
 	g := &trio{Universe: simworld.New(1)}
 	g.Weather = simworld.Calm
 	tuning := DefaultTuning()
@@ -32,6 +34,7 @@ func newTrio(t *testing.T) *trio {
 			Self: grid.NodeID{Index: i}, Replicas: 3, FS: vfs.NewMem(), Dir: "replica", Log: slog.New(slog.DiscardHandler),
 			Tuning: tuning, Stopped: func(err error) { t.Errorf("replica %d has stopped: %v", i, err) },
 		}
+		change(&cfg)
 		if err := Format(cfg); err != nil {
 			t.Fatal(err)
 		}

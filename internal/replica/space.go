@@ -53,6 +53,9 @@ func (r *Replica) measureDisk() {
 			}
 			var credit *control.DiskCredit
 			if available := usage.Available + borrowed - unsaved; known {
+				if r.store.Piled() { // each call leaves a record, and so each checkpoint another table
+					available = min(available, usage.Only(diskspace.Checkpoint))
+				}
 				credit = &control.DiskCredit{Limit: written + available, Available: available, Reserve: usage.Reserve, Compaction: usage.Compaction}
 			}
 			r.control.Do(func() {

@@ -100,6 +100,9 @@ func (c *Checkpoint) write() error {
 	if _, restoring := s.Restoring(); restoring {
 		return ErrRestoring
 	}
+	if err := s.reviewPile(len(c.drops) > 0); err != nil {
+		return err
+	}
 	// The state gets a table of its own, which replaces the last one without ever being compacted.
 	tables := []*table{s.newTable(CategoryCheckpoint), s.newTable(CategoryCheckpoint)}
 	defer func() {

@@ -137,6 +137,7 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 		return nil, s.fail(err) // the cache is gone, so there is no carrying on as before
 	}
 	s.restore.Store(&id)
+	s.compactions.retry(true) // the one that was too large has gone with its tables
 	return in, nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ func (s *Store) useSpace(o Options) {
 	}
 	if s.fs = o.Space.FS(s.rankOf); !o.UnrankedCompactions {
 		s.pebbleFS, s.compactions.space = s.fs, o.Space
+		s.compactions.maxPile = int64(cmp.Or(o.MaxPile, maxPile))
 	}
 }
 
@@ -76,7 +78,7 @@ func (s *Store) CompactionSpace() (next, borrowed, pinned int64) {
 	s.compactions.mu.Lock()
 	borrowed = s.compactions.borrowed
 	s.compactions.mu.Unlock()
-	m := s.db.Metrics()
+	m := s.countPile()
 	replaced := m.Table.ObsoleteSize
 	s.mu.Lock()
 	if len(s.snapshots) == 0 { // a snapshot may keep them for long
@@ -94,6 +96,42 @@ func (s *Store) CompactionSpace() (next, borrowed, pinned int64) {
 		}
 	}
 	return m.Levels[0].TablesSize + base, max(borrowed, int64(replaced)), pinned
+}
+
+// maxPile bounds the tables that checkpoints add while compactions wait for space. A read opens all that overlap, so
+// they would use up the process's files. They are given out like the last of the disk: see Piled and reviewPile.
+const maxPile = 4096
+
+// pilingShare is the part of that from which on more is done to get them merged: see compactionGate.rank and refuse.
+const pilingShare = 32
+
+// countPile tells the gate how many tables have yet to be compacted for the first time.
+func (s *Store) countPile() *pebble.Metrics {
+	m := s.db.Metrics()
+	s.compactions.pile.Store(m.Levels[0].TablesCount)
+	return m
+}
+
+// Piled reports whether the tables that are left must be kept for deleting and moving services, as of the last
+// CompactionSpace or checkpoint. Any lane may ask.
+func (s *Store) Piled() bool { return s.compactions.stuckWith(s.compactions.maxPile / 4 * 3) }
+
+// reviewPile comes before a checkpoint, and refuses it if the pile has no room. One that drops a space may be what lets compactions go on.
+func (s *Store) reviewPile(drops bool) error {
+	g := &s.compactions
+	if g.space == nil {
+		return nil
+	}
+	if s.countPile(); g.piling() {
+		// Pebble merges only those of the newest tables that are older than its memtable. That is empty, so this writes no table.
+		if err := s.db.Flush(); err != nil {
+			return err
+		}
+	}
+	if !drops && g.stuckWith(g.maxPile) {
+		return ErrNoSpace
+	}
+	return nil
 }
 
 // maxPostponedSublevels bounds how many more tables a read may have to look at because compactions are postponed.
@@ -115,34 +153,79 @@ func (s *Store) mayPostponeCompactions(leaving []Tracked) bool {
 	return m.Levels[0].Sublevels < maxPostponedSublevels && int64(bytes) > m.Total().TablesSize/8*7
 }
 
+// errSetAside ends a compaction as a failure. Pebble then leaves its tables below level 0 alone for 30 s, and picks
+// others. If it can't merge the newest tables into those, it merges them with each other.
+var errSetAside = errors.New("the compaction is set aside for lack of space")
+
 // A compactionGate keeps a full disk from failing the store through a compaction.
 //
 // A compaction that is refused space is cancelled, which deletes its output. The gate then keeps the scheduler's one
 // slot, until there is clearly more space than was too little, or until some of the store has been dropped.
 // It also keeps the slot while compactions are postponed.
+//
+// The one that was refused may be as large as the store, and must not keep out all others. So Pebble may pick again whenever
+// more tables have piled up, but one that isn't sure to fit is then refused before it writes anything.
 type compactionGate struct {
-	space  *diskspace.Space // nil if compactions have no rank
-	images atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
+	space   *diskspace.Space // nil if compactions have no rank
+	images  atomic.Int32     // the snapshots that Store.Pin has made, and that are still open
+	pile    atomic.Int64     // see Store.countPile
+	maxPile int64
 
 	mu        sync.Mutex
+	input     int64  // the size of the last compaction's tables
+	deep      bool   // some of those are below level 0
 	borrowed  int64  // written by the running compaction
-	needed    int64  // spare space that the next one waits for, or 0
+	needed    int64  // spare space that one of any size waits for, or 0
+	refused   bool   // the last one was, and no other has been let in since
+	refusedAt int64  // the pile at that time
+	stuck     bool   // none has been written since
 	postponed bool   // see Store.mayPostponeCompactions
 	release   func() // gives up the slot, while the gate keeps it
 }
 
+func (g *compactionGate) piling() bool { return g.pile.Load() >= g.maxPile/pilingShare }
+
+// rank is higher once tables pile up, since the checkpoints that it would leave space for only add to them.
 func (g *compactionGate) rank() diskspace.Rank {
-	if g.images.Load() > 0 {
+	switch pinned, piling := g.images.Load() > 0, g.piling(); {
+	case pinned && piling:
+		return diskspace.Copy
+	case pinned:
 		return diskspace.PinnedCompaction
+	case piling:
+		return diskspace.Checkpoint
 	}
 	return diskspace.Compaction
+}
+
+// stuckWith reports whether compactions wait for space, with so many tables piled up or more.
+func (g *compactionGate) stuckWith(tables int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stuck && g.pile.Load() >= tables
+}
+
+// begin is told of each compaction that Pebble has picked.
+func (g *compactionGate) begin(info pebble.CompactionInfo) {
+	if info.Reason == "delete-only" { // it needs no slot, and writes nothing
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.input, g.deep = 0, false
+	for _, level := range info.Input {
+		for _, t := range level.Tables {
+			g.input, g.deep = g.input+int64(t.Size), g.deep || level.Level > 0
+		}
+	}
 }
 
 // keep reports whether the next compaction must wait. If so, release is called when it no longer must.
 func (g *compactionGate) keep(release func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.borrowed = 0; g.needed == 0 && !g.postponed {
+	g.stuck = g.refused || g.stuck && g.borrowed == 0
+	if g.borrowed = 0; !g.refused && !g.postponed {
 		return false
 	}
 	g.release = release
@@ -167,16 +250,20 @@ func (g *compactionGate) retry(anew bool) {
 	g.mu.Lock()
 	release := g.release
 	g.postponed = g.postponed && (g.space == nil || !g.space.Usage().Low())
-	if release == nil || g.postponed || !anew && g.needed > 0 && g.space.Usage().Spare(g.rank()) < g.needed {
+	if anew || g.needed > 0 && g.space.Usage().Spare(g.rank()) >= g.needed {
+		g.needed = 0
+	}
+	another := g.pile.Load() > g.refusedAt+g.refusedAt/16 || g.piling() && g.deep
+	if release == nil || g.postponed || g.refused && g.needed > 0 && !another {
 		g.mu.Unlock()
 		return
 	}
-	g.needed, g.release = 0, nil
+	g.refused, g.release = false, nil
 	g.mu.Unlock()
 	release()
 }
 
-// wrote counts a compaction's write, and turns a lack of space into the compaction's cancellation.
+// wrote counts a compaction's write, and turns a lack of space into the compaction's end.
 func (g *compactionGate) wrote(bytes int, err error) error {
 	if g.space == nil {
 		return err
@@ -187,11 +274,32 @@ func (g *compactionGate) wrote(bytes int, err error) error {
 		return err
 	}
 	g.needed = g.borrowed + g.borrowed/4 + g.space.Usage().Table()/4
+	return g.refuse()
+}
+
+// refuse needs the lock. Tables that are set aside stay so even if space is freed, so that is only for a large pile.
+func (g *compactionGate) refuse() error {
+	if g.refused, g.refusedAt = true, g.pile.Load(); g.piling() {
+		return errSetAside
+	}
 	return pebble.ErrCancelledCompaction
+}
+
+// admit refuses a compaction that may be too large, as long as there is too little space for the last one that was.
+func (g *compactionGate) admit() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.needed > 0 && g.borrowed == 0 && g.space.Usage().Spare(g.rank()) < min(g.needed, g.input) {
+		return g.refuse()
+	}
+	return nil
 }
 
 // create makes one of a compaction's tables.
 func (g *compactionGate) create(fs vfs.FS, name string) (vfs.File, error) {
+	if err := g.admit(); err != nil {
+		return nil, err
+	}
 	file, err := fs.Create(name, CategoryCompaction)
 	if err != nil {
 		return nil, g.wrote(0, err)
@@ -206,7 +314,7 @@ type compactionFile struct {
 
 func (f compactionFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
-	return n, f.gate.wrote(n, err)
+	return n, f.gate.wrote(len(p), err)
 }
 
 func (f compactionFile) Sync() error     { return f.gate.wrote(0, f.File.Sync()) }

@@ -25,7 +25,11 @@ func (g *gauge) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // openRanked returns a store, and a function that leaves space for a rank and none for those before it.
 func openRanked(t *testing.T) (s *Store, allow func(diskspace.Rank)) {
-	fs, o := &gauge{FS: vfs.NewMem()}, smallOptions
+	return openRankedWith(t, smallOptions)
+}
+
+func openRankedWith(t *testing.T, o Options) (s *Store, allow func(diskspace.Rank)) {
+	fs := &gauge{FS: vfs.NewMem()}
 	o.Space = diskspace.New(fs, "store", testReserve, nil)
 	allow = func(rank diskspace.Rank) {
 		fs.free.Store(testReserve/32 - diskspace.Usage{Reserve: testReserve}.Spare(rank))

@@ -74,6 +74,8 @@ type Options struct {
 	IntakeBytes int
 	// Space, if set, holds the store's files to their ranks. It must be that of the store's file system.
 	Space *diskspace.Space
+	// MaxPile is how many tables may pile up while compactions wait for space.
+	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
 	UnrankedCompactions bool
 	Log                 *slog.Logger
@@ -270,9 +272,9 @@ func (s *Store) Err() error {
 	return nil
 }
 
-// fail records an error, if there is one, and returns the store's first. A cancelled compaction is none.
+// fail records an error, if there is one, and returns the store's first. A compaction that is cancelled or set aside is none.
 func (s *Store) fail(err error) error {
-	if err == nil || errors.Is(err, pebble.ErrCancelledCompaction) {
+	if err == nil || errors.Is(err, pebble.ErrCancelledCompaction) || errors.Is(err, errSetAside) {
 		return err
 	}
 	failure := err

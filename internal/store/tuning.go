@@ -45,6 +45,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { s.fail(err) },
+			CompactionBegin: s.compactions.begin,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
