@@ -7,9 +7,17 @@ that fitted when it came no longer did at its turn, or fitted only the leader's 
 
 **The fix** (`wouldCrowd`). Calls of over a 32nd of the reserve are answered `busy` unless they leave room for other calls, on the leader's disk and on a majority's, after all that is queued and all the log since the checkpoint.
 
-**Open.** The leader goes by the last figures that it has. If another program fills the disks just as such calls arrive, it still logs an entry that a majority can't take, and can't take that back. It takes calls of about half of
-the reserve or more, so a disk of under about 20 MiB or a reserve that is partly gone. Assuming that only the reserve is ever left would close it, but would refuse such calls on an empty disk too. That was not built.
+**The rest: the disks fill just then.** The leader goes by the last figures that it has, so it still logged entries that a majority couldn't take. Three rules close that ([`replica/burden.go`](../internal/replica/burden.go)):
 
-**The tests.** `sim`: `TestLargeCallsDoNotStopAFullGroup`; and, expected to fail, `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen`.
+- **The entry is taken back.** A leader steps down when a live majority has for 5 s lacked a *large* entry (a 16th of the reserve) and the space for it. Replicas that hold such an entry uncommitted stand last, as slow ones do, so one that
+  lacks it is elected, and overwrites it. Its calls are sent again and answered `busy`. The same goes for an input that is stuck at the head of the leader's own queue. This changes only when replicas stand, and no rule of voting.
+- **A large entry must leave a quarter of the reserve** (`Usage.Entries`). With only the first rule, 24 of 120 drawn stories still stopped: calls of 250 KiB just fitted, and took the space of the checkpoint that was to free them.
+  Modules and slices are now judged by a majority's disks too.
+- **No reserve is under 64 MiB.** The last 10 of those stories had calls of 1000 KiB, which a replica took into a reserve of 1 MiB before it had measured its disk again. No entry is as much as a third of 64 MiB. A reserve of 1 MiB is now only the simulation's.
 
-**What it costs.** On nearly full disks such a call is refused sooner. With the usual reserve that means 16 MiB of calls in one frame. No format changes.
+If one of the full majority is also down, the others can't elect a leader that lacks the entry. But then the entry fits a whole reserve, so that takes one that is over half gone as well.
+
+**The tests.** `sim`: `TestLargeCallsDoNotStopAFullGroup`, `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen`. `diskspace`: `TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice`.
+
+**What it costs.** On nearly full disks such a call is refused sooner. With the usual reserve that means 16 MiB of calls in one frame. Taking an entry back stops the group for about 5.5 s. On a disk of under 2.5 GiB, an election takes
+up to two timeouts longer if the leader is lost in the middle of a large module. On a disk of under 512 MiB the reserve is more than an eighth, and no service can grow on one of 128 MiB or less. No format changes.

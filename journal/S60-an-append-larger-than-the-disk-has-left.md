@@ -1,7 +1,7 @@
 # S60: a log took an append that was larger than its disk had left
 
 **How it showed.** Stories filled disks at random, with a reserve of 1 MiB. Replicas stopped with "flushing the log: not enough disk space", some of them erased ones. With calls of 10 or 30 KiB that happened in 39 runs of 60.
-Nothing was lost. A reserve is an eighth of a small disk, and none is refused as too small.
+Nothing was lost. A reserve was then an eighth of a disk, however small.
 
 **The cause.** The log took entries whenever a sixteenth of the reserve was left, whatever their size. That is 32 MiB by default, and 64 KiB here, while one append carries up to 1 MiB. Also, more could be on its way to the disk than the whole reserve,
 which is all that is left when another program takes the rest.

@@ -40,6 +40,9 @@ type Config struct {
 	Changed func()
 	// LogFull, if set, reports whether the log can't take entries of this size for now. The leader sends them again.
 	LogFull func(bytes int) bool
+	// Burdened, if set, reports whether the log has an uncommitted entry that the others may have no space for. Only a
+	// leader that lacks the entry can rid the group of it, so this replica lets them stand first.
+	Burdened func() bool
 	// Failed is called when the log can't be written or read.
 	Failed func(error)
 	Event  func(name string)

@@ -116,6 +116,7 @@ func (n *Node) maybeCampaign() {
 	// One that would be slow to serve lets the others go first. It still tries: its log may be the newest.
 	// After a restart of the whole group all of them are replaying their logs, and none gains by waiting.
 	slow := !n.trust.fit || n.trust.steady && n.Limits.CaughtUpEntries.Exceeded(n.trust.lag)
+	slow = slow || n.Burdened != nil && n.Burdened()
 	if slow && now < n.vote.ledAt+2*n.Limits.ElectionTimeout.Get()+n.Limits.ElectionSpread.Get() {
 		return
 	}
@@ -234,6 +235,11 @@ func (n *Node) checkQuorum() {
 		n.checkProgress(answering == n.Replicas, voters >= grid.Majority(n.Replicas))
 		return
 	}
+	n.StepDown()
+}
+
+// StepDown ends our term as leader, and names no successor.
+func (n *Node) StepDown() {
 	n.Event("leader stepped down")
 	for range 2 { // the first clears raft's own record of who is active
 		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
@@ -265,6 +271,9 @@ func (n *Node) checkProgress(allAnswer, couldCommit bool) {
 		}
 	}
 }
+
+// Lacks reports whether a peer has yet to tell us, its leader, that it has an entry.
+func (n *Node) Lacks(peer int, index uint64) bool { return n.matches()[peer] < index }
 
 // HandOver asks a peer to take over as leader.
 func (n *Node) HandOver(index int) { n.raft.TransferLeader(voterID(index)) }

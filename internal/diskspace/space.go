@@ -16,6 +16,9 @@ var ErrNoSpace = errors.New("not enough disk space")
 const (
 	// reserveShare is the part of a small disk that is its reserve: one eighth.
 	reserveShare = 8
+	// leastReserve is that of the smallest disks. The ranks are sixteenths of it, and those must hold what doesn't shrink with
+	// the disk: a segment of the log is one of them, and the largest entry five.
+	leastReserve = 64 << 20
 	blockBytes   = 4 << 10
 	// refillBytes are added to the ballast at a time, so that no write waits long for the lock.
 	refillBytes = 16 << 20
@@ -138,7 +141,7 @@ func (s *Space) measure() *measurement {
 	if disk, err := s.fs.GetDiskUsage(s.dir); err == nil {
 		m.free = int64(min(disk.AvailBytes, unbounded))
 		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
-		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare)), s.maxReserve)
+		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare), leastReserve), s.maxReserve)
 		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}
 	}
 	m.Compaction = s.compaction.Load()

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"meridian/internal/diskspace"
+	"meridian/internal/grid"
 	"meridian/internal/sim/simdisk"
 )
 
@@ -34,5 +35,26 @@ func TestHeldSpaceOutlastsARestartAndCanBeWritten(t *testing.T) {
 	space.Release()
 	if space.Measure(); disk.Ballast().Size() != reserve || space.FreeBytes() != held/2-reserve {
 		t.Fatalf("the ballast has %d bytes, and %d are free", disk.Ballast().Size(), space.FreeBytes())
+	}
+}
+
+// An emptyDisk has nothing on it.
+type emptyDisk struct {
+	vfs.FS
+	bytes uint64
+}
+
+func (d emptyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.bytes, TotalBytes: d.bytes}, nil
+}
+
+// S101: a replica may take an entry before it has seen that only its reserve is left. A checkpoint must still be able to free that.
+func TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice(t *testing.T) {
+	const largest = grid.MaxFrameBytes / 2
+	for bytes := uint64(8 << 20); bytes <= 1<<40; bytes *= 2 {
+		usage := diskspace.New(emptyDisk{vfs.NewMem(), bytes}, ".", 512<<20, nil).Usage()
+		if usage.Available = usage.Reserve; usage.Entries() < 2*largest {
+			t.Errorf("a disk of %d MiB has a reserve of %d", bytes>>20, usage.Reserve>>20)
+		}
 	}
 }

@@ -103,7 +103,7 @@ type Replica struct {
 
 	// Full disks.
 
-	// ReserveBytes is the size of the disk's reserve, unless an eighth of the disk is less. Package diskspace says who
+	// ReserveBytes is the size of the disk's reserve, unless both 64 MiB and an eighth of the disk are less. Package diskspace says who
 	// may use it. It must hold a few checkpoints, and several segments of the log.
 	ReserveBytes DiskBytes `default:"512MiB" draw:"1MiB.."`
 	// UnreadableOpenings is through how many openings a file must stay unreadable to be taken for damaged. A node waits twice

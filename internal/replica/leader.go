@@ -51,10 +51,12 @@ type leader struct {
 	overtime     []*control.Overtime // likewise
 	storeBehind  bool
 	handedOverAt time.Duration
+	unblockedAt  time.Duration // see blocked
 }
 
 func newLeader(r *Replica) *leader {
 	l := &leader{r: r, since: r.world.Elapsed(), first: r.log.Last(), wake: grid.Never}
+	l.unblockedAt = l.since
 	l.courier = courier{l: l, r: r}
 	l.facts = newFacts(r)
 	return l
@@ -106,9 +108,14 @@ func (l *leader) add(size int, encode func(machine.Inputs) machine.Inputs) bool 
 	return true
 }
 
-// wouldBlock reports whether an input is too large for what is left of the disk. It would keep out all behind it,
-// and with them whatever is to free space.
-func (l *leader) wouldBlock(size int) bool { return l.r.tooLargeForLog(size) }
+// wouldBlock reports whether an input is too large for what is left of our disk, or of a majority's. It would keep out all
+// behind it, and with them whatever is to free space.
+func (l *leader) wouldBlock(size int) bool {
+	if l.r.tooLargeForLog(size) {
+		return true
+	}
+	return l.r.large(int64(size)) && l.facts.disksTooSmall(int64(size), 0) >= grid.Majority(l.r.cfg.Replicas)
+}
 
 // wouldCrowd reports whether large calls, with those ahead of them, might leave our disk or a majority's no space for any other
 // call. The figures may not show the latest entries yet, so all since the checkpoint count.
@@ -384,7 +391,11 @@ func (l *leader) tick() {
 	l.facts.allowErasures()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
-	if !r.fit() || l.stuck() || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
+	if l.blocked() {
+		r.cfg.Log.Warn("stepping down, because there is no disk space for an entry that keeps out all others")
+		r.cfg.Event("entry taken back for lack of disk space")
+		r.node.StepDown()
+	} else if !r.fit() || l.stuck() || l.overtaken() || r.leaving || l.facts.slow(int(r.cfg.Self.Index)) {
 		l.handOver()
 	} else if holder, ok := l.facts.copyHolder(); ok {
 		l.handOverTo(holder)

@@ -193,12 +193,11 @@ func (r *Replica) logFull(bytes int) bool {
 	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.awaitedBacklog() > usage.Batch() || r.logCrowdsState(usage)
 }
 
-// tooLargeForLog reports whether entries would take over half of the space that a checkpoint must leave.
+// tooLargeForLog reports whether entries are more than the disk can take.
 func (r *Replica) tooLargeForLog(bytes int) bool {
 	usage := r.space.Usage()
 	usage.Available -= r.log.Bytes(r.log.Flushed())
-	last := usage.Available - usage.Spare(diskspace.Checkpoint)
-	return int64(bytes) > max(0, usage.Spare(diskspace.Checkpoint))+last/2
+	return int64(bytes) > usage.Entries()
 }
 
 // keptLogBytes returns how long the log may be for the sake of replicas that lag.

@@ -40,7 +40,7 @@ func (r *Replica) start(index uint64) (err error) {
 	r.node, err = consensus.New(consensus.Config{
 		Self: r.cfg.Self, Replicas: r.cfg.Replicas, OldDisks: r.cfg.OldDisks, Limits: &r.cfg.Limits.Consensus, Log: r.log, World: r.world,
 		Lane: r.control, Disk: r.world.NewLane("log", world.Sync), Changed: r.settle, Failed: r.fail, Event: r.cfg.Event,
-		Timeline: r.cfg.Timeline, LogFull: r.logFull, Memory: *r.cfg.Memory,
+		Timeline: r.cfg.Timeline, LogFull: r.logFull, Burdened: r.burdened, Memory: *r.cfg.Memory,
 	})
 	if err != nil {
 		return err

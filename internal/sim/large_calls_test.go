@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/knownbug"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -56,10 +55,16 @@ func TestLargeCallsDoNotStopAFullGroup(t *testing.T) {
 
 // The leader takes the calls before it has heard that the disks are full.
 func TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen(t *testing.T) {
-	if knownbug.Open(t, "S101", `a small call has no outcome`) {
-		return
+	for _, replicas := range []int{3, 5} {
+		for _, bytes := range []int{250 << 10, 900 << 10} {
+			for _, full := range []int{replicas/2 + 1, replicas} {
+				t.Run(fmt.Sprintf("%d KiB, %d of %d full", bytes>>10, full, replicas), func(t *testing.T) {
+					story(t, cramped(1, replicas), func(s *simulation) {
+						leaderLast := append(except(s.groups[0].members, s.groups[0].leader()), s.groups[0].leader())
+						s.outliveLargeCalls(leaderLast[:full], 0, bytes)
+					})
+				})
+			}
+		}
 	}
-	story(t, cramped(1, 3), func(s *simulation) {
-		s.outliveLargeCalls(except(s.groups[0].members, s.groups[0].leader()), 0, 900<<10)
-	})
 }

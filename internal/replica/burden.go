@@ -1,0 +1,47 @@
+package replica
+
+import "meridian/internal/grid"
+
+// A leader knows its followers' disks only as they were. If those fill just as it logs a large entry, a majority can't take that
+// entry, nor any behind it that would free space. Raft has one way to take an entry back: a leader that lacks it. So the leader
+// steps down, and those who hold the entry stand last. Its inputs are sent again, to a leader who knows better.
+
+func (r *Replica) large(bytes int64) bool { return bytes > r.space.Usage().LargeEntry() }
+
+// burden returns the first large entry that isn't known to be committed, or 0.
+func (r *Replica) burden() (index uint64, bytes int64) {
+	for index = max(r.node.Commit(), r.node.Stable()) + 1; index <= r.log.Last(); index++ {
+		if bytes = r.log.Bytes(index-1) - r.log.Bytes(index); r.large(bytes) {
+			return index, bytes
+		}
+	}
+	return 0, 0
+}
+
+func (r *Replica) burdened() bool {
+	index, _ := r.burden()
+	return index != 0
+}
+
+// blocked reports whether a majority has long had no space for an entry: those can elect one of their own. Or else our own
+// log has had none for the next one, and the queue goes with the term.
+func (l *leader) blocked() bool {
+	r, now := l.r, l.r.world.Elapsed()
+	index, bytes := r.burden()
+	logged := index != 0 && l.facts.disksTooSmall(bytes, index) >= grid.Majority(r.cfg.Replicas)
+	queued := len(l.batches) > 0 && r.large(int64(len(l.batches[0]))) && r.tooLargeForLog(len(l.batches[0]))
+	if !logged && !queued || r.cfg.Replicas == 1 {
+		l.unblockedAt = now
+	}
+	return r.limits.SpacePatience.Reached(now - l.unblockedAt)
+}
+
+// disksTooSmall counts the live replicas that have no space for an entry, and lack it, if it has an index yet.
+func (f *facts) disksTooSmall(bytes int64, index uint64) (n int) {
+	for i, s := range f.standings {
+		if s.GetDisk() != nil && f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes && (index == 0 || f.r.node.Lacks(i, index)) {
+			n++
+		}
+	}
+	return n
+}
