@@ -11,4 +11,5 @@ Since [L32](L32-a-diverged-replica-is-believed.md) the checkpoint waits for a ma
 
 **What it costs.** Nothing.
 
-**Attacked,** by reading only. No wish is lost between the lanes. A wish for index 0 would still get a task of its own each time.
+**Attacked,** by reading only. No wish is lost between the lanes. A wish for index 0 would have got a task of its own each time. Nothing makes one, since each caller asks for more than some checkpoint has, so that queue could not grow.
+It now shares the one task too (`replica`: `TestWishesForCheckpointsShareOneTask`).

@@ -76,19 +76,20 @@ func (a *applier) needCheckpoint(index uint64) { a.wishFor(index, 0) }
 type wishes struct {
 	mu               sync.Mutex
 	needed, askedFor uint64
+	queued           bool // a task will take them
 }
 
 func (a *applier) wishFor(needed, askedFor uint64) {
 	w := &a.wishes
 	w.mu.Lock()
-	first := w.needed == 0
-	w.needed, w.askedFor = max(w.needed, needed), max(w.askedFor, askedFor)
+	first := !w.queued
+	w.needed, w.askedFor, w.queued = max(w.needed, needed), max(w.askedFor, askedFor), true
 	w.mu.Unlock()
 	if first {
 		a.lane.Do(func() {
 			w.mu.Lock()
 			a.needed, a.askedFor = max(a.needed, w.needed), max(a.askedFor, w.askedFor)
-			w.needed, w.askedFor = 0, 0
+			w.needed, w.askedFor, w.queued = 0, 0, false
 			w.mu.Unlock()
 			a.maybeCheckpoint()
 		})
