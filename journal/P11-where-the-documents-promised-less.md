@@ -9,7 +9,7 @@ These are the rest. The tests that are called open are in `internal/sim/weakened
 | W5 | an outcome is kept for 5 minutes | now until its room is needed; for the rest no fix is possible |
 | W6 | a fourth outcome, `Lost` | mended, unless the callee has no copy |
 | W10 | a live majority can wait for an operator | no fix is possible |
-| W13 | `expired` for fresh calls after clocks were ahead | mended, unless its marks overflow |
+| W13 | `expired` for fresh calls after clocks were ahead | mended; if its marks overflow, no fix is possible for the time that the clocks showed |
 | W11 | a frozen service waits for the registry | narrowed; for the rest no fix is possible |
 | W15 | a move is aborted for want of room | no fix is possible |
 | | a replica votes before its state has caught up | the other rule was tried, and stopped groups |
@@ -42,7 +42,7 @@ Telling them apart takes a counter that can't be rolled back, a bound on delays,
 **W11.** A service that is frozen after the registry has gone down now thaws by itself. For one that was sealed first, [no fix is possible](P11-a-frozen-service-and-a-silent-registry.md) while the registry's versions say who may run it.
 
 **W13.** A service that has forgotten a call with a stamp from the future can't tell its resend from a fresh call, and must refuse both. Its watermark refuses far more than those: every earlier stamp too.
-Now it keeps a small mark on disk for each session that it forgets, and the watermark rises only when those have no room. [L31](L31-a-full-pool-and-a-wrong-clock.md) has the fix, and what is left.
+Now it keeps a small mark on disk for each session that it forgets, and spans of stamps when those have no room. [L31](L31-a-full-pool-and-a-wrong-clock.md) has the fix, and what is left.
 
 **W15.** Both are moves that can't finish, which must abort, and both leave the service running. A destination that has no memory for a service's records can't take it, any more than one with full disks
 (`host`: `TestAMoveIsRefusedIfItsRecordsWouldOverfillTheDestination`). All the records of one group fit in an empty one, so the service can still move elsewhere. A writer that is faster than its copy is slowed until it

@@ -22,11 +22,11 @@ import (
 //  1. The service has the session's record, whose count of calls that ran includes this one.
 //  2. The call's stamp is no later than the session's mark. A record is only removed by forgetSession, which leaves
 //     a mark with the newest stamp that the session ran.
-//  3. The call's stamp is no later than head.forgotten, which is raised to the stamp of any mark that has no room.
-//     It is never lowered. All three move with the service.
+//  3. The call's stamp is in head.forgotten. When a mark has no room, that takes in every stamp up to the mark's that
+//     the service has seen (stamps.go), and it never loses one. All three move with the service.
 //
-// Clocks only decide when to forget, and so whether new calls are served: those need stamps above forgotten.
-// That is why it is raised as late as can be, and records only give way to marks when their stamps are old by the settled
+// Clocks only decide when to forget, and so whether new calls are served: those need stamps outside forgotten.
+// That is why it grows as late as can be, and records only give way to marks when their stamps are old by the settled
 // wall time, which leaves out recent forward jumps. A stamp that is merely out of step with the wall time is refused with no record, so that the call can be
 // sent again when the clocks agree.
 
@@ -78,6 +78,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	}
 	id, lifetimes := clientCallID{sessionID(c.Session), c.Number}, &w.env.Limits.Client
 	known, exists := s.sessions.get(id.session)
+	s.see(c.FirstSent)
 	if o, ok := s.shelvedOutcome(id, c.FirstSent); ok {
 		w.env.Note("resend answered from the shelf")
 		w.answer(s, c.Gateway, id, o)

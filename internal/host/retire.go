@@ -155,6 +155,6 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
 	s := h.newService(id, recreatedSpace(id, epoch))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true, standIn: true}
-	s.forgotten = h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())
+	s.forgotten = stamps{{0, h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())}}
 	h.adopt(s)
 }

@@ -75,7 +75,6 @@ type head struct {
 	clock      grid.Time     // its steady time, as of its last step: see clock.go
 	shift      time.Duration // from its group's steady time to its own
 	calendar   grid.Time     // what its handlers see, as of its last step
-	forgotten  grid.Time     // no client's call with a stamp up to this may run: see clients.go
 	sweepAt    grid.Time     // no record expires before this
 	stoodStill time.Duration // of its clock, in which it could give no deferred reply: see tickets.go
 	countedTo  grid.Time     // up to which that has been added, which may be ahead of the clock
@@ -93,6 +92,7 @@ type head struct {
 	buried     bool // it is deleted, and its data has been freed
 	standIn    bool // it is deleted, and its records were lost with a dead group
 
+	seen, forgotten        stamps // each stamp that a client has sent is in one, and no call with one of the second may run: see clients.go
 	marks, overdueOutcomes shelf
 	givenBytes             int64 // see given.go
 	drawn                  seeds // see trials.go
@@ -108,7 +108,7 @@ func readSum(r *wire.Reader) store.Sum {
 
 func (d *head) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Bytes(b, d.module[:]), d.clock), d.sweepAt), d.timersWait)
-	b = wire.Uint(wire.Uint(wire.Uint(b, d.shift), d.calendar), d.forgotten)
+	b = d.forgotten.append(d.seen.append(wire.Uint(wire.Uint(b, d.shift), d.calendar)))
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
 	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(b, d.standIn))), d.givenBytes)
@@ -119,7 +119,7 @@ func (d *head) appendValue(b []byte) []byte {
 func readHead(r *wire.Reader) head {
 	return head{
 		module: readModuleHash(r), clock: grid.Time(r.Uint()), sweepAt: grid.Time(r.Uint()), timersWait: grid.Time(r.Uint()),
-		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), forgotten: grid.Time(r.Uint()),
+		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), seen: readStamps(r), forgotten: readStamps(r),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
 		marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()), drawn: readSeeds(r),

@@ -116,15 +116,19 @@ func (s *service) markOf(id sessionID) grid.Time {
 
 // forgot reports whether a session's call with this stamp may have run, and left no record.
 func (s *service) forgot(id sessionID, stamp grid.Time) bool {
-	return stamp <= s.forgotten || s.marks.bytes > 0 && stamp <= s.marks.newest && stamp <= s.markOf(id)
+	return stamp <= 0 || s.forgotten.has(stamp) || s.marked(id, stamp)
 }
 
-// forget makes forgot true of a session's stamps up to this one, for ever.
+func (s *service) marked(id sessionID, stamp grid.Time) bool {
+	return s.marks.bytes > 0 && stamp <= s.marks.newest && stamp <= s.markOf(id)
+}
+
+// forget makes forgot true, for ever, of the stamps up to this one that a session has sent.
 func (s *service) forget(id sessionID, stamp grid.Time) {
 	switch {
-	case s.forgot(id, stamp):
-	case !s.mayShelve(&s.marks, diskspace.Write):
-		s.forgotten = stamp
+	case stamp <= 0 || s.marked(id, stamp):
+	case s.forgotten.has(stamp) || !s.mayShelve(&s.marks, diskspace.Write):
+		s.forgetUpTo(stamp)
 	default:
 		if old := s.markOf(id); old != 0 {
 			s.removeMark(id, old)
@@ -148,7 +152,7 @@ func (w *crew) trimShelves(s *service) {
 		} else if key, _ := w.surplus(s, &s.marks, tagMarkOrder); key != nil {
 			w.env.Note("mark dropped")
 			r := wire.Read(key[shelfKeyBytes:])
-			s.forgotten = max(s.forgotten, s.marks.oldest)
+			s.forgetUpTo(s.marks.oldest)
 			s.removeMark(readSessionID(&r), s.marks.oldest)
 		} else {
 			return
@@ -197,7 +201,7 @@ func (w *crew) nextTrim(s *service, f *shelf) grid.Time {
 // clearShelves is for a service that is deleted. The pairs go with its space.
 func (s *service) clearShelves() {
 	if s.marks.bytes > 0 {
-		s.forgotten = max(s.forgotten, s.marks.newest)
+		s.forgetUpTo(s.marks.newest)
 	}
 	s.marks, s.overdueOutcomes, s.givenBytes = shelf{}, shelf{}, 0
 }

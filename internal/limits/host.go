@@ -28,6 +28,8 @@ type Host struct {
 	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, again of the marks of idle sessions, and
 	// again of copies of the outcomes that it has sent to services.
 	ShelfBytes DiskBytes `default:"16MiB" draw:"1B.."`
+	// StampSpans is in how many spans it keeps the stamps that it has seen, and again those whose marks had no room.
+	StampSpans Count `default:"24" draw:"1.."`
 	// GivenOutcomes is how many of those copies it keeps for one caller. An inquiry reads them all.
 	GivenOutcomes Count `default:"16384" draw:"1.."`
 	// ReceivedSearch is how many of its earlier calls it looks at, with each new one, to tell the callee which copies may go.

@@ -161,9 +161,6 @@ func TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain(t *testing.T) {
 
 // The marks of 20 sessions fit.
 func TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain(t *testing.T) {
-	if knownbug.Open(t, "L31", `a fresh call is told expired, though all clocks are right again`) {
-		return
-	}
 	story(t, withShelves(1<<10, calm(1, 3)), func(s *simulation) {
 		c := s.deployOn(0)[0]
 		s.runAhead(c, 100, 36*time.Hour)
