@@ -47,7 +47,13 @@ There are two new kinds of message: the protocol's version, and `entryFormat`.
 [their copies](../internal/host/given.go) of the outcomes that it lacks (`recall`). That is an inquiry with no number, which settles nothing. So the reply is given during the outage
 (`TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft`, `TestAskingForCopiesSettlesNoCall`). Outcomes that are on their way just then are sent twice. It changes `savedFormat`, `entryFormat` and the protocol's version.
 
-**Open.** That doesn't help if the callee has no copy (`TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy`). Nor, by reading, while the callee's group also doesn't hear the registry, and so doesn't know where to answer.
+*That didn't help* if the callee had no copy, if the callee's group didn't hear the registry and so went on answering by the old route, or if it was the callee that had left the group which is down. The time now stands still in all three.
+A service recalls from a callee once after a move of *either* end, and the callee also says which calls it has answered (`KindGiven`). While one of those outcomes has yet to come, the time stands still. And a group that is asked after a callee
+by a caller whose route it doesn't know yet says that the callee stands still, straight to the group that asked. Neither waits for a service, so neither can be part of a circle.
+Stopping the time for *any* unanswered call is simpler, but never ends a forgotten reply in a circle, or of a service that always has some call out.
+The tests are `TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy`, `TestTheTimeForAReplyStandsStillOnlyWhileAGivenOutcomeIsOnItsWay` and `TestServicesThatHaveMovedAndForgottenEachOtherDoNotWaitForEver` in `host`, and in `sim`
+`TestADeferredReplyWaitsWhileItsCalleesGroupHasNotHeardOfItsMove` and `TestADeferredReplyWaitsForAnOutcomeInAGroupThatItsCalleeHasLeft`. If either end has ever moved, a service with tickets now asks one question for each run of
+unanswered calls to a callee that lasts over a pulse, and the callee reads all its tickets for that. It changes `savedFormat`, `entryFormat` and the protocol's version.
 
 **Open.** *Hitches.* 150 pauses of 0.9 s, with 15 s between them in all, end a reply (`TestManyHitchesDoNotUseUpTheTimeForAReply`). Excusing all that a pulse is late was built and run. That test then passed, but 300 pauses of 0.4 s did
 the same harm, and nine tests failed because a group with slow entries took longer than it may to say "no reply". It was not kept.

@@ -22,8 +22,9 @@ const (
 	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 	KindNoRoom            // caller to the callee's group: I have no room for large replies
-	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number
+	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number; Body is my group
 	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more
+	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -41,7 +42,7 @@ type Message struct {
 	Deadline Time    // of a call: the wall time after which it is rejected instead of begun, or 0
 	Status   Status  // of an outcome
 	Backlog  Backlog // of the sender, in an outcome or a KindBacklog
-	// CallersEpoch is, in an inquiry or a KindLost, the epoch that the caller had when it asked.
+	// CallersEpoch is, in an inquiry, a KindAskAfter or a KindLost, the epoch that the caller had when it asked.
 	CallersEpoch Epoch
 	Method       []byte // of a call
 	Body         []byte
@@ -110,7 +111,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.Bytes(wire.Uint(wire.Uint(wire.Uint(b, distance), m.Number-m.Received), m.Deadline), m.Method)
 	case KindOutcome:
 		b = wire.Uint(b, m.Status)
-	case KindInquiry, KindLost:
+	case KindInquiry, KindAskAfter, KindLost:
 		b = wire.Uint(b, m.CallersEpoch)
 	}
 	return append(b, m.Body...)
@@ -133,9 +134,9 @@ func (m *Message) Decode(b []byte) error {
 		m.Deadline, m.Method = Time(r.Uint()), r.Bytes()
 	case KindOutcome:
 		m.Status = Status(r.Uint())
-	case KindInquiry, KindLost:
+	case KindInquiry, KindAskAfter, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindAskAfter, KindStandsStill:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven:
 	default:
 		r.Fail()
 	}

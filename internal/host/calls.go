@@ -95,10 +95,13 @@ func (w *crew) call(s *service, staged *stagedCall) {
 	}
 }
 
-// owe counts a call in or out of what its callee owes this service.
-func (w *crew) owe(s *service, p pendingCall, c callee, sign int) {
+// owe counts a call in or out of what its callee owes this service, and returns the callee's new record.
+func (w *crew) owe(s *service, p pendingCall, c callee, sign int) callee {
 	change := tally{sign, sign * int(p.bytes)}
 	c.add(change)
+	if p.given {
+		c.given += sign
+	}
 	s.unanswered.add(change)
 	w.unanswered += sign
 	if c.calls > 0 {
@@ -106,6 +109,7 @@ func (w *crew) owe(s *service, p pendingCall, c callee, sign int) {
 	} else {
 		s.callees.remove(s, calleeID(p.callee))
 	}
+	return c
 }
 
 // onMessage handles a message from a service, in the receiver's turn.
@@ -134,6 +138,8 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 		}
 	case grid.KindInquiry:
 		w.onInquiry(s, &m)
+	case grid.KindGiven:
+		w.onGiven(s, &m)
 	case grid.KindMayForget:
 		if _, unanswered := s.callees.get(calleeID(m.From)); !unanswered {
 			w.send(&grid.Message{Kind: grid.KindForget, To: m.From, From: s.id, Number: m.Number})
@@ -217,14 +223,13 @@ func (w *crew) onOutcome(s *service, m *grid.Message) int64 {
 	}
 	s.pending.remove(s, callNumber(m.Number))
 	c, _ := s.callees.get(calleeID(p.callee))
-	w.owe(s, p, c, -1)
+	without := w.owe(s, p, c, -1)
 	used, ended := int64(0), true
 	if p.handler > 0 {
 		used, ended = w.hear(s, keptID(m.Number), keptOutcome{pendingCall: p, status: m.Status, bodyBytes: len(m.Body)}, m.Body)
 	}
 	if w.cutShort {
-		c.add(tally{-1, -int(p.bytes)})
-		w.owe(s, p, c, +1)
+		w.owe(s, p, without, +1)
 		s.pending.put(s, callNumber(m.Number), p)
 		return used
 	}

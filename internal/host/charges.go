@@ -55,16 +55,15 @@ type conduct struct {
 	factorAt  grid.Time
 	writtenBy grid.Time // when its recent writes will have been paid for: see chargeWrite
 	trials    int       // that have been cut short: see trials.go
-	recalled  bool      // it has asked for the outcomes that were on their way when it came: see recall
 }
 
 func (c *conduct) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.slowUntil), c.restUntil), c.factor), c.factorAt), c.writtenBy)
-	return wire.Bool(wire.Uint(b, c.trials), c.recalled)
+	return wire.Uint(b, c.trials)
 }
 
 func readConduct(r *wire.Reader) conduct {
-	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), int(min(r.Uint(), maxTrials)), r.Bool()}
+	return conduct{grid.Time(r.Uint()), grid.Time(r.Uint()), int64(r.Uint()), grid.Time(r.Uint()), grid.Time(r.Uint()), int(min(r.Uint(), maxTrials))}
 }
 
 // chargeWrite accounts for the disk's time. When a replica has too much unwritten state, it applies no entry until a

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -259,12 +260,50 @@ func TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft(t *testing.
 }
 
 func TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy(t *testing.T) {
-	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
-		return
-	}
 	lower(t, &defaults.Host.ShelfBytes, 1)
 	g := newBench(t)
 	g.expect(g.strandOutcome(), "")
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 2})
+	g.restart()
+	g.passSeconds(2 * grid.MaxReplyWait)
+	g.stream(2, (&grid.Message{Kind: grid.KindOutcome, To: a, Epoch: 2, From: b, Number: 1, Status: grid.Replied}).Append(nil))
+	g.expect(g.told(), "1 replied")
+}
+
+// The callee has moved. It has put off its reply to one call, and has answered the other, by a group that is now down.
+func TestTheTimeForAReplyStandsStillOnlyWhileAGivenOutcomeIsOnItsWay(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		if string(m.Method) == "defer" {
+			_, err = h.Defer()
+			return err
+		}
+		return h.Call([]byte("far"), []byte("get"), nil, nil, nil, 0)
+	}
+	g.client(1, g.now, "ask")
+	g.client(2, g.now, "ask")
+	g.client(3, g.now, "defer")
+	g.rows(&control.Row{Service: 3, Address: "far", Owner: 1, Epoch: 3})
+	g.passInTouch(10 * time.Second)
+	g.expect(len(slices.DeleteFunc(g.sent, func(m grid.Message) bool { return m.Kind != grid.KindInquiry })), "1")
+	given := (&grid.Message{Kind: grid.KindGiven, To: a, Epoch: 1, From: far, Number: 2, Body: []byte{1}}).Append(nil)
+	g.stream(1, given, given)
+	g.passInTouch(2 * grid.MaxReplyWait)
+	g.expect(g.told(), "")
+	g.stream(2, outcomeFromFar(2, grid.Replied, nil))
+	g.passInTouch(grid.MaxReplyWait * 13 / 12)
+	g.expect(g.told(), "3 no reply")
+}
+
+// Each has put off its reply to the other, and says so when it is asked after the move.
+func TestServicesThatHaveMovedAndForgottenEachOtherDoNotWaitForEver(t *testing.T) {
+	g := newBench(t)
+	send := g.chain()
+	send(4, "5")
+	send(5, "4")
+	g.host.rows[4].Epoch, g.host.rows[5].Epoch = 2, 3
+	g.passSeconds(grid.MaxReplyWait * 13 / 12)
+	g.expect(g.host.rows[4].service.tickets.len()+g.host.rows[5].service.tickets.len(), "0")
 }
 
 // The second call is on its way. The question must not be taken for an inquiry, which would reject it.

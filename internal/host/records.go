@@ -145,19 +145,20 @@ type (
 		note    []byte    // that name, then the context
 		serves  ticketID  // or 0: see tickets.go
 		sentAt  grid.Time // by the reply clock, if it serves one
+		given   bool      // its callee has said that the outcome is on its way
 	}
 )
 
 func (n callNumber) appendKey(b []byte) []byte { return wire.Uint(append(b, tagPending), n) }
 
 func (p pendingCall) appendValue(b []byte) []byte {
-	b = wire.Uint(wire.Uint(b, p.serves), p.sentAt)
+	b = wire.Bool(wire.Uint(wire.Uint(b, p.serves), p.sentAt), p.given)
 	return append(wire.Uint(wire.Uint(wire.Uint(b, p.callee), int(p.bytes)), int(p.handler)), p.note...)
 }
 
 func readPendingCall(r *wire.Reader) pendingCall {
 	return pendingCall{
-		serves: ticketID(r.Uint()), sentAt: grid.Time(r.Uint()),
+		serves: ticketID(r.Uint()), sentAt: grid.Time(r.Uint()), given: r.Bool(),
 		callee: grid.ServiceID(r.Uint()), bytes: int32(r.Uint()), handler: int32(r.Uint()), note: slices.Clone(r.Rest()),
 	}
 }
@@ -168,6 +169,8 @@ type (
 	callee   struct {
 		last     uint64 // the number of the latest call, which the next one names
 		received uint64 // none up to this number is unanswered
+		given    int    // of the unanswered calls, those whose outcomes are known to be on their way
+		recalled uint64 // see recallDue
 		tally
 	}
 )
@@ -175,11 +178,12 @@ type (
 func (id calleeID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCallee), id) }
 
 func (c callee) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.last), c.received), c.calls), c.bytes)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.last), c.received), c.given), c.recalled)
+	return wire.Uint(wire.Uint(b, c.calls), c.bytes)
 }
 
 func readCallee(r *wire.Reader) callee {
-	return callee{r.Uint(), r.Uint(), tally{int(r.Uint()), int(r.Uint())}}
+	return callee{r.Uint(), r.Uint(), int(r.Uint()), r.Uint(), tally{int(r.Uint()), int(r.Uint())}}
 }
 
 // A caller is the ordering record of a service that has called this one.

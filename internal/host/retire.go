@@ -72,7 +72,7 @@ func (h *Host) onRetire(m *control.Retire) {
 }
 
 // inquire changes nothing in the service, which may be frozen. An inquiry that is not to settle the calls has no number, and only
-// brings the copies of their outcomes.
+// brings the copies of their outcomes, and word of which have been given.
 func (w *crew) inquire(s *service, settle bool, of func(callee grid.ServiceID) bool) {
 	unanswered := map[grid.ServiceID][]callNumber{}
 	for number, p := range s.pending.rows.all {
@@ -113,11 +113,9 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	}
 	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
 	c, _ := s.callers.get(callerID(m.From))
-	unsettled := map[uint64]bool{}
-	for r := wire.Read(m.Body); r.More(); {
-		unsettled[r.Uint()] = true
-	}
+	unsettled := readNumbers(m.Body)
 	if w.sendGiven(s, m.From, unsettled); m.Number == 0 {
+		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: c.lastRun, Body: appendNumbers(nil, deferred)})
 		return
 	}
 	for r := wire.Read(m.Body); r.More(); {
@@ -138,6 +136,21 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	s.sweepBy(c.askAt)
 	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
 	s.releaseEarly(earlyKey{m.From, m.Number})
+}
+
+func appendNumbers(b []byte, set map[uint64]bool) []byte {
+	for _, number := range slices.Sorted(maps.Keys(set)) {
+		b = wire.Uint(b, number)
+	}
+	return b
+}
+
+func readNumbers(b []byte) map[uint64]bool {
+	set := map[uint64]bool{}
+	for r := wire.Read(b); r.More(); {
+		set[r.Uint()] = true
+	}
+	return set
 }
 
 func (s *service) dropEarly(drop func(earlyKey) bool) {

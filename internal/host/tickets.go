@@ -17,6 +17,8 @@ import (
 //   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
 //     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
 //     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
+//   - It also stands still while an outcome that has been given is held up on its way, in a group that either end has left, and while
+//     the callee's group would still send one that way. Neither waits for any service, so neither can be part of a circle.
 //   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
@@ -70,28 +72,66 @@ func (w *crew) pulse(s *service) {
 		callees = append(callees, id)
 	}
 	slices.Sort(callees)
+	epoch, recall := w.host.rows[s.id].Epoch, map[grid.ServiceID]bool{}
 	for _, id := range callees {
-		if owner := w.host.rows[id].Owner; w.host.silent(owner) {
-			heldUp = true
-		} else if w.host.flows(s.id, owner) {
-			c, _ := s.callees.get(id)
-			w.send(&grid.Message{Kind: grid.KindAskAfter, To: grid.ServiceID(id), From: s.id, Number: c.last})
+		c, _ := s.callees.get(id)
+		to, owner := grid.ServiceID(id), w.host.rows[id].Owner
+		if heldUp = heldUp || c.given > 0 || w.host.silent(owner); w.host.flows(s.id, owner) {
+			w.send(&grid.Message{Kind: grid.KindAskAfter, To: to, From: s.id, Number: c.last, CallersEpoch: epoch, Body: wire.Uint(nil, w.env.Group)})
+			if w.recallDue(s, id, c) {
+				recall[to] = true
+			}
 		}
+	}
+	if len(recall) > 0 {
+		w.charge(s.pending.len()*reviewWork, 0)
+		w.inquire(s, false, func(callee grid.ServiceID) bool { return recall[callee] })
 	}
 	if heldUp {
 		s.standStill(w.host.standstill())
 	}
-	w.recall(s)
 }
 
-// recall asks, once after a move, for copies of the outcomes that the service lacks. The group that it has left may have
-// them, and be down, which no callee could see. A callee answers once its group knows the new route, so later outcomes come by that.
-func (w *crew) recall(s *service) {
-	if !s.recalled && w.host.rows[s.id].Epoch > 1 {
-		s.recalled = true
-		w.charge(s.pending.len()*reviewWork, 0)
-		w.inquire(s, false, func(grid.ServiceID) bool { return true })
+// recallDue reports whether to ask a callee now for the outcomes that the service lacks. A group that either has left may have
+// them, and be down. The callee answers once its group knows both routes, so later outcomes come straight, and it is asked only once for
+// each sum of their epochs. Calls that end within a pulse need no question. Nor is one asked while the time stands still, for it might only be parked.
+func (w *crew) recallDue(s *service, id calleeID, c callee) (due bool) {
+	const noticed, unmoved = 1, 2
+	switch epochs := uint64(w.host.rows[s.id].Epoch) + uint64(w.host.rows[id].Epoch); {
+	case epochs == unmoved || epochs == c.recalled || s.countedTo > s.clock:
+		return false
+	case c.recalled == 0:
+		c.recalled = noticed
+	default:
+		c.recalled, due = epochs, true
 	}
+	s.callees.put(s, id, c)
+	return due
+}
+
+// onGiven takes the answer. Outcomes that came straight were ahead of it, and so were the copies of the others.
+func (w *crew) onGiven(s *service, m *grid.Message) {
+	c, ok := s.callees.get(calleeID(m.From))
+	if !ok {
+		return
+	}
+	deferred := readNumbers(m.Body)
+	var given []callNumber
+	for number, p := range s.pending.rows.all {
+		if p.callee == m.From && !p.given && uint64(number) <= m.Number && !deferred[uint64(number)] {
+			given = append(given, number)
+		}
+	}
+	w.charge((s.pending.len()+len(deferred))*reviewWork+len(given)*recordWork, 0)
+	slices.Sort(given)
+	for _, number := range given {
+		w.env.Note("outcome held up on its way")
+		p, _ := s.pending.get(number)
+		p.given = true
+		s.pending.put(s, number, p)
+	}
+	c.given += len(given)
+	s.callees.put(s, calleeID(m.From), c)
 }
 
 func (h *Host) silent(group grid.GroupID) bool {
@@ -106,10 +146,20 @@ func (h *Host) flows(from grid.ServiceID, to grid.GroupID) bool {
 // onAskAfter answers for a callee. The question never waits, since the next pulse brings another.
 func (h *Host) onAskAfter(message []byte) {
 	var m grid.Message
-	if m.Decode(message) != nil || !h.knows(m.From) {
+	if m.Decode(message) != nil {
 		return
 	}
 	left := h.standstill()
+	if !h.knows(m.From) || m.CallersEpoch > h.rows[m.From].Epoch { // this group has yet to hear where outcomes should go
+		r := wire.Read(m.Body)
+		if group := r.Uint(); group < grid.MaxGroups && h.env.Streams.HasTaken(grid.GroupID(group)) && h.flows(m.To, grid.GroupID(group)) {
+			answer := grid.Message{Kind: grid.KindStandsStill, To: m.From, Epoch: m.CallersEpoch, From: m.To, Number: uint64(left)}
+			h.env.SendFor(m.To, grid.GroupID(group), answer.Append(nil))
+			return
+		} else if !h.knows(m.From) {
+			return
+		}
+	}
 	if h.knows(m.To) && m.Epoch <= h.rows[m.To].Epoch {
 		switch r := &h.rows[m.To]; {
 		case r.service == nil && !h.silent(r.Owner):

@@ -140,6 +140,11 @@ func (s *Set) Take(from grid.GroupID, number uint64) bool {
 	return true
 }
 
+// HasTaken reports whether any slice has come from a group.
+func (s *Set) HasTaken(from grid.GroupID) bool {
+	return s.peers[from] != nil && s.peers[from].received > 0
+}
+
 // Ack drops the slices up to number, which the group has taken.
 func (s *Set) Ack(from grid.GroupID, number uint64) {
 	e := s.touch(from)
