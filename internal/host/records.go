@@ -170,7 +170,8 @@ type (
 		last     uint64 // the number of the latest call, which the next one names
 		received uint64 // none up to this number is unanswered
 		given    int    // of the unanswered calls, those whose outcomes are known to be on their way
-		recalled uint64 // see recallDue
+		recalled uint64 // the moves of both, when it was last asked for those: see recallDue
+		lasted   bool   // a pulse has found it
 		tally
 	}
 )
@@ -179,11 +180,11 @@ func (id calleeID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCa
 
 func (c callee) appendValue(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.last), c.received), c.given), c.recalled)
-	return wire.Uint(wire.Uint(b, c.calls), c.bytes)
+	return wire.Uint(wire.Uint(wire.Bool(b, c.lasted), c.calls), c.bytes)
 }
 
 func readCallee(r *wire.Reader) callee {
-	return callee{r.Uint(), r.Uint(), int(r.Uint()), r.Uint(), tally{int(r.Uint()), int(r.Uint())}}
+	return callee{r.Uint(), r.Uint(), int(r.Uint()), r.Uint(), r.Bool(), tally{int(r.Uint()), int(r.Uint())}}
 }
 
 // A caller is the ordering record of a service that has called this one.

@@ -93,17 +93,16 @@ func (w *crew) pulse(s *service) {
 }
 
 // recallDue reports whether to ask a callee now for the outcomes that the service lacks. A group that either has left may have
-// them, and be down. The callee answers once its group knows both routes, so later outcomes come straight, and it is asked only once for
-// each sum of their epochs. Calls that end within a pulse need no question. Nor is one asked while the time stands still, for it might only be parked.
+// them, and be down. The callee answers once its group knows both routes, so later outcomes come straight, and it is asked only once after
+// each move. Calls that end within a pulse need no question. Nor is one asked while the time stands still, for it might only be parked.
 func (w *crew) recallDue(s *service, id calleeID, c callee) (due bool) {
-	const noticed, unmoved = 1, 2
-	switch epochs := uint64(w.host.rows[s.id].Epoch) + uint64(w.host.rows[id].Epoch); {
-	case epochs == unmoved || epochs == c.recalled || s.countedTo > s.clock:
+	switch moves := uint64(w.host.rows[s.id].Epoch-1) + uint64(w.host.rows[id].Epoch-1); {
+	case moves == c.recalled || s.countedTo > s.clock:
 		return false
-	case c.recalled == 0:
-		c.recalled = noticed
+	case !c.lasted:
+		c.lasted = true
 	default:
-		c.recalled, due = epochs, true
+		c.recalled, due = moves, true
 	}
 	s.callees.put(s, id, c)
 	return due
