@@ -19,7 +19,13 @@ went on and drained. But disks small enough for a test never let over half a res
 
 **What it costs.** In the second case, calls are rejected that would have waited for the operator. A nearly full group takes slices a little more slowly. The leader alone decides both.
 
-**Open: the last outcomes.** With 10 to 300 calls on each side, every call is taken. With 45, 50 and 300 the last outcomes stay in their stream, as they do toward any group that has under half of its reserve. The simulation's disks never get a table's space back, which may be why;
-that was not confirmed. `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther` is expected to fail.
+**The last outcomes.** With 45, 50 or 270 calls on each side the last outcomes stayed in their stream, as any did toward a group with under half of its reserve. With 45 or 50 that came of the simulation's disks, which never get a table's space back:
+the store had 11 KiB, and was still charged for 462. But on a trial disk that did give it back, 7 of 79 sizes from 10 to 400 still stuck, with calls behind a few rejects. A small outcome adds little to the record of its call, so it now has a rank of its own,
+just above clients' calls (`SmallOutcome`), and between two groups that wait for each other that of a call (`courier.needOf`). On the trial disk all 79 then drain. On the simulation's own, 69 do, where 55 did; in the one of the rest that was looked into, tables that are gone had taken the groups under an eighth of their reserves.
+The test is `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther`. Three stories that need a small reply to stay in its stream now fill their disks further. It costs up to three sixteenths of the reserve for outcomes whose handlers can't write, and no format changes.
+
+**Open: larger outcomes** still wait toward a group with under half of its reserve (`TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther`). Giving them the rank of a call while the group's own stream to that peer stands was built and run.
+Once one group had taken its share, the other had nothing waiting and went on refusing, so the test still failed. And with 1,000 calls on each side the outcomes, whose handlers can't write, were kept, left 80 and 136 KiB of reserves of 1 MiB, and a client's call had no answer,
+where it has one now. It was not kept. No fix is left to try: an outcome may not be dropped or changed, so it must lie on one group's disks until its handler can write, and whichever rank it has, a group below that must leave it where it is.
 
 **Attacked.** It held. In 150 seeds of `TestLeadersThatShedCallsMayFail` (`sim`) replicas were cut off and groups lost their power while slices were being shed, 1,722 in all. The audit found nothing. Without the shedding its story fails.

@@ -40,6 +40,9 @@ const (
 	Outcome Rank = 8
 	// LogBacklog is more log than one checkpoint should have to cover. Entries then wait for the checkpoint.
 	LogBacklog Rank = 8
+	// SmallOutcome is one that adds little to the record of its call. It leaves clients' calls their space, except between two
+	// groups that wait for each other: there it ranks as a Message.
+	SmallOutcome Rank = 5
 	// Compaction is a compaction's output. It may go deep into the reserve, as it frees at least as much when it ends.
 	Compaction Rank = 4
 	// ClientCall is any call from a client. Even a read leaves a record, so that it never runs twice.

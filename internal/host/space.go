@@ -106,10 +106,12 @@ func RankOf(slice []byte) (rank diskspace.Rank) {
 		switch message := r.Bytes(); {
 		case len(message) == 0 || grid.Kind(message[0]) == grid.KindControl:
 		case grid.Kind(message[0]) == grid.KindAskAfter || grid.Kind(message[0]) == grid.KindStandsStill: // they are never kept
-		case grid.Kind(message[0]) == grid.KindOutcome:
+		case grid.Kind(message[0]) != grid.KindOutcome:
+			rank = max(rank, diskspace.Message)
+		case len(message) > keptReplyBytes:
 			return diskspace.Outcome
 		default:
-			rank = diskspace.Message
+			rank = diskspace.SmallOutcome
 		}
 	}
 	return rank

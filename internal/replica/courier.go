@@ -325,6 +325,14 @@ func (c *courier) mutual(k *link) bool {
 	return bytes > batch && c.r.cfg.Limits.Host.Stalled.Reached(c.r.world.Elapsed()-k.ackedAt)
 }
 
+// needOf returns what a slice asks of the disks. A few small outcomes must not keep two groups waiting for each other.
+func (c *courier) needOf(k *link, slice []byte) need {
+	if rank := host.RankOf(slice); rank != diskspace.SmallOutcome || !c.mutual(k) {
+		return need{rank, len(slice)}
+	}
+	return need{diskspace.Message, len(slice)}
+}
+
 // mayTake reports whether the slice that was last refused, if any, is worth asking for again.
 func (c *courier) mayTake(k *link) bool {
 	return c.l.hasSpaceFor(k.refused) || c.mutual(k) && !k.triedFitted
@@ -336,7 +344,7 @@ func (c *courier) fitted(k *link, slice []byte) (data []byte, shed bool) {
 	if c.l.hasSpaceFor(need{diskspace.Message, len(slice)}) || !c.mutual(k) {
 		return slice, false
 	}
-	if less := host.Shed(slice); len(less) < len(slice)/8 && c.l.hasSpaceBeside(need{host.RankOf(less), len(less)}, 0) {
+	if less := host.Shed(slice); len(less) < len(slice)/8 && c.l.hasSpaceBeside(c.needOf(k, less), 0) {
 		k.refused = need{}
 		return less, true
 	}
@@ -349,7 +357,7 @@ func (c *courier) refuses(k *link, slice []byte) bool {
 	if k.refused = (need{}); c.l.hasSpaceFor(need{diskspace.Outcome, len(slice)}) {
 		return false
 	}
-	if n := (need{host.RankOf(slice), len(slice)}); !c.l.hasSpaceFor(n) {
+	if n := c.needOf(k, slice); !c.l.hasSpaceFor(n) {
 		k.refused, k.triedFitted = n, c.mutual(k)
 	}
 	return k.refused != need{}

@@ -31,7 +31,7 @@ func TestStepsThatWentAheadOfCancelledMovesDoNoHarm(t *testing.T) {
 				s.outcomeOf(s.ask(caller, relay(callee, 5)))
 				s.pass(time.Minute)
 				for _, m := range s.groups[0].members {
-					m.fill(0, 15)
+					m.fill(0, 9)
 				}
 				s.pass(3 * time.Second)
 				mend()

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -84,7 +87,7 @@ func TestTwoFullGroupsWithMoreThanAReserveForEachOtherGoOn(t *testing.T) {
 	fillBetween(t, 200)
 }
 
-// More than half of the reserve is gone. The reply to one call then stays in its stream, ahead of all that the destination says of the move.
+// Over two thirds of the reserve are gone. The reply to one call then stays in its stream, ahead of all that the destination says of the move.
 func TestAFullGroupGivesAServiceToAGroupThatOwesItAReply(t *testing.T) {
 	story(t, cramped(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 0, 1)
@@ -92,11 +95,12 @@ func TestAFullGroupGivesAServiceToAGroupThatOwesItAReply(t *testing.T) {
 		mend := s.cutLinks(1, 0)
 		s.outcomeOf(s.ask(caller, relay(callee, 1)))
 		for _, m := range s.groups[0].members {
-			m.fill(0, 15)
+			m.fill(0, 9)
 		}
 		s.pass(3 * time.Second)
 		mend()
 		s.move(mover, 1)
+		s.expect(s.reached["event: a move's step went ahead of its stream"] > 0, "no reply has stayed in its stream")
 		for _, m := range s.groups[0].members {
 			m.disk.SetFree(simdisk.Capacity)
 		}
@@ -200,11 +204,12 @@ func TestAFullGroupGivesServicesToAGroupThatHasMuchWaitingForIt(t *testing.T) {
 		s.backUp(callee, mover, 3)
 		s.pass(time.Minute)
 		for _, m := range s.groups[0].members {
-			m.fill(0, 15)
+			m.fill(0, 9)
 		}
 		s.pass(3 * time.Second)
 		mend()
 		s.move(mover, 1)
+		s.expect(s.reached["event: a move's step went ahead of its stream"] > 0, "no reply has stayed in its stream")
 		for _, g := range s.groups {
 			s.cutPower(g.members)()
 		}
@@ -215,10 +220,44 @@ func TestAFullGroupGivesServicesToAGroupThatHasMuchWaitingForIt(t *testing.T) {
 	})
 }
 
-// The calls are taken, but that leaves each group under half of its reserve, and it then takes no outcome.
+// The calls are taken, but that leaves each group under half of its reserve. With 270 they are mixed with outcomes in their slices.
 func TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther(t *testing.T) {
+	for _, calls := range []int{45, 50, 270} {
+		t.Run(fmt.Sprint(calls), func(t *testing.T) { fillBetween(t, calls) })
+	}
+}
+
+// Some of the replies are large, and their slices, in which there are also rejects, are lost until the disks have filled.
+func TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther(t *testing.T) {
 	if knownbug.Open(t, "S29", `the two groups wait for each other`) {
 		return
 	}
-	fillBetween(t, 45)
+	story(t, cramped(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1)
+		mends := []func(){s.cutLinks(0, 1), s.cutLinks(1, 0)}
+		for i, caller := range services {
+			s.outcomeOf(s.ask(caller, relay(services[1-i], 60)))
+		}
+		s.Forge = func(from, to grid.NodeID, frame []byte) []byte {
+			if from.Group+to.Group == 1 && bytes.Contains(frame, []byte(witness.AsAsked)) {
+				return frame[:1]
+			}
+			return frame
+		}
+		for _, mend := range mends {
+			mend()
+		}
+		s.pass(3 * time.Second)
+		members := slices.Concat(s.groups[0].members, s.groups[1].members)
+		for _, m := range members {
+			m.fill(0, 15)
+		}
+		s.pass(3 * time.Second)
+		s.Forge = nil
+		s.pass(patience)
+		s.expect(s.undrainedStreams() == "", "the two groups wait for each other: %s", s.undrainedStreams())
+		for _, m := range members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
 }
