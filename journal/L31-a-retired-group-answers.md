@@ -22,13 +22,10 @@ silent it asks the groups, and needs more than half. A group that any other name
 `retire --dead` returns only when the other groups have heard, and the leases that were given before have ended. So those groups have also closed their streams, on which the retired one
 could have answered a service. A group that is added later is told of the retired ones.
 
-**Open: when the retired groups are the majority.** A gateway that knows groups 0 to 2, and reaches only 0 and 1, can't tell whether those two were retired together, or the registry and group 2 are down.
-Asking for all groups would stop every call when the registry and any one group are down, and would still leave the gateway whose groups have all been retired, which sees exactly what it would with only the registry down.
-What is left of this is at the end.
-11 s or more until the command returns, a gateway that is cut off with the group can still be answered by it.
+**When the retired groups are the majority,** a gateway that knows groups 0 to 2, and reaches only 0 and 1, can't tell whether those two were retired together, or the registry and group 2 are down. See below.
 
 **The tests.** In `internal/e2e`: `TestARestartedGatewayRemembersThatAGroupIsRetired`, `TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup`, `TestAGatewayThatIsCutOffWithARetiredGroupIsNotAnsweredByIt` and
-`TestAGatewayThatMissedARetirementCallsTheOtherGroupsWithoutTheRegistry`. In `internal/router`, those of `lease_test.go`, of which `TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired` is expected to fail.
+`TestAGatewayThatMissedARetirementCallsTheOtherGroupsWithoutTheRegistry`. In `internal/router`, those of `lease_test.go`.
 The simulation's gateways have no lease.
 
 **What it costs.** When the registry *and* at least half of the groups are down or out of reach, a gateway stops sending calls after at most 10 s, and is not ready. With two groups, that is the registry and one of them.
@@ -46,12 +43,26 @@ The lease could also stop calls. A group that a command had only asked after, su
 Only members count now (`TestAGroupThatWasOnlyAskedAfterHasNoSay`). It held on real processes for a gateway that was paused for 12 s, and for a registry that was paused for 18 s after one group had been added and another retired,
 also across a gateway's restart: no call took over 23 ms. Full disks were not tried.
 
-**Still open** is a gateway that has an old disk too, or a replaced gateway's old machine. If all the groups that it knows have been retired, it sees exactly what it would with only the registry down, when calls must flow.
-So only refusing such a retirement for good would close it. Then a grid that has lost most of its groups, or its only first one, could never deploy again, since a deploy waits for every group that isn't retired.
-A lease that needs *all* groups was built too. It passes the open test, but stops every call when the registry and any one group are down, so two tests of `lease_test.go` fail, and it leaves the gateway that knows only retired groups. It was not kept.
-
 The two steps cost this. Calls between services that were lost with the group get their outcomes 11 s later. Nothing is retired while a group that owns services is down, or, in the second case, a gateway.
 There is a new command and a new notice (`entryFormat`), the registry and the groups save who is condemned (`stateFormat`, `savedFormat`), and gateways ask each other one question (the protocol's version).
 
 **The first step, attacked.** It held in the registry: among random moves, swaps, deploys, drains and restarts, a condemned group is part of no move and can always be retired (`TestACondemnedGroupIsGivenNoServiceAndCanBeRetired`, which fails
 if condemning leaves the group open). The gateway's side (`retireDead`) was only read. The simulation's seeds skip this step.
+
+**A gateway with an old disk** forgot what it had been told, and took a lease from the retired majority. A lease that always needs *all* groups was built, and not kept: it stops every call when the registry and any one group are down.
+Now most groups can only *renew* a lease. A gateway that has none, since it has just started or has been cut off, needs the registry, or all the groups that nobody calls retired. Those include the grid's first groups, which are in its configuration. So
+whatever its disk holds, one first group that has heard of a retirement is enough.
+
+That leaves two retirements, and no rule in a gateway can make them safe.
+
+- *No first group is left.* Take a grid that began with one group, and a gateway with its first disk that reaches just that group. Either the registry is down, and calls must flow, also after a gateway's restart. Or the group was retired, and they must not.
+  The gateway and the group have had the same messages in both cases, so only the retirement can give way.
+- *A replaced gateway's old machine has never stopped,* and is cut off with most of the groups that it knows. Nobody can tell it anything.
+
+So `retire --dead` refuses both (`checkWarned`), before it condemns the group, and again when it knows who has heard. A grid that could then never retire its dead could never deploy again, so `--erased` gives the operator's word that those machines won't run again.
+
+The tests are `TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired` and `TestARetirementIsRefusedIfAGatewayMightNeverHearOfIt`, and on real processes `TestTheLastOfTheFirstGroupsIsRetiredOnlyIfItIsErased` and
+`TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows`, whose gateway now loses its list. The first used to keep its gateway running and in touch, and so asked the opposite of `TestCallsNeedTheRegistryOrMostGroups` for the same messages. Such a gateway
+is told before the group is retired. It now restarts the gateway, or cuts it off.
+
+It costs this. While the registry *and* a group are down, a gateway that restarts, or is cut off or paused for 10 s, sends no calls. A grid whose first groups have all gone needs `--erased` for every dead group. `RetireGroupRequest` has one more field, which no state machine reads.

@@ -1660,7 +1660,10 @@ type RetireGroupRequest struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The group is down for good, and owns no service. It need not have been drained. Calls between services that
 	// were on their way through it are rejected or, if that can't be known to be true, end as lost.
-	Dead          bool `protobuf:"varint,40,opt,name=dead,proto3" json:"dead,omitempty"`
+	Dead bool `protobuf:"varint,40,opt,name=dead,proto3" json:"dead,omitempty"`
+	// The caller's word that no machine of this group, of another that is gone, or of a replaced gateway will ever run again. Without it, dead
+	// is refused if too few groups are left to keep a gateway from believing those. If it is false, calls can be answered from stale copies.
+	Erased        bool `protobuf:"varint,41,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1708,13 @@ func (x *RetireGroupRequest) GetGroup() uint32 {
 func (x *RetireGroupRequest) GetDead() bool {
 	if x != nil {
 		return x.Dead
+	}
+	return false
+}
+
+func (x *RetireGroupRequest) GetErased() bool {
+	if x != nil {
+		return x.Erased
 	}
 	return false
 }
@@ -2093,10 +2103,11 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x12\n" +
 	"\x04safe\x18\x03 \x01(\bR\x04safe\x12\x1f\n" +
 	"\vwaiting_for\x18\x04 \x03(\tR\n" +
-	"waitingFor\">\n" +
+	"waitingFor\"V\n" +
 	"\x12RetireGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04dead\x18( \x01(\bR\x04dead\"\x15\n" +
+	"\x04dead\x18( \x01(\bR\x04dead\x12\x16\n" +
+	"\x06erased\x18) \x01(\bR\x06erased\"\x15\n" +
 	"\x13RetireGroupResponse\"\x88\x01\n" +
 	"\x11SetReplicaRequest\x12.\n" +
 	"\areplica\x18\x01 \x01(\v2\x14.meridian.v1.ReplicaR\areplica\x12+\n" +

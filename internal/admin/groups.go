@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -213,7 +213,7 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
 	id := q.Group
 	condemn := &request.Command{Kind: &request.Command_CondemnGroup{CondemnGroup: id}}
-	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, id)); err != nil {
+	if _, err := checked[apiv1.RetireGroupResponse](ctx, s, condemn, s.checkDead(ctx, q)); err != nil {
 		return err
 	}
 	s.shun(grid.GroupID(id))
@@ -223,7 +223,7 @@ func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) er
 		return slices.Contains(r.GetCondemned(), id) || slices.Contains(r.GetRetired(), id)
 	})
 	if err == nil {
-		err = s.awaitGateways(ctx, id, informed)
+		err = s.awaitGateways(ctx, q, informed)
 	}
 	if lease := s.cfg.Router.Lease(); err == nil && !process.Sleep(ctx, lease+lease/10) { // clocks don't run at quite the same rate
 		err = errors.New("a gateway that is cut off may not have stopped yet")
@@ -242,19 +242,21 @@ func (s *Server) retireDead(ctx context.Context, q *apiv1.RetireGroupRequest) er
 
 var retiredQuestion = &control.Question{Kind: &control.Question_Retired{Retired: true}, Confirmed: true}
 
-// awaitHeard asks the other groups which are retired, until all have the news, and returns how many that is. Like checkDead, it
+// awaitHeard asks the other groups which are retired, until all have the news, and returns those. Like checkDead, it
 // passes over a group that is silent and owns no service.
-func (s *Server) awaitHeard(ctx context.Context, id uint32, hasNews func(*control.Report) bool) (informed int, err error) {
+func (s *Server) awaitHeard(ctx context.Context, id uint32, hasNews func(*control.Report) bool) (informed []uint32, err error) {
 	survey, err := s.survey(ctx, false, queryTimeout)
 	if err != nil {
-		return 0, errors.New("the registry no longer answers")
+		return nil, errors.New("the registry no longer answers")
 	}
-	var count atomic.Int64
+	var mu sync.Mutex
 	heard := inParallel(survey.Groups, func(g *apiv1.Group) bool {
 		for g.Group != id {
 			report, err := s.ask(ctx, grid.GroupID(g.Group), retiredQuestion, queryTimeout)
 			if hasNews(report) {
-				count.Add(1)
+				mu.Lock()
+				informed = append(informed, g.Group)
+				mu.Unlock()
 				break
 			} else if err != nil && g.Services == 0 {
 				break
@@ -265,19 +267,45 @@ func (s *Server) awaitHeard(ctx context.Context, id uint32, hasNews func(*contro
 		return true
 	})
 	if i := slices.Index(heard, false); i >= 0 {
-		return 0, fmt.Errorf("group %d has not heard of it", survey.Groups[i].Group)
+		return nil, fmt.Errorf("group %d has not heard of it", survey.Groups[i].Group)
 	}
-	return int(count.Load()), nil
+	return informed, nil
+}
+
+// checkWarned refuses a retirement of which some gateway might never hear, if only the informed groups know of it. One that
+// starts asks all of the first groups, so one of those is enough. One that never stops believes most of them. If that could mislead it,
+// it is told by awaitGateways, unless it is an old machine that nobody speaks to.
+func (s *Server) checkWarned(q *apiv1.RetireGroupRequest, listed *apiv1.DirectoryResponse, gateways int, informed []uint32) error {
+	first, ignorant := 0, 0
+	for _, g := range listed.Groups {
+		if knows := slices.Contains(informed, g.Group); knows && slices.Contains(s.cfg.Groups, grid.GroupID(g.Group)) {
+			first++
+		} else if !knows && !g.Retired {
+			ignorant++
+		}
+	}
+	replaced := slices.ContainsFunc(listed.Replicas, func(r *apiv1.Replica) bool { return r.Group == grid.Gateways.String() && r.Generation > 1 })
+	for index := range gateways { // the registry is not told at once of an unchecked replacement
+		replaced = replaced || s.generationMet(&apiv1.Replica{Group: grid.Gateways.String(), Index: uint32(index)}) > 1
+	}
+	if q.Erased || first > 0 && (first >= ignorant || !replaced) {
+		return nil
+	}
+	return errorf(connect.CodeFailedPrecondition, "too few of the grid's first groups are left to warn every gateway off group %d: "+
+		"bring groups back, or erase the machines of all that are gone and of all replaced gateways, and add --erased", q.Group)
 }
 
 // awaitGateways waits for every gateway to save that a group is condemned, if the groups that may never know could give one
 // a lease by themselves. A gateway knows of the first groups at least.
-func (s *Server) awaitGateways(ctx context.Context, id uint32, informed int) error {
-	listed := new(apiv1.DirectoryResponse)
+func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest, informed []uint32) error {
+	id, listed := q.Group, new(apiv1.DirectoryResponse)
 	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
 		return errors.New("the registry no longer answers")
 	}
-	if 2*(len(listed.Groups)-informed) <= len(s.cfg.Groups) {
+	if err := s.checkWarned(q, listed, s.cfg.Router.Gateways(), informed); err != nil {
+		return errors.Unwrap(err)
+	}
+	if 2*(len(listed.Groups)-len(informed)) <= len(s.cfg.Groups) {
 		return nil
 	}
 	gateways := s.cfg.Router.Gateways()
@@ -326,7 +354,8 @@ func (s *Server) checkDrained(ctx context.Context, id uint32) error {
 // to have the table in which this one owns no service. Should this one come back at the last moment, it could
 // otherwise acknowledge an outcome that was sent by a stale route, and be unable to pass it on. A group that doesn't
 // answer is passed over only if it owns no service: it makes no outcomes, and may be the next to be retired.
-func (s *Server) checkDead(ctx context.Context, id uint32) error {
+func (s *Server) checkDead(ctx context.Context, q *apiv1.RetireGroupRequest) error {
+	id := q.Group
 	survey, err := s.survey(ctx, false, queryTimeout)
 	if err != nil {
 		return err
@@ -353,7 +382,22 @@ func (s *Server) checkDead(ctx context.Context, id uint32) error {
 	if i := slices.Index(behind, true); i >= 0 {
 		return errorf(connect.CodeFailedPrecondition, "group %d has yet to hear of the latest table: try again, or see meridian status", survey.Groups[i].Group)
 	}
-	return nil
+	var live []uint32 // one that owns services is waited for, and so will know
+	for i, up := range inParallel(survey.Groups, func(g *apiv1.Group) bool { return g.Group != id && (g.Services > 0 || s.answers(ctx, g.Group)) }) {
+		if up {
+			live = append(live, survey.Groups[i].Group)
+		}
+	}
+	listed := new(apiv1.DirectoryResponse)
+	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
+		return err
+	}
+	return s.checkWarned(q, listed, s.cfg.Router.Gateways(), live)
+}
+
+func (s *Server) answers(ctx context.Context, id uint32) bool {
+	_, err := s.ask(ctx, grid.GroupID(id), retiredQuestion, queryTimeout)
+	return err == nil
 }
 
 // deadAfter is how long a group is watched before it may be retired as dead. One look is not enough: a gateway

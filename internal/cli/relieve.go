@@ -132,7 +132,7 @@ func (o *ordering) drainSome(ctx context.Context, r *remote, group uint32, moves
 }
 
 func retireCommand() *cobra.Command {
-	var dead bool
+	var dead, erased bool
 	cmd := &cobra.Command{
 		Use:   "retire GROUP",
 		Short: "Take a drained group, or a dead one, out of the grid for good",
@@ -143,7 +143,11 @@ A group that is down can't be drained. If it owns no service and won't come back
 retires it anyway. It may still have held calls between services that had moved off it.
 Each of those is then rejected if it has not run, and otherwise ends with the status
 "lost". None runs twice. It returns when no group or gateway would take the group's answers,
-which takes about 16 s. If the group can be brought back, do that instead.`,
+which takes about 16 s. If the group can be brought back, do that instead.
+
+It is refused if too few groups are left to warn every gateway off the dead one. Then erase
+the machines of all groups that are gone and of all replaced gateways, and add --erased.
+If one of them does run again, calls can be answered from stale copies.`,
 		Example: `  meridian drain 2 && meridian retire 2
   meridian retire 2 --dead`,
 		Args:              arguments("GROUP"),
@@ -153,7 +157,7 @@ which takes about 16 s. If the group can be brought back, do that instead.`,
 			if err != nil {
 				return err
 			}
-			answer, err := ask(ctx, r, r.api.RetireGroup, &apiv1.RetireGroupRequest{Group: group, Dead: dead})
+			answer, err := ask(ctx, r, r.api.RetireGroup, &apiv1.RetireGroupRequest{Group: group, Dead: dead, Erased: erased})
 			if err != nil {
 				return err
 			}
@@ -161,6 +165,7 @@ which takes about 16 s. If the group can be brought back, do that instead.`,
 		}),
 	}
 	cmd.Flags().BoolVar(&dead, "dead", false, "the group is down for good, and owns no service")
+	cmd.Flags().BoolVar(&erased, "erased", false, "with --dead: no machine that is gone will ever run again")
 	return cmd
 }
 

@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
+	"meridian/internal/topology"
 )
 
 func (u user) gateway(index int) *localgrid.Node {
@@ -173,5 +176,18 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 		u.onEachReplica(group, (*localgrid.Node).Kill)
 	}
 	u.fault("restart", "2")
+	u.must(os.Remove(filepath.Join(u.gridDir(), "nodes", "gateway-1", topology.RetiredGroupsFile))) // an old disk makes it forget
 	u.expectNoStaleReply(1, "10s")
+}
+
+// A gateway with an old disk knows only group 0. With that one back, it would see just what it does when only the registry is down.
+func TestTheLastOfTheFirstGroupsIsRetiredOnlyIfItIsErased(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.run("add-group")
+	u.fault("kill", "0")
+	u.fails("retire 0 --dead", "--erased")
+	u.run("drain 0 --undo") // which is refused once it is condemned
+	u.mentions("retire 0 --dead --erased", "retired")
 }

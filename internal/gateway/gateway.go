@@ -230,7 +230,7 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 	case !g.bearers.revoked.known():
 		http.Error(w, "waiting for the registry's list of revoked tokens", http.StatusServiceUnavailable)
 	case g.cfg.Router.Stats().Unleased:
-		http.Error(w, "waiting for the registry, or for more than half of the groups", http.StatusServiceUnavailable)
+		http.Error(w, "waiting for the registry, or for the groups to say which of them are retired", http.StatusServiceUnavailable)
 	default:
 		g.lastReady.Store(new(time.Now()))
 		g.readyChecks.Add(1)

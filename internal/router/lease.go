@@ -15,7 +15,8 @@ import (
 // So calls are sent only for a while after someone who would know has said which groups are retired. A dead group is first
 // condemned, which is the same to a router, and retired when the live groups have heard of that, and that while has passed: see admin/groups.go.
 //
-// The registry's word gives such a lease. When it is silent, the word of more than half of the groups does. Each answer
+// The registry's word gives such a lease. When it is silent, the word of more than half of the groups renews one. But a router that
+// has none may have missed any number of retirements, whatever its disk says, and so needs the word of all. Each answer
 // is confirmed by a log, and a lease is counted from the question, so neither a deposed leader nor a delay lengthens it.
 type lease struct {
 	held       bool
@@ -55,7 +56,7 @@ func (r *Router) askGroupsForLease(grace time.Duration) {
 		voters := slices.DeleteFunc(r.hosts(), func(g *group) bool { return !g.member || r.denounced(g) })
 		all := len(voters)
 		silent := len(slices.DeleteFunc(voters, func(g *group) bool { return answered[g] }))
-		if 2*silent < all && (silent == 0 || r.now >= asked+grace) {
+		if 2*silent < all && (silent == 0 || r.lease.held && r.now >= asked+grace) {
 			r.extendLease(asked)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/knownbug"
 )
 
 const testLease = 10 * time.Second
@@ -103,15 +102,34 @@ func TestTheRegistryOverrulesAGroupThatCallsAnotherRetired(t *testing.T) {
 	}
 }
 
-// Groups 0 and 1 died together and were retired, and the gateway's disk is from before that. To the router that is a grid whose registry and third group are down.
+// Groups 0 and 1 died together, and were retired while the gateway was away. It knows nothing of that, and only group 2 could tell it.
 func TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired(t *testing.T) {
-	if knownbug.Open(t, "L31", `a call went to a retired group`) {
-		return
-	}
-	s := newLeased(t, 3)
-	s.passKnowing(2*testLease, knowing{0: nil, 1: nil})
-	if s.call("a", 2); s.attempts() != "" {
-		t.Error("a call went to a retired group")
+	for name, away := range map[string]func(*script){
+		"restarted": func(s *script) {
+			s.events, s.sent = nil, nil
+			s.Router = New(s.cfg, s)
+		},
+		"cut off": func(s *script) { s.passKnowing(testLease, nil) },
+	} {
+		for _, last := range []struct {
+			knows []uint32
+			sent  bool
+		}{{[]uint32{0, 1}, false}, {nil, true}} {
+			s := newLeased(t, 3)
+			away(s)
+			call := func(up knowing) bool {
+				s.passKnowing(2*testLease, up)
+				s.call("a", 2)
+				s.resolved(row("a", 0, 1))
+				return s.attempts() != ""
+			}
+			if call(knowing{0: nil, 1: nil}) {
+				t.Errorf("%s: a call went to a retired group", name)
+			}
+			if sent := call(knowing{0: nil, 1: nil, 2: last.knows}); sent != last.sent {
+				t.Errorf("%s: when group 2 says that %v are retired, a call is sent: %v", name, last.knows, sent)
+			}
+		}
 	}
 }
 
