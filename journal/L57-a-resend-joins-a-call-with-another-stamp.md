@@ -6,8 +6,11 @@ A resend to the first gateway was then told `expired`, though the outcome was ke
 **The cause.** A gateway joins calls with the same session and number, whatever their stamps. The first attempt was still held there by a freeze, so the resend was told what came of that one.
 Since the fix of [P11](P11-where-the-documents-promised-less.md)'s W5, a service takes stamps that are over 5 minutes apart for different calls.
 
-**The fix.** So does the gateway (`stampsApart`, in `router/call.go`). It refuses the later one as `unavailable` until the earlier has ended, and clients retry that.
+**The fix.** The gateway keeps them apart too (`stampsApart`, in `router/call.go`). It refuses the later one as `unavailable` until the earlier has ended, and clients retry that.
 
 **The test.** `TestAResendIsNotToldWhatCameOfACallWithAnotherStamp`, in `router`.
 
 **What it costs.** After its clock was put right, a client may wait for its own earlier attempt to end.
+
+**Attacked.** It broke for stamps that are under 5 minutes apart, which still joined. A resend with the right time was told `bad_stamp` or `expired` because the first attempt's was 2 minutes ahead, or had just grown too old.
+Now calls join only if their stamps are equal, or one is an acknowledgement. The same test shows it.

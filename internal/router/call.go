@@ -128,7 +128,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 		}
 		c = r.newCall(f, in)
 		r.enqueue(s, c, f.insert(c))
-	} else if r.stampsApart(c, in) {
+	} else if stampsApart(c, in) {
 		done(Outcome{Tag: in.Tag, Code: outcome.Unavailable}) // until that one has ended
 		return
 	} else if c.state == closing {
@@ -149,10 +149,10 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	r.release(s)
 }
 
-// stampsApart reports whether a service would take two calls of one number for different ones. What it says of the one, such as
-// that it has expired, must then not be told to whoever waits for the other.
-func (r *Router) stampsApart(c *call, in *Call) bool {
-	return c.firstSent != 0 && in.FirstSent != 0 && r.cfg.Limits.Client.OutcomeLife.Exceeded(c.firstSent.Sub(in.FirstSent).Abs())
+// stampsApart reports whether two calls of one number have different stamps. A service judges each by its own, so what it says of
+// the one, such as that it has expired, must not be told to whoever waits for the other. An acknowledgement has no stamp.
+func stampsApart(c *call, in *Call) bool {
+	return c.firstSent != in.FirstSent && !c.ack && in.Received != in.Number
 }
 
 func (r *Router) newCall(f *flow, in *Call) *call {

@@ -8,10 +8,11 @@ import (
 	"meridian/internal/grid"
 )
 
-// A client has sent a number while its clock was an hour wrong. It has since sent it through another gateway with the right time.
+// A client has sent a number while its clock was wrong. It has since sent it through another gateway with the right time.
+// However near two stamps are, one may be just within a limit and the other just beyond it.
 func TestAResendIsNotToldWhatCameOfACallWithAnotherStamp(t *testing.T) {
 	const right = grid.Time(24 * time.Hour)
-	for _, wrong := range []grid.Time{right.Add(time.Hour), right.Add(-time.Hour)} {
+	for _, wrong := range []grid.Time{right.Add(time.Hour), right.Add(-time.Hour), right.Add(2 * time.Minute), right.Add(-time.Millisecond), 0} {
 		s := newScript(t)
 		send := func(tag uint64, stamp grid.Time) {
 			call := Call{Address: []byte("a"), Method: []byte("m"), Number: 2, Tag: tag, FirstSent: stamp, Timeout: scriptTimeout}
