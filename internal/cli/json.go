@@ -35,6 +35,12 @@ func plain(m proto.Message) any {
 				values[j] = plainValue(f, list.Get(j))
 			}
 			object[name] = values
+		case f.IsMap():
+			values := map[string]any{}
+			for key, value := range r.Get(f).Map().Range {
+				values[key.String()] = plainValue(f.MapValue(), value)
+			}
+			object[name] = values
 		case f.HasPresence() && !r.Has(f):
 			object[name] = nil
 		default:
