@@ -12,7 +12,7 @@ would do so until it is restarted, and believe the answers.
 - An outcome or a refusal counts only from a group to which the call was sent. Before, any group could answer any call whose session it knew.
 - A group drops a client's call that comes on a stream, unless it is a move's held call to the service that moves. Before, any group could call as any client, also `$import`.
 
-**What is left.** A group that has owned a service can keep the calls of a gateway that knew it as the owner, so after a theft, replace that replica and restart the gateways.
+**What is left.** A group that has owned a service is believed by a gateway that knew it as the owner, until that has checked its routes ([H60](H60-a-former-owners-key-keeps-calls.md)).
 Two stolen keys of different groups agree. And groups believe each other about services: that is [H30](H30-a-replicas-key-speaks-for-any-service.md).
 
 **The tests.** `TestOneReplicasKeyCannotDrawAnotherGroupsCalls`, `TestOneReplicasKeyCannotAnswerAnotherGroupsCalls`, `TestOneReplicasKeyCannotDrawCallsByALookup`, `TestAnAddressThatOnlyOneGroupHasIsNotUnknown`

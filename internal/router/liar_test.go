@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
@@ -103,4 +105,56 @@ func TestTwoGroupsThatAreBehindDoNotHideAMove(t *testing.T) {
 			s.respond(f, &control.Report{Rows: &control.Rows{Rows: []*control.Row{known}}})
 		}
 	}
+}
+
+// passListed lets time pass while every group is led, and the registry gives leases and this row.
+func (s *script) passListed(d time.Duration, listed *control.Row, beforeAnswer func()) {
+	for end := s.now + d; s.now < end; {
+		s.passLed(time.Millisecond)
+		for _, f := range s.take(grid.FrameAsk) {
+			var q control.Question
+			_, body, _ := grid.DecodeExchange(f.frame[1:])
+			if proto.Unmarshal(body, &q); q.GetResolve() != nil {
+				beforeAnswer()
+			}
+			if f.to.Group == grid.Registry {
+				s.respond(f, &control.Report{Rows: &control.Rows{Rows: []*control.Row{listed}}})
+			}
+		}
+	}
+}
+
+func newChecking(t *testing.T) *script {
+	s := newScript(t)
+	s.cfg.Lease = testLease
+	s.do(s.renewLease)
+	s.do(func() { s.checkRoutes(0) })
+	s.passListed(time.Second, row("a", 0, 1), func() {})
+	return s
+}
+
+func (s *script) announce(from grid.GroupID, route grid.Route) {
+	a := grid.Answer{Service: 'a', Status: grid.Moved, Route: route}
+	s.receive(node(from, 0), a.Append([]byte{byte(grid.FrameAnswers)}))
+}
+
+// The service has moved to group 1. The holder of a key of group 0 says nothing of that, or tells of another move.
+func TestAFormerOwnersKeyCannotKeepAServicesCalls(t *testing.T) {
+	for _, lie := range []grid.Route{home, {Owner: 0, Epoch: 2}, {Owner: 0, Epoch: 1000}, {Owner: 1, Epoch: 1000}} {
+		s := newChecking(t)
+		s.announce(0, lie)
+		s.passListed(testLease+time.Second, row("a", 1, 2), func() {})
+		s.announce(0, grid.Route{Owner: 0, Epoch: 2000})
+		s.call("a", 2)
+		if sent := s.attempts(); sent != "1/0@2[2]" {
+			t.Errorf("told %v, the router has sent %q", lie, sent)
+		}
+	}
+}
+
+func TestAMoveThatOvertakesTheRegistrysAnswerIsNoLie(t *testing.T) {
+	s := newChecking(t)
+	s.passListed(testLease+time.Second, row("a", 0, 1), func() { s.announce(0, moved) })
+	s.call("a", 2)
+	s.wantAttempts("1/0@2[2]")
 }

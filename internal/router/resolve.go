@@ -85,9 +85,44 @@ func (r *Router) takeRow(row *control.Row) {
 	s := r.byAddress[row.Address]
 	if s.lookingUp = false; s.id == 0 {
 		s.id = grid.ServiceID(row.Service)
-		r.byID[s.id] = s
+		r.byID[s.id], r.found = s, append(r.found, s)
 	}
-	r.learnRoute(s, grid.Route{Owner: grid.GroupID(row.Owner), Epoch: grid.Epoch(row.Epoch)})
+	r.learnRoute(s, routeOf(row))
+}
+
+func routeOf(row *control.Row) grid.Route {
+	return grid.Route{Owner: grid.GroupID(row.Owner), Epoch: grid.Epoch(row.Epoch)}
+}
+
+// checkRoutes holds the routes against the registry's, a batch at a time and beside the calls, and begins again a lease later.
+// An owner is believed about its service, so one stolen key could else deny a move for good, or invent one that no epoch overtakes.
+func (r *Router) checkRoutes(from int) {
+	if from == len(r.found) {
+		r.after(r.cfg.Lease, func() { r.checkRoutes(0) })
+		return
+	}
+	var addresses []string
+	before := map[string]grid.Route{}
+	for _, s := range r.found[from:min(len(r.found), from+r.limits.LookupAddresses.Get())] {
+		addresses, before[s.address] = append(addresses, s.address), s.route
+	}
+	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}, Confirmed: true}
+	r.ask(&exchange{leaderOf: r.group(grid.Registry)}, q, r.cfg.Lease/renewals, func(report *control.Report, err error) {
+		if err != nil || report.Error != "" {
+			r.after(r.cfg.Lease/renewals, func() { r.checkRoutes(from) })
+			return
+		}
+		for _, row := range report.GetRows().GetRows() {
+			if had, asked := before[row.Address]; asked && had != routeOf(row) {
+				s := r.byAddress[row.Address]
+				if had.Epoch >= routeOf(row).Epoch { // the answer has every move that was made before the question
+					s.route.Epoch = 0
+				}
+				r.learnRoute(s, routeOf(row))
+			}
+		}
+		r.after(r.limits.ProbeEvery.Get(), func() { r.checkRoutes(from + len(addresses)) })
+	})
 }
 
 func (r *Router) notFound(s *service, certain bool) {

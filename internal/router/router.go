@@ -5,7 +5,7 @@
 // is. It keeps nothing that it can't learn again: routes and leaders are hints, and only a service's own
 // record of a session keeps a call from running twice. Four rules hold throughout:
 //
-//   - A route's epoch only rises.
+//   - A route's epoch only rises, unless the registry shows it to be a lie.
 //   - No single group is believed about a service that it doesn't own.
 //   - A service's calls are sent, and resent, in the order in which they came, except that a session's
 //     are always in the order of their numbers.
@@ -41,6 +41,7 @@ type Config struct {
 	// attempt might then still run, so a call that has been sent is never reported as refused.
 	Repeats bool
 	// Lease, if set, is for how long calls are sent after the last word on which groups are retired: see lease.go.
+	// Routes are checked as often.
 	Lease time.Duration
 	// Keep, if set, reports whether it has saved that some groups are retired. It is called on the lane, and rarely.
 	Keep func([]grid.GroupID) bool
@@ -69,6 +70,7 @@ type Router struct {
 
 	byAddress  map[string]*service
 	byID       map[grid.ServiceID]*service
+	found      []*service // the same, in the order in which they were found
 	active     []*service // all that have calls, and until the next tick some that no longer do
 	flows      map[flowID]*flow
 	spareFlows []*flow
@@ -115,6 +117,7 @@ func New(cfg Config, w world.World) *Router {
 		r.after(r.limits.SurveyEvery.Use(), r.survey)
 		if cfg.Lease > 0 {
 			r.renewLease()
+			r.checkRoutes(0)
 		}
 	})
 	return r
