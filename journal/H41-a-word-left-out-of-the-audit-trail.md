@@ -8,4 +8,7 @@
 
 **The test.** `TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited`, in `internal/admin`.
 
-**What it costs.** The record has the time of its arrival. Up to 1,024 wait, in memory: if the gateway stops before the registry is back, only its log has them. No format changes.
+**What it costs.** The record has the time of its arrival. Up to 1,024 wait. No format changes.
+
+**Attacked.** The records waited in memory, so a gateway that stopped before the registry was back lost them, and a second power cut is likely enough. Now each has a file in the gateway's folder, from before the request is answered
+until the registry has it (`TestAWordIsAuditedThoughItsGatewayDiesBeforeTheRegistryIsBack`). That costs an export or an import two flushes. A gateway that loses its disk, or has no space, still loses what waits.

@@ -8,7 +8,6 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -99,6 +98,8 @@ type Config struct {
 	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
 	Groups   []grid.GroupID
 	Replicas int // in every group
+	// Dir, if set, keeps the records for the audit trail that the registry doesn't have yet.
+	Dir      string
 	Log      *slog.Logger
 	Timeline *timeline.Recorder // the gateway's own
 }
@@ -128,6 +129,7 @@ func New(cfg Config) *Server {
 		groups = append(groups, &apiv1.Group{Group: uint32(g)})
 	}
 	s.groups.Store(&groups)
+	s.loadNotes()
 	return s
 }
 
@@ -327,46 +329,6 @@ func respond[T any](body *T, err error) (*connect.Response[T], error) {
 		return nil, err
 	}
 	return connect.NewResponse(body), nil
-}
-
-// A note is a record for the audit trail, of something that has gone past the registry.
-type note struct {
-	caller              token.Claims
-	key, action, detail string
-}
-
-// maxLateNotes bounds the notes that wait for the registry.
-const maxLateNotes = 1024
-
-// note records one at once if it can. But trust-disks is most needed when the registry is down too.
-func (s *Server) note(ctx context.Context, action, detail string) {
-	n := note{Caller(ctx), rand.Text(), action, detail}
-	if s.record(ctx, n) {
-		return
-	}
-	s.cfg.Log.Warn("not yet in the audit trail, as the registry has not answered", "action", action, "detail", detail, "subject", n.caller.Subject)
-	select {
-	case s.lateNotes <- n:
-	default:
-	}
-}
-
-// record reports whether the registry has decided on a note.
-func (s *Server) record(ctx context.Context, n note) bool {
-	c := &request.Command{Kind: &request.Command_Note{Note: &request.Note{Action: n.action, Detail: n.detail}}}
-	return connect.CodeOf(s.submit(WithKey(WithCaller(ctx, n.caller), n.key), c, nil, 2*time.Second)) != connect.CodeUnavailable
-}
-
-func (s *Server) recordLateNotes(ctx context.Context) {
-	for {
-		select {
-		case n := <-s.lateNotes:
-			for !s.record(ctx, n) && process.Sleep(ctx, electionPoll) {
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func nameOf(group grid.GroupID) string {

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -245,6 +246,15 @@ func TestACheckThatIsCutShortRefusesNothing(t *testing.T) {
 }
 
 func TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited(t *testing.T) {
+	giveAWordWithoutTheRegistry(t, func(*localgrid.Node) error { return nil })
+}
+
+func TestAWordIsAuditedThoughItsGatewayDiesBeforeTheRegistryIsBack(t *testing.T) {
+	giveAWordWithoutTheRegistry(t, func(gateway *localgrid.Node) error { return errors.Join(gateway.Kill(), gateway.Restart()) })
+}
+
+func giveAWordWithoutTheRegistry(t *testing.T, meanwhile func(gateway *localgrid.Node) error) {
+	t.Parallel()
 	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
 	d := day{apiv1connect.NewGridClient(&http.Client{Transport: bearer(g.Token())}, g.Gateways()[0]), g}
 	d.kill(t, grid.Registry)
@@ -255,7 +265,7 @@ func TestAWordThatIsGivenWhileTheRegistryIsDownIsAudited(t *testing.T) {
 		}
 		return err == nil
 	})
-	if err := g.Group(grid.Registry)[0].Restart(); err != nil {
+	if err := errors.Join(meanwhile(g.Group(grid.Gateways)[0]), g.Group(grid.Registry)[0].Restart()); err != nil {
 		t.Fatal(err)
 	}
 	eventually(t, "the audit trail has it", func() bool {

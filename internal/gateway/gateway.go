@@ -53,7 +53,7 @@ type Config struct {
 	Generation func(grid.NodeID) uint32
 	Retire     func([]grid.GroupID)
 
-	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down.
+	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down. It is admin.Config's too.
 	Dir string
 	// TLS holds the certificate. Without it the gateway serves only on loopback.
 	TLS *tls.Config
@@ -113,7 +113,7 @@ func New(cfg Config) (*Gateway, error) {
 	g := &Gateway{cfg: cfg, strangers: strangers{turn: make(chan struct{}, 1)}}
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
-		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire,
+		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire, Dir: cfg.Dir,
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
