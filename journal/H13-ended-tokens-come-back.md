@@ -16,5 +16,8 @@ token of their own, which is kept nowhere. The replicas' ports take `authority/a
 **What it costs.** Whatever reads a replica's `/health` or profiles needs the new secret, which is `admin_secret` in a local grid's `grid.json`.
 
 **Attacked.** A replaced gateway has the right key, but had no list of single revocations: [H15](H15-a-new-gateway-lets-revoked-tokens-in.md).
-On a provisioned grid with TLS, old tokens were refused by restarted gateways and by a replaced one, no token opened a replica's port, and a backup with the old key was refused, also with `--unchecked`. That flag does write
-a folder with the old key if no gateway answers at all; its user vouches for the plan. The command could end the wrong grid's tokens: [H40](H40-the-wrong-grids-tokens-ended.md).
+On a provisioned grid with TLS, old tokens were refused by restarted gateways and by a replaced one, no token opened a replica's port, and a backup with the old key was refused, also with `--unchecked`. The command could end the wrong grid's tokens: [H40](H40-the-wrong-grids-tokens-ended.md).
+
+If no gateway answered at all, `--unchecked` did write a folder with the old key. That brought ended tokens back, and so would a gateway's old disk. Now a new key carries the fingerprints of all earlier ones, and a gateway that has it has the registry revoke those. A gateway whose own key is on the list lets nobody in,
+and a new one waits for the list (`TestAGatewayFromAnOldBackupLetsNoEndedTokenIn`, `TestAKeyNamesAllThatWentBeforeIt`). It costs this: once one gateway has been restarted with the new key, the others serve nobody until they have it too.
+The registry must have been reached by one gateway with the new key. And a gateway that has no list yet still takes a pass that was signed with its key.

@@ -384,7 +384,8 @@ func tokenEndAllCommand() *cobra.Command {
 		Short: "End every token, by drawing a new key",
 		Long: `End-all draws a new key for tokens in the grid's folder, and writes a new operator.token.
 It needs no token itself. A local grid's gateways are restarted with the key. On other
-machines the old tokens work until you have copied it to each gateway, and restarted that.`,
+machines the old tokens work until you have copied it to a gateway, and restarted that. The
+other gateways then let nobody in until they have it too.`,
 		Example: "  meridian token end-all --yes",
 		Args:    arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -404,7 +405,7 @@ machines the old tokens work until you have copied it to each gateway, and resta
 			}
 			said, file := "All tokens have ended.", filepath.Join(gridDir(cmd), provision.TokenFile)
 			if !plan.Local() {
-				said = "The old tokens work until each gateway has the token.key of its folder in " + gridDir(cmd) + ", and has been restarted."
+				said = "The old tokens may work until each gateway has the token.key of its folder in " + gridDir(cmd) + ", and has been restarted."
 			}
 			return report(cmd, map[string]any{"token_file": file, "ended": plan.Local()}, "%s\nThe operator's new token is in %s.", said, file)
 		},

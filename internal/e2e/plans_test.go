@@ -103,6 +103,30 @@ func TestEndingAllTokensLeavesTheOperatorANewOne(t *testing.T) {
 	u.run("token create shop")
 }
 
+// The gateway's folder is as "replace --unchecked" writes it from an old backup: it has the old key, and no list.
+func TestAGatewayFromAnOldBackupLetsNoEndedTokenIn(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	folder := filepath.Join(u.gridDir(), "nodes", "gateway-0")
+	key, err := os.ReadFile(filepath.Join(folder, topology.TokenKeyFile))
+	u.must(err)
+	leaked := u.run("token create shop --role operate")
+	u.run("token end-all --yes")
+	u.waitUntil("the registry knows", func() bool { return strings.Contains(u.run("token list"), "key-") })
+	u.must(u.gateway(0).Kill())
+	u.must(os.WriteFile(filepath.Join(folder, topology.TokenKeyFile), key, 0o600))
+	u.must(os.RemoveAll(filepath.Join(folder, "revoked.json")))
+	u.must(u.gateway(0).Restart())
+	u.waitUntil("the gateway has judged the token", func() bool {
+		_, stderr, err := u.try(nil, "services --token "+leaked)
+		if err == nil {
+			u.Fatal("the token works again")
+		}
+		return strings.Contains(stderr, "have been ended")
+	})
+}
+
 func TestANodeWhoseFolderIsLostCanBeReplaced(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)

@@ -68,7 +68,8 @@ type bearer struct {
 
 // bearers caches checked tokens. Only the key's holders can add to it, and idle entries are dropped.
 type bearers struct {
-	key token.Key
+	key   token.Key
+	keyID string
 
 	mu      sync.RWMutex
 	known   map[string]*bearer
@@ -76,13 +77,15 @@ type bearers struct {
 }
 
 func newBearers(key token.Key, dir string) (*bearers, error) {
-	b := &bearers{key: key, known: map[string]*bearer{}}
+	b := &bearers{key: key, keyID: key.ID(), known: map[string]*bearer{}}
 	return b, b.revoked.load(dir)
 }
 
 var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
 
 var errNoList = errors.New("this gateway is new, and has yet to hear from the registry which tokens are revoked: an operator can get in with --pass")
+
+var errKeyEnded = errors.New("all tokens of this key have been ended, and this gateway has yet to be given the new token.key")
 
 func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
@@ -113,6 +116,8 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	defer bs.mu.Unlock()
 	if bs.revoked.ids[claims.ID] {
 		return nil, token.ErrRevoked
+	} else if bs.revoked.ids[bs.keyID] {
+		return nil, errKeyEnded
 	} else if !bs.revoked.known() && !claims.Pass { // or nobody could bring back a registry that waits for an operator
 		return nil, errNoList
 	}
@@ -140,7 +145,7 @@ func (bs *bearers) sweep(now time.Time) {
 	defer bs.mu.Unlock()
 	for secret, b := range bs.known {
 		switch {
-		case bs.revoked.ids[b.ID]:
+		case bs.revoked.ids[b.ID], bs.revoked.ids[bs.keyID]:
 			b.end(token.ErrRevoked)
 		case !now.Before(b.Expires):
 			b.end(token.ErrExpired)

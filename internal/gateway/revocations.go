@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/registry/request"
@@ -140,5 +141,17 @@ func (g *Gateway) pollRevocations() {
 	g.metrics.revocationsAt.SetToCurrentTime()
 	if err := g.bearers.revoked.save(); err != nil {
 		g.cfg.Log.Error("the list of revoked tokens was not saved", "error", err)
+	}
+	g.revokeEndedKeys()
+}
+
+// revokeEndedKeys doesn't wait: the next list shows whether it has to ask again.
+func (g *Gateway) revokeEndedKeys() {
+	for _, id := range g.cfg.Key.Ended() {
+		if !g.bearers.revoked.ids[id] {
+			revoke := &request.Command_RevokeToken{RevokeToken: &apiv1.RevokeTokenRequest{Id: id, Unlisted: true}}
+			c := &request.Command{Subject: g.cfg.Router.Self().String(), Kind: revoke}
+			g.cfg.Router.Submit(grid.Registry, c.Encode(), revocationPoll, func([]byte, error) {})
+		}
 	}
 }

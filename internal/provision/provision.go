@@ -155,7 +155,7 @@ func (p *Plan) makeKeys() error {
 	if p.authority, err = pki.ParseAuthority(authority); err != nil {
 		return err
 	}
-	if err := p.drawTokenKey(); err != nil {
+	if err := p.takeTokenKey(token.NewKey()); err != nil {
 		return err
 	}
 	p.admin = rand.Text()
@@ -168,8 +168,8 @@ func (p *Plan) makeKeys() error {
 	})
 }
 
-func (p *Plan) drawTokenKey() (err error) {
-	p.key = token.NewKey()
+func (p *Plan) takeTokenKey(key token.Key) (err error) {
+	p.key = key
 	p.token, err = p.key.Sign(token.Claims{Subject: "operator", Role: token.Operate, Expires: time.Now().Add(operatorTokenLife)})
 	return err
 }
@@ -177,7 +177,7 @@ func (p *Plan) drawTokenKey() (err error) {
 // EndTokens draws a new key for tokens, and signs a new operator's token. A gateway refuses all earlier tokens
 // once it is started from its folder.
 func (p *Plan) EndTokens() error {
-	if err := p.drawTokenKey(); err != nil {
+	if err := p.takeTokenKey(p.key.Next()); err != nil {
 		return err
 	}
 	// The authority's comes first, so that no gateway is ever given the old key again.

@@ -6,6 +6,7 @@
 package token
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -77,6 +78,8 @@ const (
 	maxTokenBytes = 4 << 10
 	keyBytes      = 32
 	issuer        = "meridian"
+
+	endedMark, fingerprintBytes = "it ends:", 8
 )
 
 // The reasons for turning a token away.
@@ -130,6 +133,35 @@ func NewKey() Key {
 	key := make(Key, keyBytes)
 	rand.Read(key)
 	return key
+}
+
+// Next draws a key that ends this one. After its secret it has the fingerprints of all that went before it, so that a gateway
+// can have the registry revoke those: a backup may still give one to another gateway.
+func (k Key) Next() Key { return slices.Concat(NewKey(), Key(endedMark), k.earlier(), k.fingerprint()) }
+
+func (k Key) earlier() Key {
+	if rest, ok := bytes.CutPrefix(k[min(keyBytes, len(k)):], []byte(endedMark)); ok {
+		return rest
+	}
+	return nil // it is the first, or was made by hand
+}
+
+func (k Key) fingerprint() []byte {
+	sum := sha256.Sum256(k)
+	return sum[:fingerprintBytes]
+}
+
+// ID names the key in revocations.
+func (k Key) ID() string { return keyID(k.fingerprint()) }
+
+func keyID(fingerprint []byte) string { return "key-" + hex.EncodeToString(fingerprint) }
+
+// Ended returns the ids of the keys that went before this one.
+func (k Key) Ended() (ids []string) {
+	for fingerprint := range slices.Chunk(k.earlier(), fingerprintBytes) {
+		ids = append(ids, keyID(fingerprint))
+	}
+	return ids
 }
 
 // Encode returns the key as the contents of a file.

@@ -2,6 +2,7 @@ package token
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +94,14 @@ func FuzzVerify(f *testing.F) {
 			t.Fatalf("accepted %q", token)
 		}
 	})
+}
+
+func TestAKeyNamesAllThatWentBeforeIt(t *testing.T) {
+	for _, first := range []Key{NewKey(), append(NewKey(), NewKey()[:13]...)} {
+		second := first.Next()
+		third, err := ParseKey(second.Next().Encode())
+		if err != nil || first.Ended() != nil || !slices.Equal(third.Ended(), []string{first.ID(), second.ID()}) {
+			t.Error(first.Ended(), third.Ended(), err)
+		}
+	}
 }
