@@ -57,9 +57,10 @@ type bearer struct {
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
-	waiting lobby        // its connections on which no request is let in
-	coming  atomic.Int64 // what those with a call of HTTP/1 open will weigh there
-	busy    atomic.Int64 // its connections of HTTP/2 that have requests open
+	waiting lobby         // its connections on which no request is let in
+	coming  atomic.Int64  // what those with a call of HTTP/1 open will weigh there
+	busy    atomic.Int64  // its connections of HTTP/2 that have requests open
+	turn    chan struct{} // has room for one: see maxCredit
 
 	calls, room, open atomic.Int64
 	unsent            atomic.Int64 // bytes of outcomes and responses
@@ -124,6 +125,7 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	b := bs.known[secret]
 	if b == nil {
 		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls)}
+		b.turn = make(chan struct{}, 1)
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
@@ -195,6 +197,9 @@ func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, 
 		b.leave(w)
 		d = &denial{outcome.RateLimited, b.limitReached("has too many requests and pipelines open")}
 	default:
+		if r.ProtoMajor > 1 {
+			accountFor(r)
+		}
 		return b, nil
 	}
 	g.metrics.denied.WithLabelValues(d.code.String()).Inc()

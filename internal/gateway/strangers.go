@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -36,6 +37,9 @@ const (
 	// For more it takes turns with all such connections, at a helping each helpingTime.
 	helping, trickle = 4 << 10, 256
 	helpingTime      = 4 * time.Millisecond
+	// A token's connection of HTTP/2 may be read this far beyond what its requests account for. For more it takes turns likewise,
+	// with the token's other connections.
+	maxCredit = 64 << 10
 	// largestRecord is that of TLS, with room for its framing.
 	largestRecord = 17 << 10
 )
@@ -111,6 +115,12 @@ type visitor struct {
 	allowance      *rate.Limiter   // of bytes; only its reader uses it
 	strangeness    context.Context // ends when it shows a token, or is closed
 	endStrangeness context.CancelFunc
+	life           context.Context // ends when it is closed
+	endLife        context.CancelFunc
+
+	debtor atomic.Pointer[bearer] // the token that it has last shown over HTTP/2
+	debt   atomic.Int64           // bytes read since the first, less those of the requests that were let in: see maxCredit
+	repaid chan struct{}          // has room for one
 
 	mu          sync.Mutex
 	bearer      *bearer // of the latest valid token that it has shown
@@ -132,7 +142,14 @@ func (v *visitor) Read(p []byte) (int, error) {
 		}
 		p = p[:min(len(p), most)]
 	}
+	debtor := v.debtor.Load()
+	for debtor != nil && v.debt.Load() > maxCredit && v.life.Err() == nil {
+		v.awaitCredit(debtor)
+	}
 	n, err := v.Conn.Read(p)
+	if debtor != nil {
+		v.debt.Add(int64(n))
+	}
 	if v.weight.Load() < mostWeight && v.weight.Add(byteWeight*int64(n)) > leastWeight {
 		v.change(func() {})
 	}
@@ -152,6 +169,50 @@ func (v *visitor) awaitHelping() {
 	}
 }
 
+// awaitCredit gives up its turn if a request accounts for some bytes meanwhile: the server reads ahead of the handlers.
+func (v *visitor) awaitCredit(b *bearer) {
+	select {
+	case b.turn <- struct{}{}:
+		select {
+		case <-time.After(helpingTime):
+			v.debt.Add(-helping)
+		case <-v.repaid:
+		}
+		<-b.turn
+	case <-v.repaid:
+	case <-v.life.Done():
+	}
+}
+
+// repay accounts for bytes that have been read. Nothing can be saved up.
+func (v *visitor) repay(bytes int) {
+	for debt := v.debt.Load(); !v.debt.CompareAndSwap(debt, max(0, debt-int64(bytes))); {
+		debt = v.debt.Load()
+	}
+	select {
+	case v.repaid <- struct{}{}:
+	default:
+	}
+}
+
+// accountFor is for a request of HTTP/2 that is let in. Its headers count as a helping.
+func accountFor(r *http.Request) {
+	v := visitorOf(r)
+	v.repay(helping)
+	r.Body = accountedBody{r.Body, v}
+}
+
+type accountedBody struct {
+	io.ReadCloser
+	visitor *visitor
+}
+
+func (b accountedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.visitor.repay(n + n/64) // with its framing
+	return n, err
+}
+
 // allowForARecord is for a client of HTTP/1, which may put its token and the start of its body in one record. Nothing of that
 // can be read before all of it has. One of HTTP/2 gets no more, since it could fill the record with pings.
 func allowForARecord(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -162,7 +223,7 @@ func allowForARecord(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 func (v *visitor) Close() error {
-	v.endStrangeness()
+	v.endLife()
 	return v.Conn.Close()
 }
 
@@ -210,6 +271,9 @@ func (v *visitor) change(f func()) (unpaid bool) {
 
 // recognise notes that a request has shown a valid token, and reports whether that has room for its connection.
 func (v *visitor) recognise(b *bearer, multiplexed bool) bool {
+	if multiplexed {
+		v.debtor.Store(b)
+	}
 	v.endStrangeness()
 	return !v.change(func() { v.bearer, v.multiplexed = b, multiplexed })
 }
@@ -262,9 +326,10 @@ func (d door) Accept() (net.Conn, error) {
 }
 
 func (s *strangers) meet(conn net.Conn) *visitor {
-	v := &visitor{Conn: conn, strangers: s, allowance: rate.NewLimiter(trickle, helping)}
+	v := &visitor{Conn: conn, strangers: s, allowance: rate.NewLimiter(trickle, helping), repaid: make(chan struct{}, 1)}
 	v.waiting.conn, v.strange.conn = v, v
-	v.strangeness, v.endStrangeness = context.WithCancel(context.Background())
+	v.life, v.endLife = context.WithCancel(context.Background())
+	v.strangeness, v.endStrangeness = context.WithCancel(v.life)
 	v.change(func() {})
 	return v
 }

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -75,4 +77,56 @@ func TestALargeFirstRequestNeedsNoTurn(t *testing.T) {
 			t.Error(response)
 		}
 	})
+}
+
+// overOneConnection returns a function that makes a call over HTTP/2, and the connection that it uses.
+func overOneConnection(t *testing.T, gateway *testGateway, secret string) (func(body string), net.Conn) {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(gateway.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return func(body string) {
+		request, _ := http.NewRequest(http.MethodPost, gateway.url+"/v1/call/s/add", strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+secret)
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		io.Copy(io.Discard, response.Body)
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			t.Fatal(response)
+		}
+	}, conn
+}
+
+func TestATokensPingsAreReadSlowly(t *testing.T) {
+	g := newTestGrid(t)
+	call, conn := overOneConnection(t, g.open(0, Config{}), g.token(token.Claims{Role: token.Call}))
+	call("")
+	const helpings = 200
+	answer := append([]byte{0, 0, 8, 6, 1, 0, 0, 0, 0}, make([]byte, 8)...) // to a ping, since the client expects none itself
+	began := time.Now()
+	if _, err := conn.Write(bytes.Repeat(answer, (maxCredit+helpings*helping)/len(answer))); err != nil {
+		t.Fatal(err)
+	}
+	if call(""); time.Since(began) < helpings/2*helpingTime {
+		t.Errorf("%d helpings of pings took %v", helpings, time.Since(began))
+	}
+}
+
+func TestATokensCallsNeedNoTurn(t *testing.T) {
+	g := newTestGrid(t)
+	gateway, secret := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
+	b, err := gateway.bearers.check("Bearer "+secret, time.Now())
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.turn <- struct{}{} // and no other ever comes
+	call, _ := overOneConnection(t, gateway, secret)
+	for range 4 {
+		call(strings.Repeat("x", 1<<20))
+	}
 }
