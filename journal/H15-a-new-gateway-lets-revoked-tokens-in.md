@@ -15,3 +15,6 @@ The first one now is, which costs one entry (`TestANewGatewayTakesNoFirstListFro
 If the only gateway had lost its disk too, the two waited for each other. The first way out was to write an empty list by hand (`TestAnOperatorCanGiveANewGatewayAnEmptyList`), which let every revoked token in.
 Now a gateway with no list accepts a *pass*: the token that a command signs for itself with the grid's key, and keeps nowhere. `replace` used one already, and `--pass` has any command do so. The API issues none.
 `TestTrustDisksReachesTheRegistryThroughAGatewayThatHasLostItsDisk` shows it on real processes, and that a revoked operator's token stays out meanwhile. A token may have one more claim.
+
+**`--pass`, attacked.** It broke twice. On a provisioned grid `--pass --dir FOLDER` said that there was no grid. It now takes the gateways and the authority from the plan. And with `MERIDIAN_ENDPOINT` set, it sent
+that endpoint an operator's token for whatever local grid was in the default folder. With an endpoint it now needs `--dir` (`TestAPassGoesToTheGridInItsFolderAlone`). Another grid refused the pass.

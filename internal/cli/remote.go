@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -59,12 +60,13 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	r = &remote{cmd: cmd, json: wantsJSON(cmd), out: cmd.OutOrStdout(), errOut: cmd.ErrOrStderr()}
 	r.config.Timeout, _ = cmd.Flags().GetDuration("timeout")
 	r.config.Token = setting(cmd, "token", "MERIDIAN_TOKEN")
+	endpoints := namedEndpoints(cmd)
 	if pass, _ := cmd.Flags().GetBool("pass"); pass {
-		if r.config.Token, err = passOf(gridDir(cmd)); err != nil {
+		if endpoints, err = r.usePass(endpoints); err != nil {
 			return nil, err
 		}
 	}
-	if endpoints := namedEndpoints(cmd); endpoints == "" {
+	if endpoints == "" {
 		if err := r.findLocal(gridDir(cmd)); err != nil {
 			return nil, err
 		}
@@ -83,12 +85,20 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	return r, nil
 }
 
-func passOf(dir string) (string, error) {
-	plan, err := provision.Open(dir)
+// usePass signs a token with the key in --dir, and returns where to send it.
+func (r *remote) usePass(endpoints string) (string, error) {
+	if endpoints != "" && !r.cmd.Flags().Changed("dir") { // the default folder may be another grid's
+		return "", advise(fmt.Errorf("--pass would give %s an operator's token for the grid in %s", endpoints, gridDir(r.cmd)), "Name the grid's folder with --dir.")
+	}
+	plan, err := provision.Open(gridDir(r.cmd))
 	if err != nil {
 		return "", err
 	}
-	return plan.Pass()
+	if !plan.Local() {
+		r.config.CA, endpoints = plan.Authority(), cmp.Or(endpoints, strings.Join(plan.Endpoints(), ","))
+	}
+	r.config.Token, err = plan.Pass()
+	return endpoints, err
 }
 
 func (r *remote) findLocal(dir string) error {

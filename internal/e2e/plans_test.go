@@ -44,6 +44,15 @@ func TestReplacingLiveMachinesLeavesTheirGroupAMajority(t *testing.T) {
 	u.run("replace 0/0 --dir staging --unchecked")
 }
 
+func TestAPassGoesToTheGridInItsFolderAlone(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	reach, _ := u.provisionOnLoopback(1)
+	u.run("services --pass --dir grid")
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.fails("services --pass"+reach, "would give")
+}
+
 func TestAGroupsNumberIsNotTakenTwice(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
