@@ -9,3 +9,5 @@
 **The test.** `TestHeadersAreHeldToTheirLimit`, in `internal/gateway`.
 
 **What it costs.** Nothing that can be measured.
+
+**Attacked.** `Host` and `Trailer` of 19,000 bytes were still let in, since the server takes them out of the headers. They count now, and the same test shows it.

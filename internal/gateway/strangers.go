@@ -350,7 +350,10 @@ func followVisitor(conn net.Conn, state http.ConnState) {
 
 // headersFit also counts the trailers that a request announces. The server by itself reads a buffer more than its limit.
 func headersFit(r *http.Request) bool {
-	count, size := len(r.Trailer), 0
+	count, size := len(r.Trailer), len(r.Host) // the server has taken both out of the headers
+	for name := range r.Trailer {
+		size += len(name)
+	}
 	for name, values := range r.Header {
 		count += len(values)
 		for _, value := range values {
