@@ -47,7 +47,7 @@ The two steps cost this. Calls between services that were lost with the group ge
 There is a new command and a new notice (`entryFormat`), the registry and the groups save who is condemned (`stateFormat`, `savedFormat`), and gateways ask each other one question (the protocol's version).
 
 **The first step, attacked.** It held in the registry: among random moves, swaps, deploys, drains and restarts, a condemned group is part of no move and can always be retired (`TestACondemnedGroupIsGivenNoServiceAndCanBeRetired`, which fails
-if condemning leaves the group open). The gateway's side (`retireDead`) was only read. The simulation's seeds skip this step.
+if condemning leaves the group open). The simulation's seeds skip this step.
 
 **A gateway with an old disk** forgot what it had been told, and took a lease from the retired majority. A lease that always needs *all* groups was built, and not kept: it stops every call when the registry and any one group are down.
 Now most groups can only *renew* a lease. A gateway that has none, since it has just started or has been cut off, needs the registry, or all the groups that nobody calls retired. Those include the grid's first groups, which are in its configuration. So
@@ -66,3 +66,6 @@ The tests are `TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired` and `Test
 is told before the group is retired. It now restarts the gateway, or cuts it off.
 
 It costs this. While the registry *and* a group are down, a gateway that restarts, or is cut off or paused for 10 s, sends no calls. A grid whose first groups have all gone needs `--erased` for every dead group. `RetireGroupRequest` has one more field, which no state machine reads.
+
+**The gateway's side of `retire --dead`, attacked.** It held on real processes, with two of three groups retired at once through two gateways, one of those killed between the steps, and a condemned group woken meanwhile. That group answered no call,
+and its retirement waited for the dead gateway, said so, and ended when it was run again. Beside it, a gateway whose first groups had all gone needed the registry to start: [H62](H62-a-gateway-knows-only-retired-groups.md).

@@ -180,6 +180,21 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 	u.expectNoStaleReply(1, "10s")
 }
 
+func TestAGatewayRestartsWithoutTheRegistryWhenTheFirstGroupsHaveGone(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.run("add-group")
+	u.run("drain 0")
+	u.waitUntil("group 0 is retired", func() bool { _, _, err := u.try(nil, "retire 0"); return err == nil })
+	u.run("deploy examples/counter --address visits")
+	u.prints("call visits add 5", "5")
+	u.onEachReplica(grid.Registry, (*localgrid.Node).Kill)
+	u.must(u.gateway(0).Kill())
+	u.must(u.gateway(0).Restart())
+	u.waitUntil("a call is answered", func() bool { reply, _, _ := u.try(nil, "call visits get"); return strings.TrimSpace(reply) == "5" })
+}
+
 // A gateway with an old disk knows only group 0. With that one back, it would see just what it does when only the registry is down.
 func TestTheLastOfTheFirstGroupsIsRetiredOnlyIfItIsErased(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +60,14 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	}, w)
 	for _, group := range n.retirees.all() { // or it could still reach them through a gateway that has not heard
 		config.Router.Retire(group)
+	}
+	// A router begins with the first groups. If those have all gone, only the registry could name others, and it may be down.
+	if !slices.ContainsFunc(config.Groups, func(group grid.GroupID) bool { return !n.retirees.has(group) }) {
+		for group := range grid.GroupID(grid.MaxGroups) {
+			if _, known := n.directory.Find(grid.NodeID{Group: group}); known {
+				config.Router.Meet(group)
+			}
+		}
 	}
 	n.life.Store(&life{w, config.Router})
 	g, err := gateway.New(config)

@@ -28,6 +28,14 @@ func TestAHashServesOnlyThoseWhoHaveTheCode(t *testing.T) {
 		t.Fatal("bob has used ann's module by its hash")
 	}
 
+	// Nor does it help to send other code with the hash, or to fail first in another way.
+	for _, m := range []*apiv1.Module{{Code: []byte("bob's"), Hash: byHash("code").Hash}, {Hash: byHash("code").Hash[:31]}, byHash("code")} {
+		stored := h.do(&request.Command{Subject: "bob", Kind: &request.Command_Deploy{Deploy: &apiv1.DeployRequest{Module: m}}}, nil)
+		if stored == nil || upgrade("bob", "nobody", m) == nil || deploy("bob", "b1", m) == nil || deploy("bob", "b2", m) == nil {
+			t.Fatal("bob has used ann's module with", m)
+		}
+	}
+
 	must(0, upgrade("", "b1", byHash("code")))(t) // an operator gives it to him
 	must(0, deploy("bob", "b2", byHash("code")))(t)
 	must(0, upgrade("bob", "b1", byHash("bob's")))(t) // which no service runs by now
