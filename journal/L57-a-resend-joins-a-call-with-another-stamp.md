@@ -11,3 +11,7 @@ Since the fix of [P11](P11-where-the-documents-promised-less.md)'s W5, a service
 **The test.** `TestAResendIsNotToldWhatCameOfACallWithAnotherStamp`, in `router`.
 
 **What it costs.** After its clock was put right, a client may wait for its own earlier attempt to end.
+
+**Attacked.** Broken by stamps that are under 5 minutes apart, of which only the first is too old or too far ahead: the resend was still told `expired` or `bad_stamp`. Now whoever joins a call with another stamp is told
+`unavailable` in place of those two, and tries again with its own (`TestAResendIsNotRefusedForTheNearbyStampOfAnother`). By reading, a reply carries no stamp. So a client that uses one name for two calls, and sends both to one gateway
+within a round trip, can be given the earlier one's.

@@ -55,11 +55,12 @@ func (r *Router) Call(calls []Call, done func(Outcome)) {
 func (r *Router) Then(f func()) { r.lane.Do(f) }
 
 type waiter struct {
-	done     func(Outcome)
-	tag      uint64
-	joined   bool          // the call was under way when it came
-	until    time.Duration // its timeout
-	patience time.Duration // the latest to which that may be put off
+	done      func(Outcome)
+	tag       uint64
+	joined    bool          // the call was under way when it came
+	restamped bool          // its stamp is not the one that is sent
+	until     time.Duration // its timeout
+	patience  time.Duration // the latest to which that may be put off
 }
 
 type callState uint8
@@ -135,7 +136,7 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 		s.setState(c, held)
 	}
 	f.received = max(f.received, in.Received)
-	w := waiter{done, in.Tag, len(c.waiters) > 0, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
+	w := waiter{done, in.Tag, len(c.waiters) > 0, in.FirstSent != c.firstSent && in.FirstSent != 0, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
 	if len(in.Method)+len(in.Body) < len(c.payload) {
 		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
 		last := c.waiters[len(c.waiters)-1]
@@ -441,6 +442,8 @@ func (r *Router) finish(c *call, o Outcome) {
 		if o.Tag = w.tag; w.joined && (o.Code == outcome.Gap || o.Code == outcome.UnknownSession) {
 			// The service may have said so before this waiter came, and a client draws conclusions from when it was.
 			w.done(Outcome{Tag: w.tag, Code: outcome.Unavailable})
+		} else if w.restamped && (o.Code == outcome.Expired || o.Code == outcome.BadStamp) {
+			w.done(Outcome{Tag: w.tag, Code: outcome.Unavailable}) // that was said of another stamp
 		} else {
 			w.done(o)
 		}
