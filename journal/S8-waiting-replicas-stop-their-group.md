@@ -28,16 +28,30 @@ In two stories the destination's own services stopped, with a majority up and in
 
 The rule of ranks (2) has since been taken out: it needed a state that no majority has had, which [L32](L32-a-diverged-replica-is-believed.md) forbids, and the copy from a peer does its work.
 
+## A holder that is behind the log
+
+The source was down, and every holder was lost *or behind the log*. The laggard's copy lacked writes that the log no longer had, so it gave up its state, and the copy with it. The group waited for a lost holder or the source.
+That lost no data: the source frees its copy only once the takeover is stable, and the simulation checks after every step that a state can be rebuilt. But it was the destination's last copy.
+
+The cause is that replicas without the copy counted toward the stable index, so the log was cut beyond the majority on whose word the move went ahead. Now (`replica/holders.go`):
+
+- From when a majority may have verified a copy until the takeover, a replica that lacks it doesn't count toward the stable index. A new leader assumes that those it hasn't heard have verified.
+- The leader logs that the copies are verified only while a majority of holders is at the stable index, and at its own term.
+- So that the log doesn't grow for ever, a replica that lacks a sealed copy fetches it at once, from its peers if the source fails it. A move that isn't sealed is aborted once it has kept a reserve's worth of log.
+
+A laggard that keeps its copy through a catch-up was not built. Its peer may have dropped the writes that it needs, so that could never be enough.
+
 ## Open
 
-If the source is down, and every holder is lost *or behind the log*, no replica of the group has the service's final state: the laggard's copy lacks writes that the log no longer has. The group's services wait until a lost
-holder or one replica of the source is back. Nothing is lost. Two things are left to try. The stable index could count only replicas that have the copy, but then a paused move could keep the log from being cut. Or a laggard could
-keep its copy through its catch-up, and take the writes from a peer that holds them.
+On disks that are too full for services to grow, every replica counts as before, and a move that isn't sealed is aborted. So the old wait remains if the disks fill after the seal, or in the entry that brings it.
+Two forms without this exception were built, and run with a reserve of 1 MiB. With the log always kept, it took the half of the reserve that the copy needs: the group stopped for good within a second, with no replica lost and the source up.
+With the log let go after 2 s without a commit, the group stood still for 2 s in every 2.3, never had room for the copy, and stopped at the 88th call. Both are worse than a wait that takes a dead source and a lost minority too.
 
 ## The tests
 
-`sim`: `TestAGroupServesThoughItsReplicasLackDifferentCopies`, `TestADestinationOutlivesItsSourceAndOneOfItsHolders`, `TestADestinationOutlivesItsSourceAndAWholeMinorityOfHolders`, and those of `kept_copy_test.go`, of which
-`TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog` is expected to fail. `store`: `TestADuplicateOutlastsTheCheckpointThatOverwritesItsCopy`.
+`sim`: `TestAGroupServesThoughItsReplicasLackDifferentCopies`, `TestADestinationOutlivesItsSourceAndOneOfItsHolders`, `TestADestinationOutlivesItsSourceAndAWholeMinorityOfHolders`, and those of `kept_copy_test.go` and `absent_holder_test.go`, of which
+`TestADestinationOutlivesItsSourceThoughFullDisksLeftItsLastHolderBehind` is expected to fail. The model of holders doesn't have the rules for a holder that is behind.
+Four stories had a holder of a bare majority fall behind the log by cuts alone, which no longer happens. They now reach their old states by a wiped disk, in a group of five, or by an earlier cut. `store`: `TestADuplicateOutlastsTheCheckpointThatOverwritesItsCopy`.
 
 ## What it costs
 
@@ -46,6 +60,8 @@ The protocol changes: one more field in the answer to a question for traces.
 
 For the third part, a replica holds an arriving service's writes in memory for two checkpoints, about 48 MiB at most. A checkpoint that comes before a takeover is stable waits for a duplicate of the service, or until the takeover is stable.
 A replica that can get the copy from nobody takes a state one round of questions later. The store has a new kind of space, and replicas fetch copies within their group, which changes the protocol.
+
+While a holder of a bare majority is away and another replica lacks the copy, the logs grow, and no other move to that group settles. A paused move may be aborted for that. Standings have one more field, which changes the protocol.
 
 **Attacked.** Broken: the first rule let one diverged replica give its state to all the others. See [L42](L42-lone-holder-copied-unchecked.md). The second held in the stories of [L14](L14-damage-before-the-takeover.md), and the stories of holders fail if one rank fewer is asked for.
 

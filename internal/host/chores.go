@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/sha256"
+	"math"
 	"slices"
 
 	"meridian/internal/diskspace"
@@ -18,6 +19,10 @@ type Chores struct {
 	Offers  map[grid.MoveID]Offer
 	// Kept says, from a move's takeover until it is settled, where a replica may keep the service as it arrived, for its peers.
 	Kept map[grid.MoveID]store.SpaceID
+	// Sealed has, from a move's seal until its takeover, the service as it will arrive, if this replica has verified that.
+	Sealed map[grid.MoveID]*store.Duplicate
+	// Lacking lists the moves whose writes are coming, or all have, and of which this replica has no verified copy.
+	Lacking []uint64
 	// Checks lists the moves that may not be sealed unless a majority has verified its copies.
 	Checks []Check
 	// Frozen lists, in order, the moves of which the leader is to say when a majority has frozen the same state.
@@ -40,6 +45,8 @@ type Copy struct {
 	// Until is the source's index up to which the copy must be brought. It is 0 until the replicas have said that
 	// they are near the end.
 	Until uint64
+	// Sealed says that the move may be committed at any time, so the copy is needed.
+	Sealed bool
 }
 
 // An Offer is a space that a destination may read, as it is at index Since or any later one.
@@ -59,6 +66,7 @@ type Check struct {
 	Verified bool
 	Lacking  bool // it has yet to fetch the copy, or the copy is wrong
 	Invalid  bool // it can't be counted on for this move
+	Passed   bool // a majority has verified its copies, and the source may freeze
 }
 
 // offers returns the spaces that destinations may read.
@@ -99,7 +107,7 @@ func (h *Host) Chores() *Chores {
 		return nil
 	}
 	h.choresChanged = false
-	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers(), Kept: map[grid.MoveID]store.SpaceID{}}
+	c := &Chores{Compile: h.compilingInOrder(), Offers: h.offers(), Kept: map[grid.MoveID]store.SpaceID{}, Sealed: map[grid.MoveID]*store.Duplicate{}}
 	for _, move := range inOrder(h.departures) {
 		d := h.departures[move]
 		if c.Reach = append(c.Reach, grid.Registry, d.destination); d.stage == frozen {
@@ -110,12 +118,17 @@ func (h *Host) Chores() *Chores {
 		a := h.arrivals[move]
 		fetching, wrong := a.copy.state == copyFetching, a.copy.state == copyWrong
 		if fetching && a.stage != refused && (a.stage >= finishingCopy || a.inRounds) {
-			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.copy.until})
+			c.Copies = append(c.Copies, Copy{move, a.source, a.service.space, a.bytes, a.bytesPerSecond, a.paused, a.load, a.copy.until, a.stage == sealed})
+		}
+		if a.following() && a.copy.state != copyVerified {
+			c.Lacking = append(c.Lacking, uint64(move))
+		} else if a.stage == sealed {
+			c.Sealed[move] = a.final(math.MaxUint64)
 		}
 		if a.stage == verifying || a.stage == awaitingSeal {
 			// Once the source may freeze, there is no time to fetch a copy again: the group would wait for it at the takeover.
 			invalid := wrong || fetching && a.stage == awaitingSeal
-			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid})
+			c.Checks = append(c.Checks, Check{move, a.bytes, a.copy.state == copyVerified, fetching || wrong, invalid, a.stage == awaitingSeal})
 		}
 	}
 	for move, index := range h.settling {

@@ -164,7 +164,7 @@ func (f *facts) allowErasures() {
 func (f *facts) heldSince(index uint64, since time.Duration) bool {
 	holders := 0
 	for i, s := range f.standings {
-		if s.GetDurable() >= index && s.GetEraseRequest() == 0 && f.heardAt[i] > since && (i == int(f.r.cfg.Self.Index) || f.r.node.InTouch(i)) {
+		if f.counted(s) >= index && s.GetEraseRequest() == 0 && f.heardAt[i] > since && (i == int(f.r.cfg.Self.Index) || f.r.node.InTouch(i)) {
 			holders++
 		}
 	}

@@ -61,7 +61,7 @@ func (r *Replica) stand() {
 			s.Invalid = append(s.Invalid, uint64(c.Move))
 		}
 	}
-	s.Frozen, s.Squeeze = r.state.chores.Frozen, r.tellSqueeze()
+	s.Lacking, s.Frozen, s.Squeeze = r.state.chores.Lacking, r.state.chores.Frozen, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
 	if r.leader != nil {
 		r.leader.facts.take(int(r.cfg.Self.Index), s)
@@ -194,8 +194,7 @@ func (f *facts) review() {
 	if applied, ok := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Applied }); ok {
 		f.majorityApplied = applied
 	}
-	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
-	f.r.node.LearnStable(min(stable, f.r.state.agreement.logged))
+	f.reviewStable()
 	f.quickestFlush = f.r.node.FlushTime()
 	for i, s := range f.standings {
 		if s != nil && f.r.node.Live(i) {
@@ -226,11 +225,14 @@ func (f *facts) review() {
 		}
 	}
 	for _, c := range chores.Checks {
-		if f.unverifiable(c.Move) && !slices.Contains(f.news.GetInvalid(), uint64(c.Move)) {
-			f.note().Invalid = append(f.note().Invalid, uint64(c.Move))
+		if f.unverifiable(c.Move) {
+			f.refuse(c.Move)
 		}
 		if !c.Verified {
 			continue // a leader that has yet to verify its own copy would keep the frozen service waiting for that
+		}
+		if !f.holdersKeepUp(c.Move) {
+			continue
 		}
 		if ok, _ := f.agree(before, chore{move: c.Move, stage: control.Ready_VERIFIED}, &f.r.limits.ApplyGrace, reached(c.Move, control.Ready_VERIFIED)); ok {
 			f.note().Verified = append(f.note().Verified, uint64(c.Move))
@@ -260,6 +262,12 @@ func (f *facts) review() {
 		}
 	}
 	f.reportCopies()
+}
+
+func (f *facts) refuse(move grid.MoveID) {
+	if !slices.Contains(f.news.GetInvalid(), uint64(move)) {
+		f.note().Invalid = append(f.note().Invalid, uint64(move))
+	}
 }
 
 // registryOutlasts reports whether the registry has been heard since a move's freeze. It was heard shortly before, but most

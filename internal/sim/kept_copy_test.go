@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 	"meridian/internal/world"
@@ -164,11 +163,8 @@ func TestAFullGroupGoesOnAfterATakeoverInALargeLastEntry(t *testing.T) {
 	})
 }
 
-// The only holder that survives has fallen behind the log, so no replica of the group has the service's final state.
+// The only holder that survives is so far behind that the log would have been cut beyond it, and then no replica would have the service's final state.
 func TestADestinationOutlivesItsSourceThoughItsLastHolderIsBehindTheLog(t *testing.T) {
-	if knownbug.Open(t, "S8", `calls have no outcome`) {
-		return
-	}
 	shape := calm(2, 3)
 	shape.tuning = shortLog
 	story(t, shape, func(s *simulation) {

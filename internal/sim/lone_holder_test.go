@@ -58,23 +58,33 @@ func TestALoneHolderThatHasDivergedIsNotCopied(t *testing.T) {
 	}
 }
 
-// The replica that needs a state is behind the log, and the only other one waits for a copy.
+// The only other replica in touch with the holder and the laggard waits for a copy. In a group of three the log is kept for the laggard.
+// In one of five it is not, since a majority holds the copy without it, so there it needs a state.
 func TestALoneHolderThatHasDivergedIsNotCopiedToALaggard(t *testing.T) {
-	shape := calm(2, 3)
-	shape.tuning = shortLog
-	story(t, shape, func(s *simulation) {
-		services, g := s.deployOn(0, 1), s.groups[1]
-		mover, resident, holder, lacking := services[0], services[1], g.leader(), s.follower(g)
-		_, allowFreeze := s.checkWithout(mover, lacking)
-		mend := s.cutOff(except(g.members, holder, lacking)[0])
-		s.outrunLog(resident)
-		allowFreeze()
-		s.expectEvent("waited for a copy")
-		s.After(time.Second, mend)
-		s.After(20*time.Second, s.MendAll)
-		s.expectDivergenceUndone(holder, resident)
-		s.expectEvent("log rebased")
-	})
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			shape := calm(2, replicas)
+			shape.tuning = shortLog
+			story(t, shape, func(s *simulation) {
+				services, g := s.deployOn(0, 1), s.groups[1]
+				mover, resident, holder, lacking := services[0], services[1], g.leader(), s.follower(g)
+				others := except(g.members, holder, lacking)
+				_, allowFreeze := s.checkWithout(mover, lacking)
+				mend := s.cutOff(others[0])
+				s.outrunLog(resident)
+				allowFreeze()
+				s.expectEvent("waited for a copy")
+				for _, m := range others[1:] {
+					s.cutOff(m)
+				}
+				s.After(time.Second, mend)
+				s.After(20*time.Second, s.MendAll)
+				if s.expectDivergenceUndone(holder, resident); replicas == 5 {
+					s.expectEvent("log rebased")
+				}
+			})
+		})
+	}
 }
 
 // expectDivergenceUndone has a replica write a wrong value, which must be gone once all are ready again.

@@ -552,10 +552,11 @@ func TestTheOnlyStateIsCopiedThoughItLacksACopy(t *testing.T) {
 		laggard, wiped := except(g.members, lacking, g.leader())[0], g.leader()
 		s.cutFromSource(lacking)
 		s.when(phaseExpect, func(*sighting) { s.cutLinks(grid.Registry, 0) }) // so the source won't freeze
+		s.watch.promptly = phaseCopied
+		s.when(phaseCopied, func(*sighting) { s.cutOff(laggard) }) // before it has verified its copy, or the log would be kept for it
 		id := s.startMove(mover, 1)
 		s.expectEvent("copy late")
 
-		s.cutOff(laggard)
 		for range 100 {
 			s.outcomeOf(s.ask(resident, witness.Task{Keys: 100, Writes: 5, ValueBytes: 100}))
 		}

@@ -92,6 +92,11 @@ func (p *Puller) Want(copies []host.Copy) {
 	for _, l := range old {
 		l.close()
 	}
+	for _, l := range p.pulls {
+		if l.Sealed {
+			p.need(l)
+		}
+	}
 	p.report()
 	p.run()
 }
@@ -99,11 +104,17 @@ func (p *Puller) Want(copies []host.Copy) {
 // Need says that the state machine is waiting for a copy, which is then fetched at once, even if it is paused.
 func (p *Puller) Need(move grid.MoveID) {
 	for _, l := range p.pulls {
-		if l.Copy.Move == move && !l.needed {
-			l.needed, l.unknownTo, l.heardAt = true, 0, p.World.Elapsed()
+		if l.Copy.Move == move {
+			p.need(l)
 		}
 	}
 	p.run()
+}
+
+func (p *Puller) need(l *pull) {
+	if !l.needed {
+		l.needed, l.unknownTo, l.heardAt = true, 0, p.World.Elapsed()
+	}
 }
 
 // Close abandons every copy, on Lane or after that has stopped.

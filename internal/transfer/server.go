@@ -18,12 +18,13 @@ import (
 // A Shelf is what a replica has to offer.
 type Shelf struct {
 	Offers     map[grid.MoveID]host.Offer
-	Kept       map[grid.MoveID]store.SpaceID // see host.Chores
-	Finals     []*store.Duplicate            // of those, the ones that no checkpoint has passed
-	Checkpoint uint64                        // the index of the last one that is on disk
-	Lacking    bool                          // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
-	Waits      Wait                          // for that copy
-	Sharing    bool                          // it is writing a checkpoint that the other followers are writing too
+	Kept       map[grid.MoveID]store.SpaceID    // see host.Chores
+	Finals     []*store.Duplicate               // of those, the ones that no checkpoint has passed
+	Sealed     map[grid.MoveID]*store.Duplicate // see host.Chores
+	Checkpoint uint64                           // the index of the last one that is on disk
+	Lacking    bool                             // the replica lacks a state, or a copy that it needs to go on, so no newer checkpoint is coming
+	Waits      Wait                             // for that copy
+	Sharing    bool                             // it is writing a checkpoint that the other followers are writing too
 	Leading    bool
 }
 
@@ -86,6 +87,8 @@ func (s *Server) Receive(from grid.NodeID, content []byte) {
 		s.sendPages(from, f, func(f *fetch, shelf Shelf) page {
 			if _, kept := shelf.Kept[f.move]; kept && from.Group == s.Self.Group {
 				return s.serveKept(f, shelf)
+			} else if shelf.Sealed[f.move] != nil && from.Group == s.Self.Group {
+				return s.serveSealed(f, shelf)
 			} else if from.Group != s.Self.Group && from.Group != shelf.Offers[f.move].Reader {
 				return page{verdict: unknown}
 			}
@@ -143,6 +146,18 @@ func (s *Server) serveKept(f *fetch, shelf Shelf) (p page) {
 	}
 	s.lentAt.Store(int64(s.World.Elapsed()))
 	return p
+}
+
+// serveSealed is serveKept before the takeover.
+func (s *Server) serveSealed(f *fetch, shelf Shelf) page {
+	if f.since != 0 {
+		return page{verdict: forgotten}
+	}
+	read, err := s.Store.ReadDuplicate(shelf.Sealed[f.move], f.from, f.maxBytes)
+	if err != nil || s.stocked().Sealed[f.move] == nil {
+		return page{verdict: unknown}
+	}
+	return page{Page: read}
 }
 
 // LentAt returns when a peer was last given a page of a service as it arrived. Any lane may ask.

@@ -2584,6 +2584,7 @@ type Standing struct {
 	Near          []uint64               `protobuf:"varint,14,rep,packed,name=near,proto3" json:"near,omitempty"`
 	Verified      []uint64               `protobuf:"varint,15,rep,packed,name=verified,proto3" json:"verified,omitempty"`
 	Invalid       []uint64               `protobuf:"varint,17,rep,packed,name=invalid,proto3" json:"invalid,omitempty"`                           // its copy doesn't match the source's digest, or is missing when the source may freeze
+	Lacking       []uint64               `protobuf:"varint,83,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`                           // the source's writes are coming, or all have, and it has no verified copy
 	Frozen        []*Frozen              `protobuf:"bytes,70,rep,name=frozen,proto3" json:"frozen,omitempty"`                                     // the services that it has frozen
 	VerifiedBytes int64                  `protobuf:"varint,16,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"` // that it has ever read back
 	Disk          *DiskCredit            `protobuf:"bytes,35,opt,name=disk,proto3" json:"disk,omitempty"`                                         // unless it has no state
@@ -2714,6 +2715,13 @@ func (x *Standing) GetVerified() []uint64 {
 func (x *Standing) GetInvalid() []uint64 {
 	if x != nil {
 		return x.Invalid
+	}
+	return nil
+}
+
+func (x *Standing) GetLacking() []uint64 {
+	if x != nil {
+		return x.Lacking
 	}
 	return nil
 }
@@ -4984,7 +4992,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xa2\b\n" +
+	"compaction\"\xbc\b\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -4995,7 +5003,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\acopying\x18\x06 \x03(\v2\x1a.meridian.control.ProgressR\acopying\x12\x12\n" +
 	"\x04near\x18\x0e \x03(\x04R\x04near\x12\x1a\n" +
 	"\bverified\x18\x0f \x03(\x04R\bverified\x12\x18\n" +
-	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x120\n" +
+	"\ainvalid\x18\x11 \x03(\x04R\ainvalid\x12\x18\n" +
+	"\alacking\x18S \x03(\x04R\alacking\x120\n" +
 	"\x06frozen\x18F \x03(\v2\x18.meridian.control.FrozenR\x06frozen\x12%\n" +
 	"\x0everified_bytes\x18\x10 \x01(\x03R\rverifiedBytes\x120\n" +
 	"\x04disk\x18# \x01(\v2\x1c.meridian.control.DiskCreditR\x04disk\x12\x14\n" +

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/host"
+)
+
+// A move is committed on the word of a majority that holds its copy, so that one holder outlives any minority, even if the source is
+// down. But a holder that is behind the stable index may have to give up its state, and its copy with it. So from the time that a
+// majority may have verified a copy until its takeover, a replica that lacks it doesn't count toward the stable index.
+//
+// While a holder of a bare majority is away, no log is then cut. That ends when another replica has fetched the copy, which its peers
+// give it once the move is sealed. A move that isn't sealed may be paused for days, so it is given up once it has cost as much log as
+// the reserve. On disks that are too full for services to grow, the log would take the space that the copy needs, and then stop
+// the group. So there it is given up at once, and every replica counts.
+
+// counted returns the index up to which a replica counts toward the stable one.
+func (f *facts) counted(s *control.Standing) uint64 {
+	if slices.ContainsFunc(s.GetLacking(), f.binds) {
+		return 0
+	}
+	return s.GetDurable()
+}
+
+// binds reports whether a move may rest on its holders by now. An earlier leader may have heard those that we have not.
+func (f *facts) binds(move uint64) bool {
+	checks := f.r.state.chores.Checks
+	i := slices.IndexFunc(checks, func(c host.Check) bool { return uint64(c.Move) == move })
+	if i < 0 {
+		return true
+	}
+	possible := 0
+	for _, s := range f.standings {
+		if s == nil || slices.Contains(s.Verified, move) {
+			possible++
+		}
+	}
+	return checks[i].Passed || possible >= grid.Majority(len(f.standings))
+}
+
+// holdersKeepUp reports whether a majority has verified a copy, and is behind no index that we or an earlier leader have called stable.
+func (f *facts) holdersKeepUp(move grid.MoveID) bool {
+	index, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 {
+		if !slices.Contains(s.Verified, uint64(move)) {
+			return 0
+		}
+		return s.Durable
+	})
+	return index >= max(f.r.node.Stable(), f.r.leader.first)
+}
+
+// reviewStable raises the stable index, and gives up the moves that keep it back at too high a price.
+func (f *facts) reviewStable() {
+	r, logged := f.r, f.r.state.agreement.logged
+	stable, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return f.counted(s) })
+	r.node.LearnStable(min(stable, logged))
+
+	unheld, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
+	keptBytes := r.log.Bytes(r.node.Stable()) - r.log.Bytes(min(unheld, logged))
+	full := f.credit != nil && !usageOf(f.credit).Allows(diskspace.Growth)
+	if keptBytes <= 0 || keptBytes <= r.space.Usage().Reserve && !full {
+		return
+	}
+	for _, c := range r.state.chores.Checks {
+		lacks := func(s *control.Standing) bool { return slices.Contains(s.GetLacking(), uint64(c.Move)) }
+		if slices.ContainsFunc(f.standings, lacks) && f.binds(uint64(c.Move)) {
+			f.refuse(c.Move)
+		}
+	}
+	if full {
+		r.node.LearnStable(min(unheld, logged))
+	}
+}
