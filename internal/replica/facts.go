@@ -11,6 +11,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/host"
 	"meridian/internal/limits"
 )
 
@@ -115,8 +116,10 @@ type facts struct {
 	frozenAt    map[uint64]time.Duration // when it first saw each move frozen
 	reported    map[grid.MoveID]int64
 	reportedAt  time.Duration
-	hasReported bool // on a majority's standings
-	checking    bool // some replica has got on with verifying since the last report
+	hasReported bool  // on a majority's standings
+	checking    bool  // some replica has got on with verifying since the last report
+	stalled     chore // a copy that the leader has, and with which no majority is getting on
+	stalledAt   time.Duration
 	credits
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
@@ -214,10 +217,7 @@ func (f *facts) review() {
 		}
 	}
 	for _, c := range chores.Copies {
-		stage := control.Ready_COPIED
-		if c.Until == 0 {
-			stage = control.Ready_NEAR
-		}
+		stage := nextStage(c)
 		switch ok, _ := f.agree(before, chore{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, reached(c.Move, stage)); {
 		case ok && stage == control.Ready_NEAR:
 			f.note().Near = append(f.note().Near, uint64(c.Move))
@@ -274,6 +274,13 @@ func (f *facts) registryOutlasts(move uint64, before map[uint64]time.Duration) b
 	}
 	f.frozenAt[move] = at
 	return f.r.leader.courier.heardSince(grid.Registry, at)
+}
+
+func nextStage(c host.Copy) control.Ready_Stage {
+	if c.Until == 0 {
+		return control.Ready_NEAR
+	}
+	return control.Ready_COPIED
 }
 
 // reached returns a test of whether a replica has got to a stage with a move's copy.
@@ -373,11 +380,37 @@ func (f *facts) reportCopies() {
 		_, f.hasReported = ofMajority(f, func(int, *control.Standing) int { return 0 })
 		return
 	}
+	stalled, own := chore{}, f.standings[f.r.cfg.Self.Index]
 	for _, c := range copies {
+		next := chore{move: c.Move, stage: nextStage(c)}
 		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
+		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && own != nil && reached(c.Move, next.stage)(own) {
+			stalled = next
 		}
 	}
+	if stalled != f.stalled {
+		f.stalled, f.stalledAt = stalled, now
+	}
+}
+
+// otherCopier returns a follower that should try to lead, if a copy has long been stalled and the leader doesn't hear all
+// replicas. Those may have the copy too, and that follower may hear them. It is any one, since the first may be as cut off.
+func (f *facts) otherCopier() (follower int, ok bool) {
+	if f.stalled.move == 0 || f.r.world.Elapsed()-f.stalledAt < 2*f.r.cfg.Limits.Consensus.CommitPatience.Get() {
+		return 0, false
+	}
+	var able []int
+	hearsAll := true
+	for i, s := range f.standings {
+		if hearsAll = hearsAll && f.r.node.Live(i); s.GetSound() && f.maySucceed(i, reached(f.stalled.move, f.stalled.stage)) {
+			able = append(able, i)
+		}
+	}
+	if hearsAll || len(able) == 0 {
+		return 0, false
+	}
+	return able[f.r.world.Random()%uint64(len(able))], true
 }
 
 // copyingBytes returns how much a replica has of a copy that it is still fetching.

@@ -388,6 +388,8 @@ func (l *leader) tick() {
 		l.handOver()
 	} else if holder, ok := l.facts.copyHolder(); ok {
 		l.handOverTo(holder)
+	} else if copier, ok := l.facts.otherCopier(); ok {
+		l.handOverTo(copier)
 	} else if successor, ok := l.facts.leastStolen(); ok && r.limits.LeastTenure.Reached(r.world.Elapsed()-l.since) {
 		r.cfg.Log.Warn("this leader's machine is denied CPU time", "stolen_percent", r.steal.percent(), "follower", successor)
 		r.relievedAt[successor] = r.world.Elapsed()

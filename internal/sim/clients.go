@@ -100,7 +100,7 @@ func (s *simulation) call(from *session, method string, body []byte, done func(*
 
 func (s *simulation) attempt(c *call) {
 	c.attempts++
-	attempt, from := c.attempts, c.session
+	attempt, from, madeAt := c.attempts, c.session, s.Now()
 	again := func() {
 		if c.outcome == nil && c.attempts == attempt {
 			s.count("client resent")
@@ -117,6 +117,7 @@ func (s *simulation) attempt(c *call) {
 		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
 		Deadline: s.deadlines.of[callID{from.name, c.number}],
 	}}, func(o router.Outcome) {
+		s.checkNotStale(c, madeAt, o)
 		if hear(o); !s.take(c, o) {
 			s.After(s.Between(20*time.Millisecond, 500*time.Millisecond), again)
 		}

@@ -43,6 +43,7 @@ func (s *simulation) conclude() {
 	if err := a.check(s.services, s.clients.outcomes); err != nil {
 		s.fail("%w", err)
 	}
+	s.checkNoStaleReplies(a.outcomes)
 	s.reached["calls checked"] += len(a.outcomes)
 }
 
@@ -131,7 +132,7 @@ func (s *simulation) expireRecords() {
 func (s *simulation) leapForWaitingCalls() {
 	wait := min(3*time.Second, s.shared.Client.OutcomeLife.Get()/2) // or the call would expire first
 	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
-	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && s.unreadyReplicas() == "" && slices.ContainsFunc(s.clients.sessions, waiting) {
+	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && (s.operator.impaired || s.unreadyReplicas() == "") && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
 	s.After(wait, s.leapForWaitingCalls)

@@ -21,6 +21,10 @@ type group struct {
 	diskShort bool // one of its disks has been nearly full
 	destroyed bool // with whatever it held
 	diverged  bool // what it sends has been forged, at any time
+
+	// For one that is retired as dead:
+	shunnedAt time.Duration // from when its services may have an heir, or 0
+	retired   bool          // the command has returned
 }
 
 // tolerates reports whether the promises still bind if these members go down and, if spoil, come back with
@@ -54,21 +58,31 @@ func (g *group) leader() (leader *member) {
 	return leader
 }
 
-// A gateway is a router. It keeps nothing from one life to the next.
+// A gateway is a router. From one life to the next it keeps only which groups are retired.
 type gateway struct {
 	id       grid.NodeID
 	hardware simworld.Hardware
 	life     *simworld.Life
 	router   *router.Router
+
+	saved, backup []grid.GroupID // the retired groups on its disk, and on an old copy of that
+	remote        bool           // the operator doesn't use it
 }
 
 func (s *simulation) startGateway(g *gateway) {
 	if g.life == nil || g.life.Ended() {
 		g.life = s.NewLife(g.id, &g.hardware)
-		g.router = router.New(router.Config{
+		config := router.Config{
 			Gateway: g.id.Index, Gateways: s.setup.gateways, Groups: len(s.groups) + len(s.gone), Replicas: s.setup.replicas,
 			Repeats: s.setup.wide == nil, Limits: s.newLimits(),
-		}, g.life)
+		}
+		if s.setup.wide != nil {
+			config.Lease, config.Keep = gatewayLease, func(retired []grid.GroupID) bool { g.saved = retired; return true }
+		}
+		g.router = router.New(config, g.life)
+		for _, id := range g.saved {
+			g.router.Retire(id)
+		}
 		g.life.Listen(g.router)
 	}
 }

@@ -154,7 +154,7 @@ func (s *simulation) moveSurely(c *service, destination grid.GroupID) {
 		if m.Phase == apiv1.Phase_PHASE_DONE {
 			s.count("move done with machines lost")
 		} else if !s.ranInto("Registry.MaxIdle", "Registry.MaxFrozen", "Registry.MaxCompile", "Move.FollowTime", "Move.MirrorBytes") &&
-			!s.overRecordLimit(m.AbortReason) && !s.mayLackCopiers(m) {
+			!s.overRecordLimit(m.AbortReason) {
 			s.fail("no progress: move %d was aborted, though each group had a majority: %s", m.Id, m.AbortReason)
 		}
 	}

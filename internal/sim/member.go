@@ -11,6 +11,7 @@ import (
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
+	"meridian/internal/machine"
 	"meridian/internal/replica"
 	"meridian/internal/sandbox"
 	"meridian/internal/sim/simdisk"
@@ -41,7 +42,6 @@ type member struct {
 
 	regain func() // undoes its loss; nil unless it is lost for good
 
-	tangled  bool // some of its links stay cut
 	wasReady bool // in this life
 	admitted bool // it has counted toward commits, in this life
 	steady   bool // its log has caught up, in this life
@@ -270,6 +270,16 @@ func (m *member) agrees() bool {
 	return m.stray.since == 0 && !m.stray.armed
 }
 
+// mayBeScribeOf reports whether an entry names this replica as its scribe, or can't be read.
+func (m *member) mayBeScribeOf(index uint64) bool {
+	entries, err := m.replica.Holdings().Log.Entries(index, index+1, 0)
+	if err != nil {
+		return true
+	}
+	entry, err := machine.OpenEntry(entries[0].Data)
+	return err != nil || entry.Facts != nil && entry.Facts.Scribe != nil && entry.Facts.GetScribe() == uint32(m.id.Index)
+}
+
 func (m *member) event(name string) {
 	if opening := m.life == nil; opening || m.running() {
 		m.s.say("%v: %s", m.id, name)
@@ -330,7 +340,9 @@ func (m *member) checkLines(drafts []draft) {
 		switch first, ok := m.s.lines[id]; {
 		case d.step != m.s.Steps():
 		case !ok:
-			m.s.lines[id], m.s.handled[d.call] = here, true
+			if m.s.lines[id], m.s.handled[d.call] = here, true; m.group.retired {
+				m.s.stale[id] = true
+			}
 		case first != here:
 			m.s.fail("promise 3: %s has forked: group %v wrote its line %d, and replica %v another", d.service, first.group, id.line, m.id)
 		}

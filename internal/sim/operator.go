@@ -27,6 +27,7 @@ type operator struct {
 	meddling  bool // it gives commands that may be refused
 	attending bool // see simulation.attend
 	expiring  bool // see simulation.expireRecords
+	impaired  bool // some replicas will not be ready for long, so that doesn't wait for them
 	// amend, if set, changes each order that bustle has drawn.
 	amend func(*apiv1.OrderRequest)
 }
@@ -52,7 +53,8 @@ func (s *simulation) command(c *request.Command, response proto.Message, done fu
 		if answered {
 			return
 		}
-		pick(s.Rand, s.gateways...).router.Submit(grid.Registry, body, timeout, func(encoded []byte, err error) {
+		near := slices.DeleteFunc(slices.Clone(s.gateways), func(g *gateway) bool { return g.remote })
+		pick(s.Rand, near...).router.Submit(grid.Registry, body, timeout, func(encoded []byte, err error) {
 			if err != nil || answered {
 				return
 			}

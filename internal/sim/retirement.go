@@ -22,11 +22,12 @@ func (s *simulation) retirement() {
 	}
 	drained := s.Chance(0.25)
 	spared := drained || len(s.servicesOn(g)) == 0 && s.Chance(0.8)
-	s.operator.amend = func(o *apiv1.OrderRequest) { // one service must outlive the group
-		first := s.services[0].address
-		o.Swaps = slices.DeleteFunc(o.Swaps, func(w *apiv1.Swap) bool { return drained || w.A == first || w.B == first })
+	s.operator.amend = func(o *apiv1.OrderRequest) {
+		if s.spareFirst(o, g); drained {
+			o.Swaps = nil
+		}
 		for _, m := range o.Moves {
-			if m.Group == uint32(g.id) && (spared || m.Address == first) {
+			if m.Group == uint32(g.id) && spared {
 				m.Group = 0
 			}
 		}
@@ -52,21 +53,8 @@ func (s *simulation) retirement() {
 	s.pass(s.Between(200*time.Millisecond, 3*time.Second))
 
 	retire := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: &apiv1.RetireGroupRequest{Group: uint32(g.id), Dead: true}}}
-	limit := patience
-	if s.setup.drawn.values["Registry.MaxPending"] != 0 { // the deletions may have to wait for the dead group one by one
-		limit += time.Duration(len(s.services)) * s.shared.Registry.OwnerWait.Get()
-	}
-	s.await(limit, func() string {
-		for _, m := range s.listMoves(&apiv1.ListMovesRequest{Active: true}) {
-			if m.Source == uint32(g.id) { // or each would take its turn at waiting for the group
-				s.cancelMove(m.Id)
-			}
-		}
-		for _, c := range s.servicesOn(g) {
-			if !c.doomed {
-				s.delete(c)
-			}
-		}
+	s.await(s.patienceWithDeadGroup(), func() string {
+		s.abandon(g)
 		if err := s.obey(retire); err != nil {
 			s.pass(200 * time.Millisecond)
 			return fmt.Sprintf("group %v can't be retired: %v", g.id, err)
@@ -75,6 +63,44 @@ func (s *simulation) retirement() {
 	})
 	s.count("dead group retired")
 	s.pass(s.Between(time.Second, 4*time.Second))
+}
+
+// spareFirst keeps an order from taking the first service to a group: one must outlive it.
+func (s *simulation) spareFirst(o *apiv1.OrderRequest, g *group) {
+	first := s.services[0].address
+	o.Swaps = slices.DeleteFunc(o.Swaps, func(w *apiv1.Swap) bool { return w.A == first || w.B == first })
+	for _, m := range o.Moves {
+		if m.Group == uint32(g.id) && m.Address == first {
+			m.Group = 0
+		}
+	}
+}
+
+func (s *simulation) patienceWithDeadGroup() time.Duration {
+	if s.setup.drawn.values["Registry.MaxPending"] != 0 { // the deletions may have to wait for the dead group one by one
+		return patience + time.Duration(len(s.services))*s.shared.Registry.OwnerWait.Get()
+	}
+	return patience
+}
+
+// abandon orders the deletion of a dead group's services.
+func (s *simulation) abandon(g *group) {
+	for _, m := range s.listMoves(&apiv1.ListMovesRequest{Active: true}) {
+		if m.Source == uint32(g.id) { // or each would take its turn at waiting for the group
+			s.cancelMove(m.Id)
+		}
+	}
+	for _, c := range s.servicesOn(g) {
+		if !c.doomed {
+			s.delete(c)
+		}
+	}
+}
+
+func (s *simulation) surveyNow() *request.Survey {
+	survey := new(request.Survey)
+	s.query(&request.Query{Kind: &request.Query_Survey{Survey: &request.SurveyQuery{Services: true, Now: int64(s.TrueTime())}}}, survey)
+	return survey
 }
 
 // delayForwarding has the other groups hear late of most moves, while the service calls them. So they answer by way of the
@@ -118,13 +144,22 @@ func (s *simulation) evacuate(g *group) bool {
 
 // destroy ends a group, which must be the last, for good.
 func (s *simulation) destroy(g *group) {
+	s.giveUp(g)
+	s.bury(g)
+}
+
+// giveUp leaves a group, which must be the last, out of all that is done and demanded from now on.
+func (s *simulation) giveUp(g *group) {
 	s.say("GROUP %v IS GONE", g.id)
 	g.committed.forfeited = true
+	s.groups, s.gone = s.groups[:g.id], append(s.gone, g)
+}
+
+func (s *simulation) bury(g *group) {
 	for _, m := range g.members {
 		m.kill()
 		m.regain = func() {}
 	}
-	s.groups, s.gone = s.groups[:g.id], append(s.gone, g)
 }
 
 // metDestroyedGroup reports whether a service has been on a group that was destroyed, or on its way there. No other
@@ -146,8 +181,7 @@ func (s *simulation) retireDrained(g *group) {
 		return
 	}
 	s.await(2*patience, func() string {
-		survey := new(request.Survey)
-		s.query(&request.Query{Kind: &request.Query_Survey{Survey: &request.SurveyQuery{Services: true, Now: int64(s.TrueTime())}}}, survey)
+		survey := s.surveyNow()
 		involves := func(m *request.Moving) bool { return m.Source == uint32(g.id) || m.Destination == uint32(g.id) }
 		if len(survey.Behind) > 0 || slices.ContainsFunc(survey.Moving, involves) {
 			return "the registry still needs the drained group"

@@ -8,20 +8,9 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/limits"
-	"meridian/internal/machine"
 	"meridian/internal/replica"
 	"meridian/internal/sim/witness"
 )
-
-// mayBeScribeOf reports whether an entry names this replica as its scribe, or can't be read.
-func (m *member) mayBeScribeOf(index uint64) bool {
-	entries, err := m.replica.Holdings().Log.Entries(index, index+1, 0)
-	if err != nil {
-		return true
-	}
-	entry, err := machine.OpenEntry(entries[0].Data)
-	return err != nil || entry.Facts != nil && entry.Facts.Scribe != nil && entry.Facts.GetScribe() == uint32(m.id.Index)
-}
 
 // A follower that is catching up is never made scribe, so it hears from the same one for as long as the load lasts.
 func TestAFollowerDoesNotWaitForATranscriptThatItHadNoRoomFor(t *testing.T) {

@@ -129,7 +129,8 @@ type simulation struct {
 	handled   map[callID]bool // see audit
 	deadlines deadlines
 	lines     map[lineID]authorship
-	stopped   atomic.Bool // some replica has asked to be stopped
+	stale     map[lineID]bool // those that a retired group wrote
+	stopped   atomic.Bool     // some replica has asked to be stopped
 	reached   map[string]int
 	err       error
 }
@@ -138,7 +139,7 @@ func newSimulation(seed uint64, log io.Writer) *simulation {
 	s := &simulation{
 		Universe: simworld.New(seed), seed: seed, log: log, coverage: limits.NewCoverage(),
 		deadlines: deadlines{of: map[callID]grid.Time{}}, lines: map[lineID]authorship{}, reached: map[string]int{}, handled: map[callID]bool{},
-		watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
+		stale: map[lineID]bool{}, watch: watch{moves: map[uint64]*sighting{}}, operator: operator{aborted: map[uint64]bool{}},
 	}
 	s.Tap = s.overhear
 	return s

@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -26,12 +26,15 @@ type trial struct {
 func allTrials() []trial {
 	return []trial{
 		{"long outage", (*simulation).shortenReplyWait, (*simulation).longOutage},
-		{"links stay cut", (*simulation).keepRoomForRecords, (*simulation).linksStayCut},
+		{"links stay cut", (*simulation).enlargeGroups, (*simulation).linksStayCut},
 		{"disks stay full", (*simulation).shrinkReserves, (*simulation).disksStayFull},
 		{"starved replicas", (*simulation).lengthenReplays, (*simulation).starveReplicas},
 		{"long pause", (*simulation).copyBriskly, (*simulation).longPause},
 		{"old disks", (*simulation).enlargeGroups, (*simulation).oldDisksReturn},
 		{"retirement", (*simulation).addGroup, (*simulation).retirement},
+		{"presumed dead", (*simulation).addGroupToFew, (*simulation).presumeDead},
+		{"divergences", (*simulation).employScribes, (*simulation).divergences},
+		{"lone holder", (*simulation).keepRoomForRecords, (*simulation).loneHolder},
 	}
 }
 
@@ -45,7 +48,7 @@ func (s *simulation) enlargeGroups() {
 	s.setup.groups, s.setup.replicas = min(s.setup.groups, 3), pick(s.Rand, 3, 5, 5, 7)
 }
 
-// keepRoomForRecords is for a trial in which some replicas are never ready, so that expireRecords would never help.
+// keepRoomForRecords is for a trial in which a group is long without a majority, so that expireRecords would never help.
 func (s *simulation) keepRoomForRecords() {
 	s.enlargeGroups()
 	delete(s.setup.drawn.values, "Host.RecordBytes")
@@ -82,6 +85,16 @@ func (s *simulation) lengthenReplays() {
 	if s.Chance(0.7) {
 		delete(s.setup.drawn.values, "Replica.ReserveBytes")
 	}
+}
+
+func (s *simulation) employScribes() {
+	draw := s.setup.tuning
+	s.setup.tuning = func() replica.Tuning {
+		t := draw()
+		t.ScribeAbove = 0
+		return t
+	}
+	s.setup.groups, s.setup.replicas = min(s.setup.groups, 3), pick(s.Rand, 5, 5, 7)
 }
 
 // addGroup adds one that may be retired. If there are few services, it begins with none.
@@ -225,6 +238,8 @@ func (s *simulation) longOutage() {
 // linksStayCut leaves a minority of most groups with only some of its links, and perhaps dead, restarted or without space
 // too. The others have stayed up and reach each other, so all work must get done.
 func (s *simulation) linksStayCut() {
+	s.operator.impaired = true
+	defer func() { s.operator.impaired = false }()
 	stop := s.bustle(1)
 	for _, g := range s.allGroups() {
 		if s.Chance(0.25) {
@@ -238,7 +253,7 @@ func (s *simulation) linksStayCut() {
 		for _, m := range victims[1:] {
 			s.After(s.Between(500*time.Millisecond, 2*time.Second), func() {
 				s.say("FAULT %v is impaired", m.id)
-				s.untilOver(pick(s.Rand, s.killOne, s.reboot, s.reboot, s.wipeAndStart, s.cutOneWay, s.takeAllSpace, func(m *member) func() {
+				s.untilOver(pick(s.Rand, s.killOne, s.reboot, s.reboot, s.wipeAndStart, s.cutOneWay, s.takeAllSpace, s.cutFromOtherGroups, s.cutFromOtherGroups, func(m *member) func() {
 					s.tangle(m, g.members)
 					return nil
 				})(m))
@@ -249,6 +264,9 @@ func (s *simulation) linksStayCut() {
 	stop()
 	s.finishWork()
 	s.startNewWork()
+	for _, g := range s.groups {
+		s.moveSurely(s.services[0], g.id)
+	}
 	s.finishWork()
 	s.await(patience, s.undrainedStreams)
 }
@@ -260,8 +278,6 @@ func (s *simulation) tangle(m *member, peers []*member) {
 		g := pick(s.Rand, s.allGroups()...)
 		far = append(far, s.someOf(g.members, 1+s.Rand.IntN(len(g.members)))...)
 	}
-	m.tangled = true
-	s.untilOver(func() { m.tangled = false })
 	mute, deaf := true, true
 	if s.Chance(0.5) {
 		mute = s.Chance(0.5)
@@ -278,11 +294,8 @@ func (s *simulation) tangle(m *member, peers []*member) {
 	}
 }
 
-// mayLackCopiers reports whether a move may have been aborted because its destination's leader reaches only a bare majority,
-// of which another is impaired too, and can't fetch the copy. Nothing tells such a leader that others would do better.
-func (s *simulation) mayLackCopiers(m *apiv1.Move) bool {
-	g := s.group(grid.GroupID(m.Destination))
-	return len(g.members) > 3 && g.leader() != nil && g.leader().tangled && strings.Contains(m.AbortReason, "to copy the state")
+func (s *simulation) cutFromOtherGroups(m *member) func() {
+	return s.sever(func(from, to grid.NodeID) bool { return from == m.id && to.Group != m.id.Group })
 }
 
 func (s *simulation) reboot(m *member) func() { return atOnce(s.killOne(m)) }
@@ -340,7 +353,8 @@ func (s *simulation) disksStayFull() {
 	for _, c := range s.servicesOn(g) {
 		if c.doomed {
 			continue
-		} else if c != s.services[0] && s.Chance(0.3) {
+		}
+		if s.expectRead(c); c != s.services[0] && s.Chance(0.3) {
 			s.delete(c)
 		} else if s.Chance(0.5) {
 			s.moveSurely(c, (g.id+1)%grid.GroupID(len(s.groups)))
@@ -426,14 +440,29 @@ func (s *simulation) longPause() {
 	s.finishMoves()
 	s.await(patience, s.undrainedStreams)
 	for _, c := range s.servicesOn(g) {
-		read := c.doomed || c == mover
-		if !read {
-			s.readPage(c, func(int, int) { read = true })
+		if c.doomed || c == mover {
+			continue
 		}
+		read := false
+		s.readPage(c, func(int, int) { read = true })
 		s.await(patience, func() string { return unless(read, c.address+" answers no read") }) // other calls may wait for space
+		s.expectRead(c)
 	}
 	s.operator.amend = nil
 	s.delete(mover) // it is too large for the rest of the run
+}
+
+// expectRead wants a service to answer a read, however full its disks are.
+func (s *simulation) expectRead(c *service) {
+	s.await(patience, func() string {
+		var got *outcome
+		s.call(s.newSession(c), witness.MethodRead, witness.ReadRequest(witness.Mark{Line: math.MaxUint32}), func(o *outcome) { got = o })
+		s.await(patience, func() string { return unless(got != nil, c.address+" answers no read") })
+		if got.status != grid.Replied && !got.mayExpire {
+			s.fail("promise 5: a read of %s has ended with status %d: %s", c.address, got.status, got.body)
+		}
+		return unless(got.status == grid.Replied, "the reads of "+c.address+" expire")
+	})
 }
 
 // oldDisksReturn has a bare majority commit something, and most of it come back with old disks before the rest does. The
@@ -491,4 +520,76 @@ func (s *simulation) oldDisksReturn() {
 	s.await(patience, func() string {
 		return unless(!slices.ContainsFunc(survivors, func(m *member) bool { return !m.replica.Health().Ready }), "trust-disks has not helped")
 	})
+}
+
+// divergences has one replica after another go wrong, mostly its group's scribe, while some followers get their entries late.
+// Those then find any transcript there before the entry.
+func (s *simulation) divergences() {
+	defer s.bustle(2)()
+	s.attend()
+	for range 3 {
+		g := pick(s.Rand, s.groups...)
+		residents := s.servicesOn(g)
+		if len(residents) == 0 {
+			continue
+		}
+		calling := true
+		s.stream(residents[0], 30*time.Millisecond, func() bool { return calling }, func() witness.Task { return witness.Task{Keys: 8, Writes: 1} })
+		s.pass(s.Between(200*time.Millisecond, 1500*time.Millisecond))
+		if leader := g.leader(); leader != nil {
+			victim := pick(s.Rand, g.members...)
+			if i := slices.IndexFunc(g.members, func(m *member) bool { return m.running() && m.mayBeScribeOf(m.applied) }); i >= 0 && s.Chance(0.7) {
+				victim = g.members[i]
+			}
+			late := s.someOf(except(g.members, leader, victim), min(len(g.members)-2, 1+s.Rand.IntN(2)))
+			s.say("FAULT %v is to diverge, and %v gets entries late", victim.id, late[0].id)
+			s.repairAfter(s.Between(30*time.Millisecond, 300*time.Millisecond), s.sever(func(from, to grid.NodeID) bool { return from == leader.id && among(late, to) }))
+			s.repairAfter(time.Second, s.diverge(victim))
+		}
+		s.pass(time.Second)
+		s.await(patience, s.unreadyReplicas)
+		calling = false
+	}
+}
+
+// loneHolder keeps a move's copy from a minority of the destination, and kills another at the commit. The one replica that is
+// left with the copy is then out of touch for a while. When it is back, the group must serve without the dead or the source.
+func (s *simulation) loneHolder() {
+	s.finishMoves()
+	source, g := s.groups[0], s.groups[len(s.groups)-1]
+	movers, holder := slices.DeleteFunc(s.servicesOn(source), func(c *service) bool { return c.doomed }), g.leader()
+	if g == source || len(movers) == 0 || holder == nil {
+		return
+	}
+	mover, followers := pick(s.Rand, movers...), s.someOf(except(g.members, holder), len(g.members)-1)
+	lacking, lost := followers[:len(followers)/2], followers[len(followers)/2:]
+	s.fill(mover, 100<<10)
+	going := true
+	defer func() { going = false }()
+	s.chatter(s.Between(100*time.Millisecond, time.Second), func() bool { return going })
+	s.pass(s.Between(200*time.Millisecond, time.Second))
+	s.untilOver(s.sever(func(from, to grid.NodeID) bool { return among(lacking, from) && to.Group == source.id }))
+	s.order(&apiv1.OrderRequest{Moves: []*apiv1.Placement{to(mover, g.id)}}, func(*apiv1.OrderResponse) {})
+	s.atPhase(pick(s.Rand, phasePrepared, phaseCommitted), g, 20*time.Second, func(*sighting) {
+		s.say("FAULT only %v is left with the copy", holder.id)
+		for _, m := range lost {
+			s.untilOver(pick(s.Rand, s.killOne, s.cutPowerOfOne, s.cutOff)(m))
+		}
+	})
+	waited := s.reached["event: waited for a copy"]
+	for deadline := s.Now() + 2*time.Second; s.reached["event: waited for a copy"] == waited && s.Now() < deadline; {
+		s.pass(time.Millisecond)
+	}
+	s.pass(s.Between(time.Millisecond, time.Second))
+	if s.Chance(0.5) {
+		s.untilOver(s.cutPower(source.members))
+	}
+	back := &repair{pick(s.Rand, s.cutOff, s.pause, s.cutOneWay)(holder)}
+	s.pass(s.Between(time.Second, 40*time.Second))
+	back.make()
+	for _, c := range s.servicesOn(g) {
+		if !c.doomed {
+			s.expectRead(c)
+		}
+	}
 }

@@ -143,12 +143,6 @@ var mutants = []mutant{
 		"agreed[len(agreed)-majority]",
 		"agreed[len(agreed)-1]",
 	}}},
-	// Seeds rarely catch this one. TestAScribeThatGoesWrongAloneMisleadsNoFollower does.
-	{"scribe-speaks-alone", []edit{{
-		"internal/replica/scribe.go",
-		" && own.digest == voucher.digest",
-		"",
-	}}},
 	{"crews-share-an-outbox", []edit{{
 		"internal/host/routes.go",
 		"	w.sent.add(uint16(r.Owner), m.From, m.Append(w.sent.data))",
@@ -208,12 +202,6 @@ var mutants = []mutant{
 		"min(s.Stable(), s.commit)",
 		"s.commit",
 	}}},
-	// Seeds rarely catch this one. TestALoneHolderStillHasTheCopyAfterAPowerCut does.
-	{"give-up-a-state-at-the-takeover", []edit{{
-		"internal/replica/copies.go",
-		"return r.outdated()",
-		"return true",
-	}}},
 	{"release-before-the-takeover-is-stable", []edit{{
 		"internal/host/arrival.go",
 		"	if facts.Applied == 0 {\n		return\n	}\n",
@@ -225,8 +213,18 @@ var mutants = []mutant{
 	}}},
 }
 
-// wideMutants each take out the fix of a bug that ordinary seeds had missed. Wide seeds hunt them.
+// wideMutants each break a rule, or take out the fix of a bug, that ordinary seeds miss. Wide seeds hunt them.
 var wideMutants = []mutant{
+	{"scribe-speaks-alone", []edit{{
+		"internal/replica/scribe.go",
+		" && own.digest == voucher.digest",
+		"",
+	}}},
+	{"give-up-a-state-at-the-takeover", []edit{{
+		"internal/replica/copies.go",
+		"return r.outdated()",
+		"return true",
+	}}},
 	{"erase-on-the-stable-index-alone", []edit{{ // L2
 		"internal/replica/erase.go",
 		" && f.heldSince(stable, f.requestedAt[i])",
@@ -277,6 +275,31 @@ var wideMutants = []mutant{
 		"internal/consensus/election.go",
 		"	if allAnswer || v.committedAt == now {",
 		"	if true {",
+	}}},
+	{"lead-on-with-too-few-copiers", []edit{{ // S140
+		"internal/replica/facts.go",
+		"	if hearsAll || len(able) == 0 {",
+		"	if true {",
+	}}},
+	{"call-without-a-lease", []edit{{ // L31, and the next three
+		"internal/router/lease.go",
+		"(!r.lease.held || r.denounced(g))",
+		"r.denounced(g)",
+	}}},
+	{"lease-from-any-group", []edit{{
+		"internal/router/lease.go",
+		"2*silent < all &&",
+		"silent < all &&",
+	}}},
+	{"call-a-denounced-group", []edit{{
+		"internal/router/lease.go",
+		"(!r.lease.held || r.denounced(g))",
+		"!r.lease.held",
+	}}},
+	{"call-a-condemned-group", []edit{{
+		"internal/router/lease.go",
+		"append(report.Retired, report.Condemned...)",
+		"report.Retired",
 	}}},
 	{"delete-nothing-that-is-in-a-move", []edit{{ // S9
 		"internal/registry/deploy.go",
