@@ -161,7 +161,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	before, known := s.callers.get(callerID(m.From))
 	c := before
 	switch {
-	case c.skippedCalls && m.Number <= c.lastRun:
+	case c.skippedCalls && m.Number <= c.lastRun, c.lastRun < m.After && w.host.rows[m.From].lost:
 		w.env.Note("late call dropped")
 		w.discard(message)
 		return 0

@@ -57,12 +57,15 @@ func (h *Host) onRetire(m *control.Retire) {
 		return
 	}
 	h.env.Note("dead group retired")
+	for _, lost := range m.LostServices {
+		if id := grid.ServiceID(lost); h.knows(id) {
+			h.rows[id].lost = true
+			h.saveRow(id, &h.rows[id])
+		}
+	}
 	for s := range h.services {
-		// The calls that these wait for were lost with their callers, who can't inquire.
-		s.dropEarly(func(key earlyKey) bool {
-			_, lost := slices.BinarySearch(m.LostServices, uint32(key.from))
-			return lost
-		})
+		// The calls that these wait for were lost with their callers, who can't inquire. Any that come later are dropped by onCall.
+		s.dropEarly(func(key earlyKey) bool { return h.rows[key.from].lost })
 		s.crew.inquire(s, true, func(grid.ServiceID) bool { return true })
 		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
 			s.crew.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})

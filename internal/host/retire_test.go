@@ -61,6 +61,19 @@ func TestARetiredGroupIsNotHeardAfterARestart(t *testing.T) {
 	g.expect(g.ran, "[]")
 }
 
+// Another group passes the call on after the retirement. The one before it was lost with its caller, who can't inquire.
+func TestALateCallOfALostServiceDoesNotWaitForEver(t *testing.T) {
+	g := newBench(t)
+	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
+	g.stream(1, call(a, 2, 1, "set"))
+	g.expect(g.host.waitingPool().Used, "0")
+	g.restart()
+	g.stream(1, call(a, 3, 2, "set"))
+	g.expect(g.host.waitingPool().Used, "0")
+	g.expect(g.ran, "[]")
+}
+
 func TestOnlyAServiceThatCannotRunIsBlocked(t *testing.T) {
 	g := newBench(t)
 	g.flood(b)

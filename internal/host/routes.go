@@ -13,6 +13,7 @@ import (
 type row struct {
 	grid.Route // Epoch is 0 until the registry has told us
 	deleted    bool
+	lost       bool // it was deleted on a group that was then retired as dead, perhaps with some of its calls
 	address    string
 	service    *service // if this group is the owner
 	notice     *notice  // of its backlog, or nil
@@ -214,15 +215,15 @@ func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, delet
 
 func (h *Host) saveRow(id grid.ServiceID, r *row) {
 	h.key = binary.BigEndian.AppendUint32(h.key[:0], uint32(id))
-	h.value = append(wire.Bool(wire.Uint(wire.Uint(h.value[:0], r.Owner), r.Epoch), r.deleted), r.address...)
+	h.value = append(wire.Bool(wire.Bool(wire.Uint(wire.Uint(h.value[:0], r.Owner), r.Epoch), r.deleted), r.lost), r.address...)
 	h.env.Store.Set(tableSpace, h.key, h.value)
 }
 
 func (h *Host) loadRows() {
 	h.env.Store.Scan(tableSpace, nil, nil, func(key, value []byte) bool {
 		r := wire.Read(value)
-		route, deleted := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool()
-		h.setRow(grid.ServiceID(binary.BigEndian.Uint32(key)), route, string(r.Rest()), deleted)
+		route, deleted, lost := grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}, r.Bool(), r.Bool()
+		h.setRow(grid.ServiceID(binary.BigEndian.Uint32(key)), route, string(r.Rest()), deleted).lost = lost
 		return true
 	})
 }

@@ -135,7 +135,7 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 		callID: callID{from.name, c.number}, callee: from.service, body: said.Body, route: said.Route,
 		mayExpire: s.TrueTime().Sub(c.firstSent) >= s.shared.Client.OutcomeLife.Get(), waited: s.Now() - c.sentAt,
 	}
-	o.mayExpire = o.mayExpire || said.Code == code.Expired && (s.wrongTimeMayHaveSettled() || from.service.doomed && len(s.gone) > 0 && s.metDestroyedGroup(from.service))
+	o.mayExpire = o.mayExpire || said.Code == code.Expired && (s.wrongTimeMayHaveSettled() || s.lostWithGroup(from.service))
 	s.count("gateway said " + said.Code.String())
 	switch said.Code {
 	case code.Replied:
@@ -149,7 +149,8 @@ func (s *simulation) take(c *call, said router.Outcome) bool {
 	case code.Expired:
 		o.status = grid.Expired
 	default:
-		if !s.hopeless(c) {
+		// The record of a session is lost with a dead group, and its client has to begin another.
+		if lost := said.Code == code.UnknownSession && c.number > 1 && s.lostWithGroup(from.service); !lost && !s.hopeless(c) {
 			return c.outcome != nil
 		}
 		o.status, o.mayExpire = grid.UnknownSession, true

@@ -168,6 +168,10 @@ func (s *simulation) metDestroyedGroup(c *service) bool {
 	return s.met(c, func(g *group) bool { return g.destroyed })
 }
 
+func (s *simulation) lostWithGroup(c *service) bool {
+	return c.doomed && len(s.gone) > 0 && s.metDestroyedGroup(c)
+}
+
 func (s *simulation) met(c *service, such func(*group) bool) bool {
 	return such(s.group(c.born)) || slices.ContainsFunc(s.operator.accepted, func(m *apiv1.Move) bool {
 		return m.Address == c.address && such(s.group(grid.GroupID(m.Destination)))

@@ -1,0 +1,14 @@
+# S141: a late call of a service that was lost with its group waited for ever
+
+**How it showed.** In wide seed 6, built with a mutant that only changed its course. A minute after all faults had ended, a group still held two calls, and said that their callers' earlier calls had not arrived.
+It would have said so, and kept their memory, for good. Their caller was deleted, so nobody waited for them.
+
+**The cause.** When a dead group is retired, the calls of its deleted services that wait for an earlier one are dropped, since the earlier one may be lost and nobody is left to inquire. That was done once.
+A call that was still in a mailbox, or that the callee's former group passed on afterwards, began to wait then.
+
+**The fix** (`host/retire.go`). The table remembers which services were lost, and such a call is dropped whenever it comes.
+
+**The test.** `host`: `TestALateCallOfALostServiceDoesNotWaitForEver`, which fails without the fix.
+
+**What it costs.** A byte in each row of a group's table (`savedFormat`), and an entry may do otherwise (`entryFormat`). A group that is added after the retirement isn't told which services were lost.
+For such a call to get there, it would have to be on its way for as long as it takes to add that group and move the callee to it.
