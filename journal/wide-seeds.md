@@ -14,11 +14,16 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 |---|---|
 | a group is out for longer than a reply may be put off | |
 | a minority of each group keeps only some of its links, or is dead, restarted, wiped or full | every call, command and stream ends, and a new move is done |
-| a group's disks stay full | every move ends, and the group gives services away and deletes them |
+| a group's disks stay full | every move ends, and the group answers reads, gives services away and deletes them |
 | replicas that can write no checkpoint restart, and replay slowly | |
 | a move is paused for up to a minute, while its service outgrows the destination | the move ends, and the destination answers reads |
 | a bare majority commits, and then its disks are old or late, while an operator vouches | after a power cut with machines dead, `trust-disks` is enough |
 | a group is drained and retired, or destroyed and retired as dead | the runbook's steps end |
+| a group is retired as dead that is only cut off, paused or switched off, and comes back. A gateway reaches little else, and restarts, also with an old disk | no attempt that is made after the second step is answered by that group, and no service hears a reply that it gave after the last |
+| replicas diverge, mostly scribes, while some followers get their entries late | each is rebuilt, and misleads nobody |
+| a minority can't fetch a move's copy, another is lost at the commit, and the one holder is long out of touch | once that is back, the group answers without the lost or the source |
+
+Their gateways have the [lease](L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/sim/presumed_dead.go) takes the same steps.
 
 In half of them some handlers trap, after up to three writes. In a quarter some last up to 0.9 s.
 
@@ -35,35 +40,55 @@ In half of them some handlers trap, after up to three writes. In a quarter some 
 | no seed lost a machine where its group would wait | The sixth trial does |
 | a lowered limit excuses its kind of refusal for the whole run | That stays. But three wide seeds in five lower none of those limits, so they have no such excuse |
 
-One has been added. With links that stay cut, a move may be aborted for lack of copies, if the destination's leader reaches only a bare majority and one of those can't reach the source.
-The service goes on where it was.
+A service that is out of room for records refuses calls until they expire. A seed skips that time, also while links stay cut. Only the trial with a lone holder keeps those limits at their defaults (`keepRoomForRecords`).
 
-The trial in which links stay cut keeps the default `Host.RecordBytes` and `Host.MaxSavedBytes` (`keepRoomForRecords`). A service at those limits refuses calls until its records expire, and a seed skips that time only while all replicas
-are ready, which in this trial they never are. So no seed has lasting cuts together with a service that is out of room for records.
+## The narrowings, looked at again
+
+The checks were narrowed several times after they had failed. Each was then held against the promises.
+
+| narrowing | verdict |
+|---|---|
+| a move may be aborted if its destination's leader has cut links | It hid [S140](S140-a-leader-hears-too-few-copiers.md), and has gone. The trial now aims at that case, and moves a service to every group |
+| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full |
+| no low limits on records while links stay cut | Gone |
+| an export asks the registry for the owner | Right: a gateway does |
+| a dead group's deleted service gets an heir with no move | Right: its epoch must still rise by exactly one |
+| the operator cancels the moves from a dead group, tries a deletion again when told to, and waits longer if `MaxPending` is lowered | Right: the refusals say so, and no time is promised |
+| a service of 5 MB doesn't move in pages of 128 bytes | Right: no time is promised for such a tuning |
+
+One is new. A client that goes on with its session to a service that was lost with its group may be told `unknown_session`, and gives that session up, as the Go client does (seed 15011687). The call has not run.
 
 A group that reports a dispute is still helped by an operator who knows which replica is wrong, and a scribe still never diverges like its leader: the stories of L31 and L32 hold those cases.
 
 ## It can fail
 
-`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug. The seeds that caught them pass without the mutant. A seed replays only at its own commit: the first three
-rows are from `a9434d1`, and the others from a little later, where only seeds that begin with the fitting trial were tried.
+`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `5220b87`, and those below S140
+from just before. Only seeds that begin with the fitting trial were tried, which is every tenth.
 
 | bug | mutant | caught by seed | as |
 |---|---|---|---|
-| L2 | `erase-on-the-stable-index-alone` | 196 | a group could not rebuild its state without a minority |
-| L6 | `tolerate-only-one-old-disk` | 10 | the same |
-| L7 | `vouch-for-any-life` | 68 | replicas differ at an index |
-| L15 | `believe-lost-at-once` | 27 | an outcome is said to be lost, and isn't |
-| L18 | `count-an-outage-against-a-reply` | 7 | a caller is told of no reply, which isn't so |
-| S3 | `charge-arriving-writes-to-nothing` | 39 | a stream to the destination never drains |
-| S6 | `lead-on-without-commits` | 22 | calls have no outcome |
-| S9 | `delete-nothing-that-is-in-a-move` | 13 | a dead group can't be retired |
+| L2 | `erase-on-the-stable-index-alone` | 153 | a group could not rebuild its state without a minority |
+| L6 | `tolerate-only-one-old-disk` | 205 | the same |
+| L7 | `vouch-for-any-life` | 15 | replicas differ at an index |
+| L15 | `believe-lost-at-once` | 6, once S141 was mended | an outcome is said to be lost, and isn't |
+| L18 | `count-an-outage-against-a-reply` | 90 | a caller is told of no reply, which isn't so |
+| S3 | `charge-arriving-writes-to-nothing` | 4 | a stream to the destination never drains |
+| S6 | `lead-on-without-commits` | 101 | calls have no outcome |
+| S9 | `delete-nothing-that-is-in-a-move` | 16 | a dead group can't be retired |
+| S140 | `lead-on-with-too-few-copiers` | 21 | a move is aborted |
+| | `give-up-a-state-at-the-takeover` | 39 | a service answers no read |
+| | `scribe-speaks-alone` | 28 | replicas differ at an index |
+| L31 | `call-without-a-lease`, `lease-from-any-group` | 77, 37 | a retired group answers |
+| L31 | `call-a-denounced-group`, `call-a-condemned-group` | 47, 7 | the same |
+
+Ordinary seeds had ceased to catch the two that have no bug. A wrong scribe misleads only a follower that gets the entry after the transcript. And a replica that gives up its state too soon is held up
+only while the source and the other holders stay away. No seed had those faults together.
 
 L15's mutant also takes out the callees' copies of outcomes. With those in place it survived 200 seeds, since a copy is sent before `Lost` would be.
 
 ## What it found
 
-[S75](S75-one-cut-link-parts-two-groups.md), in four forms, within its first 110 seeds.
+[S75](S75-one-cut-link-parts-two-groups.md), in four forms, within its first 110 seeds. Later [S140](S140-a-leader-hears-too-few-copiers.md) and [S141](S141-a-lost-services-late-call-waits-for-ever.md).
 
 Seed 3172 found a bug that two changes made together, before either was merged. A handler that was cut short put its caller's record back as it had been, though the copies of
 outcomes that this record names had been erased. They were erased again, so the service's digest was wrong for good, and no move of it could be verified.
