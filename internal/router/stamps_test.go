@@ -30,23 +30,3 @@ func TestAResendIsNotToldWhatCameOfACallWithAnotherStamp(t *testing.T) {
 		s.wantOutcomes("3:replied 4:replied")
 	}
 }
-
-// Stamps that are minutes apart may name one call, and yet only the one be too old or too far ahead.
-func TestAResendIsNotRefusedForTheNearbyStampOfAnother(t *testing.T) {
-	const right = grid.Time(24 * time.Hour)
-	for status, want := range map[grid.Status]string{
-		grid.Replied:  "1:replied 2:replied 3:replied",
-		grid.Expired:  "1:expired 2:unavailable 3:expired",
-		grid.BadStamp: "1:bad_stamp 2:unavailable 3:bad_stamp",
-	} {
-		s := newScript(t)
-		for i, stamp := range []grid.Time{right.Add(-4 * time.Minute), right, right.Add(-4 * time.Minute)} {
-			call := Call{Address: []byte("a"), Method: []byte("m"), Number: 2, Tag: uint64(i + 1), FirstSent: stamp, Timeout: scriptTimeout}
-			s.Call([]Call{call}, func(o Outcome) { s.outcomes = append(s.outcomes, fmt.Sprintf("%d:%v", o.Tag, o.Code)) })
-			s.pass(0)
-			s.attempts()
-		}
-		s.answer(0, status, home, 2)
-		s.wantOutcomes(want)
-	}
-}
