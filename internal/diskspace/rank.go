@@ -40,6 +40,9 @@ const (
 	Outcome Rank = 8
 	// LogBacklog is more log than one checkpoint should have to cover. Entries then wait for the checkpoint.
 	LogBacklog Rank = 8
+	// SmallOutcome is one that adds little to the record of its call. It leaves clients' calls their space, except between two
+	// groups that wait for each other: there it ranks as a Message.
+	SmallOutcome Rank = 5
 	// Compaction is a compaction's output. It may go deep into the reserve, as it frees at least as much when it ends.
 	Compaction Rank = 4
 	// ClientCall is any call from a client. Even a read leaves a record, so that it never runs twice.
@@ -73,6 +76,9 @@ func (u Usage) Spare(r Rank) int64 {
 	return spare
 }
 
+// Only returns an amount of available space that allows a rank, and none of those before it.
+func (u Usage) Only(r Rank) int64 { return u.share(r) + u.share(1)/2 }
+
 // CompactionShare returns the part of the reserve that a compaction may count on.
 func (u Usage) CompactionShare() int64 { return u.share(Write - Compaction) }
 
@@ -87,6 +93,15 @@ func (u Usage) Low() bool { return !u.Allows(KeptLog) }
 
 // Batch returns how much log may gather for one checkpoint on a full disk.
 func (u Usage) Batch() int64 { return u.Reserve / 8 }
+
+// LargeEntry returns the size above which an entry may be too large for a disk that still takes others.
+func (u Usage) LargeEntry() int64 { return u.share(1) }
+
+// Entries returns how much the log may take at once. A little may have half of what even a checkpoint must leave. A large
+// entry must leave space for the checkpoint that is to free it.
+func (u Usage) Entries() int64 {
+	return max(u.Spare(ClientCall), min(u.LargeEntry(), max(0, u.Spare(Checkpoint))+u.share(Checkpoint)/2))
+}
 
 // Room returns how much may be on its way through a group, of each of these kinds: messages in mailboxes, messages on
 // streams, the backlogs of mirrors, and the changes that are kept for paused moves. It shrinks before services have to

@@ -57,9 +57,10 @@ type bearer struct {
 
 	tooManyCalls, tooManyBytes *denial // made once, since they may come in floods
 
-	waiting lobby        // its connections on which no request is let in
-	coming  atomic.Int64 // what those with a call of HTTP/1 open will weigh there
-	busy    atomic.Int64 // its connections of HTTP/2 that have requests open
+	waiting lobby         // its connections on which no request is let in
+	coming  atomic.Int64  // what those with a call of HTTP/1 open will weigh there
+	busy    atomic.Int64  // its connections of HTTP/2 that have requests open
+	turn    chan struct{} // has room for one: see maxCredit
 
 	calls, room, open atomic.Int64
 	unsent            atomic.Int64 // bytes of outcomes and responses
@@ -68,7 +69,8 @@ type bearer struct {
 
 // bearers caches checked tokens. Only the key's holders can add to it, and idle entries are dropped.
 type bearers struct {
-	key token.Key
+	key   token.Key
+	keyID string
 
 	mu      sync.RWMutex
 	known   map[string]*bearer
@@ -76,13 +78,15 @@ type bearers struct {
 }
 
 func newBearers(key token.Key, dir string) (*bearers, error) {
-	b := &bearers{key: key, known: map[string]*bearer{}}
+	b := &bearers{key: key, keyID: key.ID(), known: map[string]*bearer{}}
 	return b, b.revoked.load(dir)
 }
 
 var errNoToken = errors.New("send a token, as \"Authorization: Bearer TOKEN\"")
 
 var errNoList = errors.New("this gateway is new, and has yet to hear from the registry which tokens are revoked: an operator can get in with --pass")
+
+var errKeyEnded = errors.New("all tokens of this key have been ended, and this gateway has yet to be given the new token.key")
 
 func (bs *bearers) check(authorization string, now time.Time) (*bearer, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
@@ -113,12 +117,15 @@ func (bs *bearers) admit(secret string, now time.Time) (*bearer, error) {
 	defer bs.mu.Unlock()
 	if bs.revoked.ids[claims.ID] {
 		return nil, token.ErrRevoked
+	} else if bs.revoked.ids[bs.keyID] {
+		return nil, errKeyEnded
 	} else if !bs.revoked.known() && !claims.Pass { // or nobody could bring back a registry that waits for an operator
 		return nil, errNoList
 	}
 	b := bs.known[secret]
 	if b == nil {
 		b = &bearer{Claims: claims, frames: semaphore.NewWeighted(maxFramesBytes), queued: semaphore.NewWeighted(maxQueuedCalls)}
+		b.turn = make(chan struct{}, 1)
 		b.valid, b.end = context.WithCancelCause(context.Background())
 		if b.InFlight == 0 {
 			b.InFlight = token.DefaultInFlight
@@ -140,7 +147,7 @@ func (bs *bearers) sweep(now time.Time) {
 	defer bs.mu.Unlock()
 	for secret, b := range bs.known {
 		switch {
-		case bs.revoked.ids[b.ID]:
+		case bs.revoked.ids[b.ID], bs.revoked.ids[bs.keyID]:
 			b.end(token.ErrRevoked)
 		case !now.Before(b.Expires):
 			b.end(token.ErrExpired)
@@ -190,6 +197,9 @@ func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, 
 		b.leave(w)
 		d = &denial{outcome.RateLimited, b.limitReached("has too many requests and pipelines open")}
 	default:
+		if r.ProtoMajor > 1 {
+			accountFor(r)
+		}
 		return b, nil
 	}
 	g.metrics.denied.WithLabelValues(d.code.String()).Inc()

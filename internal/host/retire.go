@@ -57,12 +57,15 @@ func (h *Host) onRetire(m *control.Retire) {
 		return
 	}
 	h.env.Note("dead group retired")
+	for _, lost := range m.LostServices {
+		if id := grid.ServiceID(lost); h.knows(id) {
+			h.rows[id].lost = true
+			h.saveRow(id, &h.rows[id])
+		}
+	}
 	for s := range h.services {
-		// The calls that these wait for were lost with their callers, who can't inquire.
-		s.dropEarly(func(key earlyKey) bool {
-			_, lost := slices.BinarySearch(m.LostServices, uint32(key.from))
-			return lost
-		})
+		// The calls that these wait for were lost with their callers, who can't inquire. Any that come later are dropped by onCall.
+		s.dropEarly(func(key earlyKey) bool { return h.rows[key.from].lost })
 		s.crew.inquire(s, true, func(grid.ServiceID) bool { return true })
 		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
 			s.crew.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})
@@ -72,7 +75,7 @@ func (h *Host) onRetire(m *control.Retire) {
 }
 
 // inquire changes nothing in the service, which may be frozen. An inquiry that is not to settle the calls has no number, and only
-// brings the copies of their outcomes.
+// brings the copies of their outcomes, and word of which have been given.
 func (w *crew) inquire(s *service, settle bool, of func(callee grid.ServiceID) bool) {
 	unanswered := map[grid.ServiceID][]callNumber{}
 	for number, p := range s.pending.rows.all {
@@ -113,11 +116,9 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	}
 	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
 	c, _ := s.callers.get(callerID(m.From))
-	unsettled := map[uint64]bool{}
-	for r := wire.Read(m.Body); r.More(); {
-		unsettled[r.Uint()] = true
-	}
+	unsettled := readNumbers(m.Body)
 	if w.sendGiven(s, m.From, unsettled); m.Number == 0 {
+		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: c.lastRun, Body: appendNumbers(nil, deferred)})
 		return
 	}
 	for r := wire.Read(m.Body); r.More(); {
@@ -140,6 +141,21 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	s.releaseEarly(earlyKey{m.From, m.Number})
 }
 
+func appendNumbers(b []byte, set map[uint64]bool) []byte {
+	for _, number := range slices.Sorted(maps.Keys(set)) {
+		b = wire.Uint(b, number)
+	}
+	return b
+}
+
+func readNumbers(b []byte) map[uint64]bool {
+	set := map[uint64]bool{}
+	for r := wire.Read(b); r.More(); {
+		set[r.Uint()] = true
+	}
+	return set
+}
+
 func (s *service) dropEarly(drop func(earlyKey) bool) {
 	for key, message := range s.early {
 		if drop(key) {
@@ -155,6 +171,6 @@ func (s *service) dropEarly(drop func(earlyKey) bool) {
 func (h *Host) recreateDeleted(id grid.ServiceID, epoch grid.Epoch) {
 	s := h.newService(id, recreatedSpace(id, epoch))
 	s.unsaved, s.head = true, head{sweepAt: grid.Never, deleted: true, buried: true, standIn: true}
-	s.forgotten = h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())
+	s.forgotten = stamps{{0, h.env.Wall().Add(h.env.Limits.Client.MaxStampLead.Get())}}
 	h.adopt(s)
 }
