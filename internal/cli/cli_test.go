@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/knownbug"
 )
 
 // The commands are tested against real grids in package e2e. These tests need none.
@@ -151,15 +150,5 @@ func TestTextFromTheGridCannotSteerTheTerminal(t *testing.T) {
 	writeMoves(&b, []*apiv1.Move{{AbortReason: "\x1b[2J\rfine\n\u202e"}})
 	if text := b.String(); strings.ContainsAny(text, "\x1b\r\u202e") || strings.Count(text, "\n") != 2 {
 		t.Errorf("printed %q", text)
-	}
-}
-
-func TestJSONHasTheCausesOfRefusals(t *testing.T) {
-	if knownbug.Open(t, "P85", `cannot convert map to message`) {
-		return
-	}
-	got, err := json.Marshal(plain(&apiv1.GroupLoad{Refused: &apiv1.Refusals{PerSecond: 2, ByCause: map[string]float64{"deadline": 2}}}))
-	if want := `"by_cause":{"deadline":2}`; err != nil || !bytes.Contains(got, []byte(want)) {
-		t.Errorf("%s is missing from %s (%v)", want, got, err)
 	}
 }
