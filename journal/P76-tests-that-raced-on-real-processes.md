@@ -19,3 +19,5 @@
 **CI is shorter.** The two long runs of `internal/promises` have the tag `slow`, and four tests of `misuse` that mostly wait run side by side.
 
 **What it costs.** `flip-late` takes 4 s longer.
+
+**One test showed nothing.** Since a hash is not enough to deploy, the attacker of `TestOneTokenCannotUseUpTheGridsAddresses` had made no service. It now sends the code, makes 65,535, and must make some.
