@@ -44,7 +44,7 @@ func TestAGroupWhoseTablesHavePiledUpRefusesCallsFirst(t *testing.T) {
 	}
 	// Compactions run on goroutines of their own.
 	await := func(allowed bool) {
-		for deadline := time.Now().Add(5*time.Minute); time.Now().Before(deadline); runtime.Gosched() {
+		for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); runtime.Gosched() {
 			g.pass(100 * time.Millisecond)
 			for _, r := range g.replicas {
 				if r.leader == nil || r.leader.facts.credit == nil {
