@@ -12,14 +12,20 @@ the reserve is unwritten, so a backlog is written while there is space.
 A first version always cut at once. A cut can't shrink, so disks that filled just then stopped a group whose stream would have drained (`TestCallsThatWaitedBeforeTheDisksFilledDoNotStopTheirGroupForGood`). A cut that the
 reserve couldn't hold now waits a second. It also wrote a sender's whole last run again for each message added to it.
 
-**Open: the disks fill before the backlog is written.** That takes over half a reserve, sent within a second or two before the last free byte goes. Those calls can't be shed, since the other group may have taken them, and no
-checkpoint can hold them. Handlers' writes have the same window. Closing it would take claiming the space on a majority before a handler runs, or holding a group's entries to the pace of its followers' checkpoints.
+**The disks fill before the backlog is written.** That left a window of up to 2 s. Now a replica *claims* the space as it applies the entry: once over an eighth of the reserve is unwritten, its ballast grows by that much
+(`claimSpace`, in [`replica/space.go`](../internal/replica/space.go)). So a majority has the space before anyone hears of the calls. If the disk has filled by then, the replica tells its leader at once, and not at its next measurement.
+A first version only grew the ballast. The cut still waited, the log took the claimed space, and two of three replicas starved. So the log now goes by what is left beside the claim.
+
+**Open: the disks fill just before the entry.** The entries that are then on their way, about six, run on the old credit. If those alone send over half a reserve, no checkpoint can hold the calls, and they can't be shed, since the other group may
+have taken them. One handler can't do that: it sends 8 MiB at most, and no reserve is under 64. By default it takes eight groups that are down. Closing it would take a second limit in the credit, on what the streams may
+hold beyond what a majority has written or claimed. That would reject calls of healthy groups in a burst, and was not built.
 
 **The tests.** `sim`: `TestABacklogForADeadGroupIsWrittenOnce`, `TestABurstForADeadGroupIsSoonWritten`, `TestAReplicaThatWasRestoredSendsAWrittenBacklog`. `stream`: `TestEachSendersMessagesArriveOnceAndInOrder` compares
 two sets that save at different moments. `store`: `TestPiecesAreWrittenOnceAndGiveTheirRoomBack`.
-`TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` (`sim`), in which one handler sends twice the reserve and the disks fill in the same instant, is expected to fail.
+For the claim: `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` (`sim`) and `TestClaimedSpaceCanBeWrittenAndIsGivenBack` (`diskspace`). In the other stories with a small reserve no claim succeeds, so they still show what a group does without one.
+`TestAGroupGoesOnThoughItsDisksFilledJustBeforeABurstForADeadGroup` (`sim`), in which one handler sends twice the reserve, is expected to fail.
 
-**What it costs.** One more table in a checkpoint for each long stream, and earlier checkpoints while a backlog grows. It changes `stateFormat` and the store's format.
+**What it costs.** One more table in a checkpoint for each long stream, and earlier checkpoints while a backlog grows. A large burst holds its size of the disk until it is written, and its entry waits for that to be allocated. It changes `stateFormat` and the store's format.
 
 **Attacked.** The pieces held: 150 seeds of `TestPiecesSurviveCrashesRewindsAndCatchUps` (`machine`) cut the power within checkpoints, drop ones that are cut, restore from an image whose pieces go meanwhile, and close streams,
 on a real store. They don't run out of space, or change peers within a catch-up. Without pieces both stories of a backlog fail. But what waited in a sender's queue was in no trace: [L95](L95-a-waiting-call-was-not-in-the-trace.md).

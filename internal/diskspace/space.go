@@ -53,15 +53,18 @@ type Space struct {
 
 	mu      sync.Mutex // held while the ballast is changed, and until the write that it made way for is done
 	reserve int64
+	claimed int64 // as much of the claim as the ballast has ever had
 
 	last       atomic.Pointer[measurement]
 	compaction atomic.Int64
+	claim      atomic.Int64
 	holding    atomic.Bool
 }
 
 type measurement struct {
 	Usage
-	free int64 // as the file system reports it
+	free    int64 // as the file system reports it
+	claimed int64
 }
 
 // New returns the space of the disk that holds dir, and takes its reserve. With a nil ballast the ranks still
@@ -85,6 +88,14 @@ func (noBallast) Resize(int64) error { return errors.ErrUnsupported }
 // Usage returns what was last measured. It doesn't touch the disk.
 func (s *Space) Usage() Usage { return s.last.Load().Usage }
 
+// Unclaimed is Usage for a writer that must leave alone what has been got for a Claim.
+func (s *Space) Unclaimed() Usage {
+	m := s.last.Load()
+	usage := m.Usage
+	usage.Available -= m.claimed
+	return usage
+}
+
 // FreeBytes returns the free space that was last measured, without the reserve.
 func (s *Space) FreeBytes() int64 { return s.last.Load().free }
 
@@ -97,6 +108,9 @@ func (s *Space) Hold() { s.holding.Store(true) }
 
 // Release ends a hold, including the one that New begins if the ballast is larger than the reserve.
 func (s *Space) Release() { s.holding.Store(false) }
+
+// Claim has the ballast hold so much beyond the reserve, from the next measurement on, for something that can no longer be refused.
+func (s *Space) Claim(bytes int64) { s.claim.Store(bytes) }
 
 // Measure looks at the disk, after it has put whatever has become free back into the reserve.
 func (s *Space) Measure() Usage {
@@ -124,7 +138,7 @@ func (s *Space) refill() bool {
 
 func (s *Space) refillLocked() bool {
 	m, held := s.measure(), s.ballast.Size()
-	step := min(m.Reserve-held, m.free, refillBytes) &^ (blockBytes - 1)
+	step := min(m.Reserve+s.claim.Load()-held, m.free, refillBytes) &^ (blockBytes - 1)
 	return (step > 0 || step < 0 && !s.holding.Load()) && s.ballast.Resize(max(0, held+step)) == nil
 }
 
@@ -137,14 +151,15 @@ func (s *Space) look() Usage {
 // measure needs the lock. A disk that can't be measured counts as empty.
 func (s *Space) measure() *measurement {
 	const unbounded = math.MaxInt64 / 4 // to which sizes can be added
-	m := &measurement{Usage{Available: unbounded, Reserve: s.maxReserve}, unbounded}
+	m := &measurement{Usage: Usage{Available: unbounded, Reserve: s.maxReserve}, free: unbounded}
 	if disk, err := s.fs.GetDiskUsage(s.dir); err == nil {
 		m.free = int64(min(disk.AvailBytes, unbounded))
 		// The reserve grows with its disk. It doesn't shrink with it, for then it is needed most.
 		s.reserve = min(max(s.reserve, int64(disk.TotalBytes/reserveShare), leastReserve), s.maxReserve)
 		m.Usage = Usage{Available: m.free + s.ballast.Size(), Reserve: s.reserve}
 	}
-	m.Compaction = s.compaction.Load()
+	s.claimed = min(max(s.claimed, s.ballast.Size()-m.Reserve), s.claim.Load())
+	m.Compaction, m.claimed = s.compaction.Load(), s.claimed
 	s.last.Store(m)
 	return m
 }
@@ -177,7 +192,7 @@ type Allocator interface {
 // Allocate gives a part of a file its space, if that may have to come from the ballast. It fails only with
 // ErrNoSpace. Any other error means that the file system can't allocate ahead, or will come again with the write.
 func (s *Space) Allocate(file Allocator, offset, bytes int64) error {
-	tight := s.holding.Load() || s.Usage().Low()
+	tight := s.holding.Load() || s.claim.Load() > 0 || s.Usage().Low()
 	if !tight || !errors.Is(file.Preallocate(offset, bytes), syscall.ENOSPC) {
 		return nil
 	}

@@ -58,3 +58,27 @@ func TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice(t *testing.T) {
 		}
 	}
 }
+
+// The claim has taken every free byte, and is so large that the disk isn't low.
+func TestClaimedSpaceCanBeWrittenAndIsGivenBack(t *testing.T) {
+	const reserve, claim = 1 << 20, 16 << 20
+	disk := simdisk.New()
+	disk.SetFree(reserve + claim)
+	space := diskspace.New(disk.Mount(), ".", reserve, disk.Ballast())
+	space.Claim(claim)
+	if usage := space.Measure(); space.FreeBytes() != 0 || usage.Low() || space.Unclaimed().Available != reserve {
+		t.Fatalf("%d bytes are free: %+v", space.FreeBytes(), usage)
+	}
+	table, err := space.FS(func(vfs.DiskWriteCategory) diskspace.Rank { return diskspace.Checkpoint }).Create("1.staged", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer table.Close()
+	if _, err := table.Write(make([]byte, claim/2)); err != nil {
+		t.Fatal(err)
+	}
+	space.Claim(0)
+	if usage := space.Measure(); disk.Ballast().Size() != reserve || space.Unclaimed() != usage {
+		t.Fatalf("the ballast has %d bytes: %+v", disk.Ballast().Size(), space.Unclaimed())
+	}
+}

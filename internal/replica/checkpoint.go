@@ -39,8 +39,10 @@ type checkpoints struct {
 	writing bool
 	held    func() // writes the one that has been cut, while that waits for witnesses
 
-	writingBytes int64 // about
-	starved      bool  // the one being written was refused disk space
+	writingBytes  int64 // about
+	writingPieces int64 // of those, in long streams
+	claimed       int64 // see claimSpace
+	starved       bool  // the one being written was refused disk space
 
 	streamsShortAt time.Duration // when they last had little that was unwritten
 
@@ -192,7 +194,7 @@ func (a *applier) tidy() {
 func (a *applier) cut() {
 	m, index := a.machine, a.machine.Index()
 	_, pieces := m.UnsavedStreams()
-	a.writingBytes = int64(a.r.store.Dirty() + pieces)
+	a.writingBytes, a.writingPieces = int64(a.r.store.Dirty()+pieces), int64(pieces)
 	checkpoint := m.Cut()
 	a.hasTurn, a.tidying, a.writing, a.sharing, a.imageDue = false, false, true, a.imageDue, false
 	a.schedule()
@@ -228,7 +230,7 @@ func (a *applier) writeHeld(generation int) {
 // disk has no space for it, it is tried again, and entries wait once the cache is full.
 func (a *applier) write(checkpoint *store.Checkpoint, m *machine.Machine, saved func()) {
 	end := func() {
-		a.writing, a.writingBytes, a.starved = false, 0, false
+		a.writing, a.writingBytes, a.writingPieces, a.starved = false, 0, 0, false
 		if a.machine == m {
 			saved()
 		}

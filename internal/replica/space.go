@@ -70,7 +70,7 @@ func (r *Replica) measureDisk() {
 // countWrites returns the total of the services' writes, and how much has yet to reach the disk. If space is
 // low, it also frees what it can.
 func (a *applier) countWrites() (written, unsaved int64, known bool) {
-	if a.machine == nil {
+	if a.claimSpace(); a.machine == nil {
 		return 0, 0, false
 	}
 	if a.r.space.Usage().Low() {
@@ -85,6 +85,24 @@ func (a *applier) countWrites() (written, unsaved int64, known bool) {
 		a.streamsShortAt = a.r.world.Elapsed()
 	}
 	return a.totalWritten(), int64(a.r.store.Dirty()) + a.writingBytes, true
+}
+
+// claimSpace keeps other programs from the space of a long backlog, until that is written. Its calls can't be shed, since
+// their group may have taken them, and the reserve may be too small for them. It comes before the entry that has sent
+// them is reported, so a majority has the space by the time that anyone hears of them.
+func (a *applier) claimSpace() {
+	bytes, batch := int64(0), a.r.space.Usage().Batch()
+	if a.machine != nil {
+		_, once := a.machine.UnsavedStreams()
+		if unwritten := int64(once) + a.writingPieces; unwritten > batch {
+			bytes = (unwritten/8*9/batch + 1) * batch // a table takes more than its pairs
+		}
+	}
+	more := bytes > a.claimed
+	a.claimed = bytes
+	if a.r.space.Claim(bytes); more && a.r.space.Measure().Low() {
+		a.r.control.Do(a.r.measureDisk) // the disk has filled, and the group must know before it sends more
+	}
 }
 
 // waitingBytes returns the size of the messages that wait, and that the next checkpoint has to write beside any last copy.
@@ -118,7 +136,7 @@ func (r *Replica) onDiskMeasured(usage diskspace.Usage) {
 	} else {
 		r.log.KeepSpareBytes(2 * usage.Batch()) // what the log goes round in, so that it need not take space again
 	}
-	if !usage.Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
+	if !r.space.Unclaimed().Allows(diskspace.Write) && r.logBacklog() > usage.Batch()/2 {
 		r.applier.needCheckpoint(r.state.checkpoint + 1)
 	}
 	// The log's last entries are freed only once another follows them, and a group that refuses slices may have no other cause for one.
@@ -190,7 +208,7 @@ func (r *Replica) logFull(bytes int) bool {
 		return true
 	}
 	usage.Available -= unflushed
-	return !usage.Allows(diskspace.Checkpoint) || !usage.Allows(diskspace.LogBacklog) && r.awaitedBacklog() > usage.Batch() || r.logCrowdsState(usage)
+	return !usage.Allows(diskspace.Checkpoint) || r.space.Unclaimed().Spare(diskspace.LogBacklog) < unflushed && r.awaitedBacklog() > usage.Batch() || r.logCrowdsState(usage)
 }
 
 // tooLargeForLog reports whether entries are more than the disk can take.

@@ -17,7 +17,8 @@ import (
 // cramped is a calm grid whose reserves a story can use up.
 func cramped(groups, replicas int) setup {
 	shape := calm(groups, replicas)
-	shape.limits = func(l *limits.Set) { l.Replica.ReserveBytes.Set(1 << 20) }
+	shape.limits = func(l *limits.Set) { l.Replica.ReserveBytes.Set(crampedReserve) }
+	shape.noClaims = true
 	return shape
 }
 

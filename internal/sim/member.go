@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"meridian/internal/diskspace"
@@ -77,7 +78,7 @@ func (m *member) disarm() {
 func (m *member) config() replica.Config {
 	return replica.Config{
 		Self: m.id, Replicas: m.s.setup.replicas, OldDisks: m.group.oldDisks,
-		FS: m.disk.Mount(), Ballast: m.disk.Ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
+		FS: m.disk.Mount(), Ballast: m.ballast(), UnrankedCompactions: true, Dir: simdisk.Dir, Load: m.load, Log: m.logger(),
 		Tuning: m.tuning, Limits: m.s.newLimits(), Memory: &m.memory,
 		Applied: func(index, trace uint64, wall grid.Time) {
 			m.checkDeadlines(wall)
@@ -206,6 +207,29 @@ func (m *member) cutPower() {
 	m.disk.PowerCut(m.s.Rand)
 	m.end()
 }
+
+// A cappedBallast refuses to grow beyond a size.
+type cappedBallast struct {
+	diskspace.Ballast
+	most int64
+}
+
+func (b cappedBallast) Resize(bytes int64) error {
+	if bytes > b.most {
+		return syscall.ENOSPC
+	}
+	return b.Ballast.Resize(bytes)
+}
+
+func (m *member) ballast() diskspace.Ballast {
+	if m.s.setup.noClaims {
+		return cappedBallast{m.disk.Ballast(), crampedReserve}
+	}
+	return m.disk.Ballast()
+}
+
+// crampedReserve is one that a story can use up.
+const crampedReserve = 1 << 20
 
 // fill leaves the disk with so many bytes free, and so many thirty-seconds of what its reserve holds.
 func (m *member) fill(free uint64, thirtySeconds int64) {

@@ -107,23 +107,74 @@ func TestAFullGroupGivesAServiceToAGroupThatOwesItAReply(t *testing.T) {
 	})
 }
 
-// Twice the reserve waits for a group that stays down, and the disks fill before any of it could be written. Calls go on until they have filled the log.
-func TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn(t *testing.T) {
-	if knownbug.Open(t, "S31", `the group can't delete a service`) {
-		return
-	}
-	story(t, cramped(2, 3), func(s *simulation) {
+// outliveBurst has one handler send twice the reserve to a group that stays down. Somewhere in that, fill takes every free byte, and
+// returns the replicas that must go on. Calls then come until they have filled the log.
+func outliveBurst(t *testing.T, gap time.Duration, fill func(s *simulation, send func()) (timely []*member)) {
+	shape := cramped(2, 3)
+	shape.noClaims = false
+	story(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 0, 0, 1)
 		caller, doomed, read, callee := services[0], services[1], services[2], services[3]
 		s.cutLinks(0, 1)
-		s.outcomeOf(s.ask(caller, witness.Task{Path: []string{callee.address, strings.Repeat("x", 10<<10)}, Fan: 200}))
-		for _, m := range s.groups[0].members {
-			m.fill(0, 32)
-		}
-		stop := s.keepCalling(read, 100*time.Millisecond, witness.Task{Path: []string{strings.Repeat("x", 4<<10)}})
-		s.pass(30 * time.Second)
+		timely := fill(s, func() {
+			s.outcomeOf(s.ask(caller, witness.Task{Path: []string{callee.address, strings.Repeat("x", 10<<10)}, Fan: 200}))
+		})
+		stop := s.keepCalling(read, gap, witness.Task{Path: []string{strings.Repeat("x", 4<<10)}})
+		s.pass(300 * gap)
 		stop()
-		s.expectToCheckpointAndRead(doomed, read, s.groups[0])
+		s.expectToCheckpointAndRead(doomed, read, &group{members: timely})
+		for _, m := range s.groups[0].members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
+
+func (s *simulation) fillGroup() []*member {
+	for _, m := range s.groups[0].members {
+		m.fill(0, 32)
+	}
+	return s.groups[0].members
+}
+
+// The disks fill before any of it could be written.
+func TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn(t *testing.T) {
+	t.Run("at the outcome", func(t *testing.T) {
+		outliveBurst(t, 100*time.Millisecond, func(s *simulation, send func()) (timely []*member) {
+			send()
+			for _, m := range s.fillGroup() { // one that has yet to run the handler has no room for its calls, and is a full minority
+				if m.disk.Ballast().Size() > crampedReserve {
+					timely = append(timely, m)
+				}
+			}
+			s.expect(len(timely) >= 2, "only %v have the space", timely)
+			return timely
+		})
+	})
+	soonAfter := func(s *simulation, send func()) []*member {
+		send()
+		s.pass(100 * time.Millisecond)
+		return s.fillGroup()
+	}
+	t.Run("soon after", func(t *testing.T) { outliveBurst(t, 100*time.Millisecond, soonAfter) })
+	t.Run("under many calls", func(t *testing.T) { outliveBurst(t, 2*time.Millisecond, soonAfter) })
+	t.Run("with a power cut", func(t *testing.T) {
+		outliveBurst(t, 100*time.Millisecond, func(s *simulation, send func()) []*member {
+			members := soonAfter(s, send)
+			s.cutPower(members)()
+			return members
+		})
+	})
+}
+
+// The group has yet to hear that its disks are full when the handler runs.
+func TestAGroupGoesOnThoughItsDisksFilledJustBeforeABurstForADeadGroup(t *testing.T) {
+	if knownbug.Open(t, "S31", `the group can't delete a service`) {
+		return
+	}
+	outliveBurst(t, 100*time.Millisecond, func(s *simulation, send func()) []*member {
+		s.outcomeOf(s.ask(s.deployOn(0)[0], witness.Task{})) // so that the next call finds its way at once
+		defer send()
+		return s.fillGroup()
 	})
 }
 
