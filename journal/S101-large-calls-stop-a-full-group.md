@@ -11,8 +11,8 @@ that fitted when it came no longer did at its turn, or fitted only the leader's 
 
 - **The entry is taken back.** A leader steps down when a live majority has for 5 s lacked a *large* entry (a 16th of the reserve) and the space for it. Replicas that hold such an entry uncommitted stand last, as slow ones do, so one that
   lacks it is elected, and overwrites it. Its calls are sent again and answered `busy`. The same goes for an input that is stuck at the head of the leader's own queue. This changes only when replicas stand, and no rule of voting.
-- **A large entry must leave a quarter of the reserve** (`Usage.Entries`). With only the first rule, 24 of 120 drawn stories still stopped: calls of 250 KiB just fitted, and took the space of the checkpoint that was to free them.
-  Modules and slices are now judged by a majority's disks too.
+- **A large entry must leave an eighth of the reserve** (`Usage.Entries`). With only the first rule, 24 of 120 drawn stories still stopped: calls of 250 KiB just fitted, and took the space of the checkpoint that was to free them.
+  A quarter was too much: followers then refused entries that they had room for, and 2 of 40 other stories stopped. Modules and slices are now judged by a majority's disks too, and every input again when its turn comes.
 - **No reserve is under 64 MiB.** The last 10 of those stories had calls of 1000 KiB, which a replica took into a reserve of 1 MiB before it had measured its disk again. No entry is as much as a third of 64 MiB. A reserve of 1 MiB is now only the simulation's.
 
 If one of the full majority is also down, the others can't elect a leader that lacks the entry. But then the entry fits a whole reserve, so that takes one that is over half gone as well.

@@ -97,11 +97,11 @@ func (u Usage) Batch() int64 { return u.Reserve / 8 }
 // LargeEntry returns the size above which an entry may be too large for a disk that still takes others.
 func (u Usage) LargeEntry() int64 { return u.share(1) }
 
-// Entries returns how much the log may take at once. A little may have half of what even a checkpoint must leave. A large
-// entry must leave space for the checkpoint that is to free it.
-func (u Usage) Entries() int64 {
-	return max(u.Spare(ClientCall), min(u.LargeEntry(), max(0, u.Spare(Checkpoint))+u.share(Checkpoint)/2))
-}
+// LastEntries returns the most that a log may take at once, which includes half of what even a checkpoint must leave.
+func (u Usage) LastEntries() int64 { return max(0, u.Spare(Checkpoint)) + u.share(Checkpoint)/2 }
+
+// Entries is LastEntries for a replica with a state. A large entry must leave space for the checkpoint that is to free it.
+func (u Usage) Entries() int64 { return max(u.Spare(Message), min(u.LargeEntry(), u.LastEntries())) }
 
 // Room returns how much may be on its way through a group, of each of these kinds: messages in mailboxes, messages on
 // streams, the backlogs of mirrors, and the changes that are kept for paused moves. It shrinks before services have to

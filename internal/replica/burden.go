@@ -23,23 +23,23 @@ func (r *Replica) burdened() bool {
 	return index != 0
 }
 
-// blocked reports whether a majority has long had no space for an entry: those can elect one of their own. Or else our own
-// log has had none for the next one, and the queue goes with the term.
+// blocked reports whether a majority has long had no space for an entry: those can elect one of their own. Or else there has been
+// none for the next one, and the queue goes with the term.
 func (l *leader) blocked() bool {
 	r, now := l.r, l.r.world.Elapsed()
 	index, bytes := r.burden()
 	logged := index != 0 && l.facts.disksTooSmall(bytes, index) >= grid.Majority(r.cfg.Replicas)
-	queued := len(l.batches) > 0 && r.large(int64(len(l.batches[0]))) && r.tooLargeForLog(len(l.batches[0]))
+	queued := len(l.batches) > 0 && r.large(int64(len(l.batches[0]))) && l.wouldBlock(len(l.batches[0]))
 	if !logged && !queued || r.cfg.Replicas == 1 {
 		l.unblockedAt = now
 	}
 	return r.limits.SpacePatience.Reached(now - l.unblockedAt)
 }
 
-// disksTooSmall counts the live replicas that have no space for an entry, and lack it, if it has an index yet.
+// disksTooSmall counts the live replicas that have no space for an entry, and lack it.
 func (f *facts) disksTooSmall(bytes int64, index uint64) (n int) {
 	for i, s := range f.standings {
-		if s.GetDisk() != nil && f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes && (index == 0 || f.r.node.Lacks(i, index)) {
+		if s.GetDisk() != nil && f.r.node.Live(i) && usageOf(s.Disk).Entries() < bytes && f.r.node.Lacks(i, index) {
 			n++
 		}
 	}

@@ -114,7 +114,8 @@ func (l *leader) wouldBlock(size int) bool {
 	if l.r.tooLargeForLog(size) {
 		return true
 	}
-	return l.r.large(int64(size)) && l.facts.disksTooSmall(int64(size), 0) >= grid.Majority(l.r.cfg.Replicas)
+	majority := diskspace.Usage{Available: l.facts.available, Reserve: l.facts.credit.GetReserve()}
+	return l.r.large(int64(size)) && l.facts.credit != nil && int64(size) > majority.Entries()
 }
 
 // wouldCrowd reports whether large calls, with those ahead of them, might leave our disk or a majority's no space for any other
@@ -223,7 +224,7 @@ func (l *leader) propose() bool {
 	if len(l.batches) > 0 {
 		batch = l.batches[0]
 	}
-	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull(len(batch)) || l.facts.creditInDoubt {
+	if !l.knowsTime() || l.obstacle(last, commit) != 0 || r.logFull(len(batch)) || l.wouldBlock(len(batch)) || l.facts.creditInDoubt {
 		return false
 	}
 	at, due := l.due(now, last)

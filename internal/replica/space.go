@@ -214,7 +214,9 @@ func (r *Replica) logFull(bytes int) bool {
 // tooLargeForLog reports whether entries are more than the disk can take.
 func (r *Replica) tooLargeForLog(bytes int) bool {
 	usage := r.space.Usage()
-	usage.Available -= r.log.Bytes(r.log.Flushed())
+	if usage.Available -= r.log.Bytes(r.log.Flushed()); r.state.erased {
+		return int64(bytes) > usage.LastEntries()
+	}
 	return int64(bytes) > usage.Entries()
 }
 
