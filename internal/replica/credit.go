@@ -39,7 +39,7 @@ func (f *facts) reviewCredit() {
 	var live, lately []*control.DiskCredit
 	now := f.r.world.Elapsed()
 	for i, s := range f.standings {
-		if s.GetDisk() != nil && f.r.node.Live(i) {
+		if s.GetDisk() != nil && f.r.node.Live(i) && !f.outdated(s.Disk) {
 			live, f.lastLive[i] = append(live, s.Disk), liveCredit{s.Disk, now}
 		}
 		if !f.r.limits.SpacePatience.Reached(now - f.lastLive[i].at) {
@@ -55,6 +55,13 @@ func (f *facts) reviewCredit() {
 	if f.available = credit.Available; differs(credit, f.credit) {
 		f.credit, f.note().Disk = credit, credit
 	}
+}
+
+// outdated reports whether the group has written much since a credit was measured, as when its replica is slow to apply.
+// Another program may have taken that disk meanwhile, so no replica is to be filled on its account.
+func (f *facts) outdated(c *control.DiskCredit) bool {
+	own := f.r.disk.credit
+	return own != nil && (own.Limit-own.Available)-(c.Limit-c.Available) > 2*usageOf(c).Batch()
 }
 
 // majorityCredit returns the highest credit that a majority of the replicas reach, or nil if too few have given one.
