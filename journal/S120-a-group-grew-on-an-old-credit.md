@@ -11,7 +11,7 @@ until that replica has caught up, or for 5 s, as it does for one that has gone s
 **What failed.** Having the slow replica withdraw its own credit, from its control lane, left 22 of 30 drawn stories failing: it learns too late that its disk is full. With the fix none of the 30 stops. In one, so little was left that reads were answered `busy`.
 
 **The other stories** had a reserve of 1 MiB too, with disks filled and replicas killed, cut off and slowed at random. The simulated disk never gives a table's space back, not even that of a replaced or erased state, so there each checkpoint costs 4 KiB for good.
-That alone uses up such a reserve in 250 checkpoints. The stops that are left had a replica whose reserve had gone that way, and ended when small tables were refunded. No real reserve is [under 64 MiB](S101-large-calls-stop-a-full-group.md).
+That alone uses up such a reserve in 250 checkpoints. Three of the 100 still stop, and none of those three does when small tables are refunded. Two had a replica whose reserve had gone that way. The third showed [S121](S121-refused-calls-fill-the-last-of-a-reserve.md). No real reserve is [under 64 MiB](S101-large-calls-stop-a-full-group.md).
 
 **The test.** `sim`: `TestAGroupDoesNotGrowOnTheOldCreditOfAReplicaThatIsHeldUp`.
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/knownbug"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -51,4 +52,33 @@ func TestALogTakesNoMoreThanItsDiskHasLeft(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Under a quarter of the reserve is left, so each call is refused, but only after it has passed through the log. The followers are slow to witness those entries.
+func TestRefusedCallsDoNotFillTheLastOfAGroupsReserve(t *testing.T) {
+	if knownbug.Open(t, "S121", `the group can't delete a service`) {
+		return
+	}
+	story(t, cramped(1, 3), func(s *simulation) {
+		services, g := s.deployOn(0, 0), s.groups[0]
+		followers := except(g.members, g.leader())
+		for _, m := range g.members {
+			m.fill(0, 6)
+		}
+		s.pass(3 * time.Second)
+		resumes := []func(){s.slowApplying(followers[0]), s.slowApplying(followers[1])}
+		stop := s.keepCalling(services[1], 20*time.Millisecond, largeCall(28<<10))
+		s.pass(time.Second)
+		stop()
+		for _, resume := range resumes {
+			resume()
+		}
+		s.pass(10 * time.Second)
+		s.delete(services[0])
+		s.pass(freedWithin)
+		s.expect(s.reached["event: deleted"] > 0, "the group can't delete a service\n%s", s.describe())
+		for _, m := range g.members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
 }
