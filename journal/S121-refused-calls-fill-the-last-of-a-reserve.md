@@ -1,11 +1,16 @@
-# S121: refused calls fill the last of a reserve
+# S121: refused calls filled the last of a reserve
 
-**How it shows.** A majority has a quarter of its reserve left or less, and is flooded with calls that fill its entries, while its followers are slow to apply them. The group then commits nothing, until it is given space. Nothing is lost.
+**How it showed.** A majority has a quarter of its reserve left or less, and is flooded with calls that fill its entries, while its followers are slow to apply them. The group then commits nothing, until it is given space. Nothing is lost.
 It was found in drawn stories with a reserve of 1 MiB, and has not been seen on real processes.
 
 **The cause.** A call passes through the log even if it is then refused. No log can be cut beyond what a later entry calls witnessed, and up to 15 entries may wait for that. They take the last space, and the entry that would free them doesn't fit.
 Those are about 16 MiB. That is a quarter of the smallest reserve, and a 32nd of the usual one.
 
-**Open.** A leader that let only three entries wait for witnesses, once a majority had under half of its reserve, was built. Of 16 stories with 6 to 16 thirty-seconds left, 4 stopped without it and 3 with it, so it was not kept.
+**The fix** (`wouldFlood`, in [`replica/leader.go`](../internal/replica/leader.go)). The leader answers `busy` itself, also to small calls, if what is queued and unwitnessed is more than a majority has left for clients' calls. One entry's worth
+is always let in, so resends still get their answers. Of 16 stories with 6 to 16 thirty-seconds left, 4 stopped without it, and none does now.
 
-**The test.** `sim`: `TestRefusedCallsDoNotFillTheLastOfAGroupsReserve`, which is expected to fail.
+**What failed.** Letting only three entries wait for witnesses left 3 of the 16 stopping.
+
+**The test.** `sim`: `TestRefusedCallsDoNotFillTheLastOfAGroupsReserve`.
+
+**What it costs.** A group that is about to refuse all calls refuses a flood a little sooner. No format changes.

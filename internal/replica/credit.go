@@ -57,6 +57,11 @@ func (f *facts) reviewCredit() {
 	}
 }
 
+// majorityUsage means nothing until a credit has been logged.
+func (f *facts) majorityUsage() diskspace.Usage {
+	return diskspace.Usage{Available: f.available, Reserve: f.credit.GetReserve()}
+}
+
 // outdated reports whether the group has written much since a credit was measured, as when its replica is slow to apply.
 // Another program may have taken that disk meanwhile, so no replica is to be filled on its account.
 func (f *facts) outdated(c *control.DiskCredit) bool {

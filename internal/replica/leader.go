@@ -114,8 +114,7 @@ func (l *leader) wouldBlock(size int) bool {
 	if l.r.tooLargeForLog(size) {
 		return true
 	}
-	majority := diskspace.Usage{Available: l.facts.available, Reserve: l.facts.credit.GetReserve()}
-	return l.r.large(int64(size)) && l.facts.credit != nil && int64(size) > majority.Entries()
+	return l.r.large(int64(size)) && l.facts.credit != nil && int64(size) > l.facts.majorityUsage().Entries()
 }
 
 // wouldCrowd reports whether large calls, with those ahead of them, might leave our disk or a majority's no space for any other
@@ -128,6 +127,14 @@ func (l *leader) wouldCrowd(size int) bool {
 		usage.Available = min(usage.Available, l.facts.available)
 	}
 	return usage.Spare(diskspace.ClientCall) < r.log.Bytes(r.state.checkpoint)+int64(l.queuedBytes+size)
+}
+
+// wouldFlood reports whether more calls would be on their way than a majority has space for. Even those that are then refused pass through
+// the logs, and no log can be cut until a later entry says that they are witnessed. One entry's worth is always let in.
+func (l *leader) wouldFlood(size int) bool {
+	majority := l.facts.majorityUsage()
+	bytes := l.r.log.Bytes(l.r.state.agreement.witnessed.index) + int64(l.queuedBytes+size)
+	return l.facts.credit != nil && l.caughtUp() && bytes > max(majority.Batch()/4, majority.Spare(diskspace.ClientCall))
 }
 
 // fillsEntry reports whether a batch of this size is too large. On a small disk, that is what the log can't always take.
@@ -161,7 +168,7 @@ func (l *leader) hasSpareRoom() bool { return l.queuedBytes <= l.r.limits.MaxQue
 // onCalls queues a frame of clients' calls. Clients may fill half of the room, so that they can't crowd out the
 // streams. They have that half whatever the streams hold: after an outage, those keep the queue full for seconds.
 func (l *leader) onCalls(gateway uint16, calls []byte) {
-	if l.r.limits.MaxQueuedBytes.Reached(2*l.queuedCallBytes) || l.wouldBlock(len(calls)) || l.wouldCrowd(len(calls)) {
+	if l.r.limits.MaxQueuedBytes.Reached(2*l.queuedCallBytes) || l.wouldBlock(len(calls)) || l.wouldCrowd(len(calls)) || l.wouldFlood(len(calls)) {
 		if calls = l.refuseCalls(gateway, calls); len(calls) == 0 {
 			return
 		}
@@ -184,7 +191,7 @@ func (l *leader) onCalls(gateway uint16, calls []byte) {
 // room, so that a few senders of large ones don't keep everyone out: it returns those.
 func (l *leader) refuseCalls(gateway uint16, calls []byte) (small []byte) {
 	l.r.cfg.Event("no room for clients' calls")
-	hasRoom := l.queuedCallBytes < l.r.limits.MaxQueuedBytes.Get()*3/4
+	hasRoom := l.queuedCallBytes < l.r.limits.MaxQueuedBytes.Get()*3/4 && !l.wouldFlood(0)
 	frame := []byte{byte(grid.FrameAnswers)}
 	for r := wire.Read(calls); r.More(); {
 		var c grid.ClientCall

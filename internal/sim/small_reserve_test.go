@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meridian/internal/knownbug"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -54,31 +53,38 @@ func TestALogTakesNoMoreThanItsDiskHasLeft(t *testing.T) {
 	}
 }
 
-// Under a quarter of the reserve is left, so each call is refused, but only after it has passed through the log. The followers are slow to witness those entries.
+// S121: calls that are refused pass through the log too, and the followers are slow to witness those entries.
 func TestRefusedCallsDoNotFillTheLastOfAGroupsReserve(t *testing.T) {
-	if knownbug.Open(t, "S121", `the group can't delete a service`) {
-		return
+	for _, left := range []int64{6, 8} {
+		for _, bytes := range []int{3 << 10, 28 << 10} {
+			t.Run(fmt.Sprintf("%d 32nds left, calls of %d KiB", left, bytes>>10), func(t *testing.T) {
+				story(t, cramped(1, 3), func(s *simulation) { s.outliveFlood(left, bytes) })
+			})
+		}
 	}
-	story(t, cramped(1, 3), func(s *simulation) {
-		services, g := s.deployOn(0, 0), s.groups[0]
-		followers := except(g.members, g.leader())
-		for _, m := range g.members {
-			m.fill(0, 6)
+}
+
+func (s *simulation) outliveFlood(left int64, bytes int) {
+	services, g := s.deployOn(0, 0), s.groups[0]
+	followers := except(g.members, g.leader())
+	for _, m := range followers {
+		m.fill(0, left)
+	}
+	s.pass(3 * time.Second)
+	resumes := []func(){s.slowApplying(followers[0]), s.slowApplying(followers[1])}
+	for range 50 {
+		for range 28 << 10 / bytes {
+			s.ask(services[1], largeCall(bytes))
 		}
-		s.pass(3 * time.Second)
-		resumes := []func(){s.slowApplying(followers[0]), s.slowApplying(followers[1])}
-		stop := s.keepCalling(services[1], 20*time.Millisecond, largeCall(28<<10))
-		s.pass(time.Second)
-		stop()
-		for _, resume := range resumes {
-			resume()
-		}
-		s.pass(10 * time.Second)
-		s.delete(services[0])
-		s.pass(freedWithin)
-		s.expect(s.reached["event: deleted"] > 0, "the group can't delete a service\n%s", s.describe())
-		for _, m := range g.members {
-			m.disk.SetFree(simdisk.Capacity)
-		}
-	})
+		s.pass(20 * time.Millisecond)
+	}
+	for _, resume := range resumes {
+		resume()
+	}
+	s.pass(5 * time.Second)
+	s.delete(services[0])
+	s.await(freedWithin, func() string { return unless(s.reached["event: deleted"] > 0, "the group can't delete a service") })
+	for _, m := range g.members {
+		m.disk.SetFree(simdisk.Capacity)
+	}
 }
