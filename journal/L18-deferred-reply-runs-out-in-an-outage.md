@@ -55,7 +55,12 @@ The tests are `TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy`, `T
 `TestADeferredReplyWaitsWhileItsCalleesGroupHasNotHeardOfItsMove` and `TestADeferredReplyWaitsForAnOutcomeInAGroupThatItsCalleeHasLeft`. If either end has ever moved, a service with tickets now asks one question for each run of
 unanswered calls to a callee that lasts over a pulse, and the callee reads all its tickets for that. It changes `savedFormat`, `entryFormat` and the protocol's version.
 
-**Open.** *Hitches.* 150 pauses of 0.9 s, with 15 s between them in all, end a reply (`TestManyHitchesDoNotUseUpTheTimeForAReply`). Excusing all that a pulse is late was built and run. That test then passed, but 300 pauses of 0.4 s did
+*Hitches.* 150 pauses of 0.9 s, with 15 s between them in all, ended a reply. Excusing all that a pulse is late was tried first, but 300 pauses of 0.4 s fell between the pulses. Now each pulse is at a random point of its half second, and
+if it is over 62 ms late, the time since the last one counts as 62 ms (`excuseLateness`). Of 600 pauses of 0.4, 0.9 or 1.4 s, with 60 s between them in all, 101, 46 and 17 s count (`TestManyHitchesDoNotUseUpTheTimeForAReply`). A late pulse has to count for something:
+in the log, hitches look just like entries that are always slow, and there a forgotten reply must end too. It now does so after about 2,000 turns, at most half an hour (`TestAForgottenReplyEndsThoughEveryPulseIsLate`). An election no longer excuses the time before the last entry.
+The tests of `host` had let time pass with one entry a second, which is a pause each second. They now make one at each pulse, as a leader does (`stayUp`), with the same limits. It changes `entryFormat`.
+
+**Open.** *Hitches of a callee's group,* of under 2 s (`TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply`). To the caller they look like a long link.
 the same harm, and nine tests failed because a group with slow entries took longer than it may to say "no reply". It was not kept.
 
 **`recall`, attacked.** It held. An outcome that comes again, at once, after a restart, or while it is kept for a handler that fails, is handled once (`TestAnOutcomeThatComesTwiceIsHandledOnce`). In 50 new seeds of the twins about 400 services

@@ -156,7 +156,7 @@ func TestManyRecordsAreSavedAndExpiredInSteps(t *testing.T) {
 		left = s.tickets.len()
 	}
 	for end := g.now.Add(defaults.Client.MaxReplyWait.Get() + time.Minute); g.now < end; {
-		g.now = g.now.Add(time.Second)
+		g.now = min(g.now.Add(time.Second), s.nextPulse())
 		g.drain(inSteps)
 	}
 	g.expect(left, "0")

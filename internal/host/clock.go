@@ -56,8 +56,8 @@ func (h *Host) describeCalendars(at grid.Time) (worst *control.CalendarLead) {
 // updateTimes brings the head up to the entry being applied.
 func (s *service) updateTimes() {
 	clock, calendar := s.times()
-	if pulse := s.nextPulse(); pulse <= clock && (s.afterElection() || s.crew.limits.ReplyGap.Exceeded(clock.Sub(pulse))) {
-		s.excuse(s.clock, clock)
+	if s.nextPulse() <= clock {
+		s.excuseLateness(clock)
 	}
 	s.clock, s.calendar, s.unsaved = clock, calendar, true
 }

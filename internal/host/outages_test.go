@@ -16,7 +16,7 @@ import (
 // passInTouch is passSeconds in which group 1 acknowledges all that it is sent.
 func (g *bench) passInTouch(d time.Duration) {
 	for end := g.now.Add(d); g.now < end; {
-		g.wait(time.Second)
+		g.stayUp(time.Second)
 		g.acknowledgeAll(1)
 	}
 }
@@ -120,7 +120,7 @@ func TestADeferredReplyOutlastsAnOutageFarDownAChain(t *testing.T) {
 		}
 		g.acknowledgeAll(1)
 		for range 1200 {
-			if g.wait(500 * time.Millisecond); last == "a" {
+			if g.stayUp(500 * time.Millisecond); last == "a" {
 				g.acknowledgeAll(1)
 			}
 		}
@@ -204,7 +204,7 @@ func TestADeferredReplyWaitsWhileFullDisksLeaveOutcomesInTheirStreams(t *testing
 func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
 	g := newBench(t)
 	g.client(1, g.now, "defer")
-	for end := g.now.Add(grid.MaxReplyWait * 13 / 12); g.now < end; g.wait(time.Second) {
+	for end := g.now.Add(grid.MaxReplyWait * 13 / 12); g.now < end; g.stayUp(time.Second) {
 		if _, err := g.machine.Apply(machine.Opened{}); err != nil {
 			t.Fatal(err)
 		}
@@ -215,14 +215,40 @@ func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
 
 // The group is up for a tenth of a second between pauses, none of which is long enough for an election.
 func TestManyHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
-	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
+	for _, hitch := range []time.Duration{150, 400, 900, 1400} {
+		g := newBench(t)
+		g.client(1, g.now, "defer")
+		for range 600 {
+			g.wait(hitch * time.Millisecond)
+			g.wait(100 * time.Millisecond)
+		}
+		g.expect(g.told(), "")
+	}
+}
+
+func TestAForgottenReplyEndsThoughEveryPulseIsLate(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "defer")
+	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
+		g.wait(time.Second)
+	}
+	g.expect(g.told(), "1 no reply")
+}
+
+// The callee's group is down for 0.9 s in each second, and then acknowledges all that it has been asked.
+func TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
+	if knownbug.Open(t, "L18", `got 2 no reply, want`) {
 		return
 	}
 	g := newBench(t)
-	g.client(1, g.now, "defer")
+	g.client(1, g.now, "ask")
+	g.told()
+	g.client(2, g.now, "defer")
 	for range 150 {
-		g.wait(900 * time.Millisecond)
-		g.wait(100 * time.Millisecond)
+		g.stayUp(900 * time.Millisecond)
+		g.acknowledgeAll(1)
+		g.stayUp(100 * time.Millisecond)
+		g.acknowledgeAll(1)
 	}
 	g.expect(g.told(), "")
 }

@@ -7,13 +7,15 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/machine"
 	"meridian/internal/wire"
 )
 
 // MaxReplyWait bounds a service's own delay, so the time for a deferred reply runs only while the service could give it.
 //
 //   - A service with tickets has a pulse: a step in each half of ReplyGap. If that is far too late, the service could not run, and the
-//     time since its last step doesn't count for any of its tickets. Nor does a freeze or an election, however short.
+//     time since its last step doesn't count for any of its tickets. Nor does a freeze or an election, however short. If it is
+//     late at all, the time since the last pulse counts as a moment.
 //   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
 //     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
 //     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
@@ -37,9 +39,10 @@ func (s *service) excuse(from, to grid.Time) {
 // A callee's trouble is found late, and its callers' callers hear of it a pulse later each. So it excuses this many
 // ReplyGaps before it is found, and after.
 const (
-	gapsBefore = 2
-	gapsAfter  = 4
-	hopsPerGap = 16 // each takes a little off, for word may be passed on in the entry in which it came
+	gapsBefore    = 2
+	gapsAfter     = 4
+	momentsPerGap = 16 // a pulse that is no later than a moment is on time
+	hopsPerGap    = 16 // each takes a little off, for word may be passed on in the entry in which it came
 )
 
 // standstill is for how long a service stands still once its trouble has been found.
@@ -51,15 +54,41 @@ func (s *service) standStill(left time.Duration) {
 	s.excuse(to.Add(-(gapsBefore+gapsAfter)*s.crew.limits.ReplyGap.Get()), to)
 }
 
-// nextPulse is at the same steady time for all services, so that they share an entry.
 func (s *service) nextPulse() grid.Time {
 	if s.tickets.len() == 0 || s.deleted {
 		return grid.Never
 	} else if s.afterElection() {
 		return s.countedTo
 	}
+	_, next := s.pulses()
+	return next
+}
+
+// pulses returns the times of the pulses around the service's last step. They are the same steady times for all services, so that
+// those share an entry. Each is at a random point of its period, so that no rhythm of pauses falls between them.
+func (s *service) pulses() (last, next grid.Time) {
 	period := grid.Time(s.crew.limits.ReplyGap.Get() / 2)
-	return s.clock - s.clock.Add(-s.shift)%period + period
+	in := func(n grid.Time) grid.Time {
+		return (n*period + grid.Time(machine.Mix(machine.Mix(0, uint64(n)), 1)%uint64(period))).Add(s.shift)
+	}
+	n := s.clock.Add(-s.shift) / period
+	if in(n) <= s.clock {
+		n++
+	}
+	return in(n - 1), in(n)
+}
+
+// excuseLateness is for a step at which a pulse is due. One that is late shows only that the service can run at this moment. That
+// has to count for something, or a group whose entries are always slow would never end a forgotten reply.
+func (s *service) excuseLateness(clock grid.Time) {
+	last, pulse := s.pulses()
+	switch late, moment := clock.Sub(pulse), s.crew.limits.ReplyGap.Get()/momentsPerGap; {
+	case s.afterElection() || s.crew.limits.ReplyGap.Exceeded(late):
+		s.excuse(s.clock, clock)
+	case late > moment:
+		s.crew.env.Note("pulse late")
+		s.excuse(min(max(last, s.countedTo).Add(moment), clock), clock)
+	}
 }
 
 // pulse looks for what keeps a service from replying.
@@ -193,9 +222,9 @@ func (h *Host) onStandsStill(message []byte) {
 // excuseElection is for an election's entry, which has no time of its own. The outage ends with the next one that has.
 func (h *Host) excuseElection() {
 	for s := range h.services {
-		if last := s.clock; s.tickets.len() > 0 && !s.frozen() {
+		if s.tickets.len() > 0 && !s.frozen() {
 			s.updateTimes()
-			s.excuse(last, s.clock+1)
+			s.excuse(s.clock, s.clock+1)
 			s.enlist()
 		}
 	}
