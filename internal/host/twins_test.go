@@ -410,9 +410,15 @@ func (p *play) conclude() {
 	for _, g := range p.groups {
 		g.grant(1<<20, 0)
 	}
-	for round := 0; ; round++ {
+	for end := p.now.Add(50 * time.Minute); ; {
 		var left []string
-		p.now = p.now.Add(500 * time.Millisecond)
+		next := p.now.Add(500 * time.Millisecond)
+		for _, g := range p.groups {
+			if g.wake > p.now { // an entry that is late is a hitch, and there are none now
+				next = min(next, g.wake)
+			}
+		}
+		p.now = next
 		for _, g := range p.groups {
 			p.entry(g)
 			h := g.replicas[0].host
@@ -426,7 +432,7 @@ func (p *play) conclude() {
 		}
 		if len(left)+len(p.moving) == 0 {
 			return
-		} else if round > 6000 {
+		} else if p.now > end {
 			p.t.Fatalf("%d moves are left, and %q", len(p.moving), left)
 		}
 	}
