@@ -61,6 +61,8 @@ in the log, hitches look just like entries that are always slow, and there a for
 The tests of `host` had let time pass with one entry a second, which is a pause each second. They now make one at each pulse, as a leader does (`stayUp`), with the same limits. It changes `entryFormat`.
 
 **Open.** *Hitches of a callee's group,* of under 2 s (`TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply`). To the caller they look like a long link.
+Taking a late acknowledgement for a late pulse was built and run. That test then passed, but with a sound callee whose acknowledgements take 0.3 s or 0.6 s a forgotten reply ended after 3 min 24 s or 9 min 37 s, and six tests failed. It was not kept.
+One fix is left to try: a group that is being asked could keep a pulse of its own, and answer when that is late. It would not reach a callee's callee, unless that word were passed on too.
 the same harm, and nine tests failed because a group with slow entries took longer than it may to say "no reply". It was not kept.
 
 **`recall`, attacked.** It held. An outcome that comes again, at once, after a restart, or while it is kept for a handler that fails, is handled once (`TestAnOutcomeThatComesTwiceIsHandledOnce`). In 50 new seeds of the twins about 400 services

@@ -7,7 +7,7 @@ These are the rest. The tests that are called open are in `internal/sim/weakened
 |---|---|---|
 | W1 | a third outcome, "ran, gave no reply" | faults no longer cause it; for the rest no fix is possible |
 | W5 | an outcome is kept for 5 minutes | now until its room is needed; for the rest no fix is possible |
-| W6 | a fourth outcome, `Lost` | mended, unless the callee has no copy |
+| W6 | a fourth outcome, `Lost` | mended, unless the callee has been deleted |
 | W10 | a live majority can wait for an operator | no fix is possible |
 | W13 | `expired` for fresh calls after clocks were ahead | mended; if its marks overflow, no fix is possible for the time that the clocks showed |
 | W11 | a frozen service waits for the registry | narrowed; for the rest no fix is possible |
@@ -32,8 +32,14 @@ Tests: `TestAnOutcomeOutlivesTheGroupThatWasToPassItOn`, and in `host` `TestACal
 With handlers that do nothing, a call between two services took 2.1 to 2.3 µs of CPU in place of 0.8 to 1.3 (three runs each, on a busy machine). Copies move with their service, and go through its mirror. Calls have a new field
 (the protocol's version, `entryFormat`, `savedFormat`).
 
-Open: a callee keeps at most 16 MiB of copies, and 16,384 for one caller, and none on full disks or once it is deleted. To close that it would have to refuse calls, reads too, whenever it has no room for a copy, and keep its space after a delete.
-`TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo` is expected to fail.
+At first a callee kept at most 16 MiB of copies, and 16,384 for one caller, and none on full disks. Rejecting the calls that had no room for one was built and run, and not kept: behind one deferred call it rejected 13,615 of 30,000, and 24 of 40 whose replies had 1 MiB.
+Now every outcome is copied, and no copy is dropped for its room. At those bounds the callee asks its caller which outcomes it lacks, and drops the rest. So its copies are no more than those bounds and what is on its way, which streams and mailboxes limit.
+Tests: `TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo`, and in `host` `TestCopiesAreDroppedOnlyOnTheirCallersWord`, `TestACallerSaysWhichOutcomesItLacks` and `TestACalleeOnFullDisksKeepsCopiesAndGivesNoLargeReply`.
+It costs disk: an outcome that is on its way lies there twice, and moves with its callee, and small copies are made from the reserve. A group with under half of its reserve now rejects a service's call whose reply is over 4 KiB, as it does a client's.
+There are two new kinds of message (the protocol's version, `entryFormat`, `savedFormat`).
+
+Open: a deleted service keeps no copies (`TestAnOutcomeOutlivesItsCalleesDelete` is expected to fail). Carrying them into its new space was built and run. That test then passed, but a service with 40 KB of copies
+that was deleted on full disks, while its caller was silent, still had all of its space an hour later, and a delete is how such a group gets space back. It was not kept. One fix is left to try: to keep them when they fit, which would leave only a delete on full disks.
 
 **W10.** Three that stayed up and two that restarted get exactly the same messages in two histories. In one, the other two are dead and all disks are current. In the other, the two that restarted have old disks, and
 confirmed a call with the two that are merely cut off. Going on loses that call, with only a minority of bad disks. [The full argument](limits-of-the-guarantees.md#recovery) covers any size.

@@ -85,4 +85,4 @@ After another, 999 of 1,000 from 7,340,000 did. In 7340551 the check reads a dia
 Seeds can't check that a copied attempt gets no `Moved`, because their gateways never claim that a call has not run. `TestASourceTurnsBackOnlyTheAttemptsThatItHasNotCopied` does.
 
 Four stories are about forwarding, and their few held calls would now all be copied. They set the bound to one byte, and are otherwise as they were: `TestNoCallIsDroppedToKeepOrder`,
-`TestAStaleCallIsNotForwardedInACircle`, `TestCallsToSelfAreHeldAndForwardedLikeAnyOther` and `TestCallsThatADeadGroupHeldEndWhenItIsRetired`. The last two have twins with copies.
+`TestAStaleCallIsNotForwardedInACircle`, `TestCallsToSelfAreHeldAndForwardedLikeAnyOther` and `TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo`. The last two have twins with copies.

@@ -25,6 +25,8 @@ const (
 	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number; Body is my group
 	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more
 	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
+	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
+	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -136,7 +138,7 @@ func (m *Message) Decode(b []byte) error {
 		m.Status = Status(r.Uint())
 	case KindInquiry, KindAskAfter, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven, KindWhichLack, KindLacks:
 	default:
 		r.Fail()
 	}

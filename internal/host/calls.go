@@ -138,6 +138,13 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 		}
 	case grid.KindInquiry:
 		w.onInquiry(s, &m)
+	case grid.KindWhichLack:
+		w.onWhichLack(s, &m)
+	case grid.KindLacks:
+		if !w.onLacks(s, &m) { // the rest goes ahead of further calls, so those can't outrun it
+			s.mail.pushFront(slices.Clone(message))
+			s.countMail(message, +1)
+		}
 	case grid.KindGiven:
 		w.onGiven(s, &m)
 	case grid.KindMayForget:
@@ -247,6 +254,7 @@ func (w *crew) conclude(s *service, to *asker, status grid.Status, body []byte) 
 	}
 	w.keepGiven(s, to, status, body)
 	w.sendOutcome(s, to, status, body)
+	w.askWhichLack(s, to.service)
 }
 
 func (w *crew) sendOutcome(s *service, to *asker, status grid.Status, body []byte) {

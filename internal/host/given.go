@@ -3,7 +3,6 @@ package host
 import (
 	"encoding/binary"
 
-	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -13,10 +12,15 @@ import (
 // its space, and sends that again if an inquiry names the call (retire.go). Each call says up to which number its caller has had all
 // outcomes, and so does a caller's consent to be forgotten. Most copies are therefore gone before a checkpoint.
 //
-// No call is refused for the sake of a copy. One that has no room takes that of its caller's oldest, or is not made.
+// One call that stays unanswered holds that number back. So a callee with many copies asks their caller which outcomes it lacks, and drops
+// the rest. No copy is dropped for its room: what is left is no more than is on its way, which the streams and mailboxes bound.
+// Only a deleted service keeps none.
 
-// given is the places of the copies for one caller, in the order in which the outcomes were sent.
-type given struct{ first, next uint64 }
+// given is the places of the copies for one caller, in the order in which the outcomes were sent. The caller has been asked about those before the third.
+type given struct{ first, next, asked uint64 }
+
+// leastToAsk is how many new copies are worth a question.
+const leastToAsk = 16
 
 func (w *crew) givenKey(caller grid.ServiceID, place uint64) []byte {
 	w.copyKey = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(w.copyKey[:0], tagGiven), uint32(caller)), place)
@@ -30,23 +34,66 @@ func readGiven(value []byte) (number uint64, status grid.Status, body []byte) {
 
 func (w *crew) keepGiven(s *service, to *asker, status grid.Status, body []byte) {
 	c, ok := s.callers.get(callerID(to.service))
-	if !ok || c.askAt == grid.Never || s.deleted || !w.diskAllows(diskspace.Growth) {
+	if !ok || c.askAt == grid.Never || s.deleted {
 		return
 	}
 	w.copyValue = append(wire.Uint(wire.Uint(emptied(w.copyValue), to.number), status), body...)
-	size := int64(len(w.givenKey(0, 0)) + len(w.copyValue))
-	full := func() bool {
-		return w.limits.ShelfBytes.Exceeded(s.givenBytes+size) || w.limits.GivenOutcomes.Reached(int(c.next-c.first))
-	}
-	for c.first < c.next && full() && !w.limits.ShelfBytes.Exceeded(size) {
-		w.dropGiven(s, to.service, &c, ^uint64(0))
-	}
-	if !full() {
-		s.insert(w.givenKey(to.service, c.next), w.copyValue)
-		c.next, s.givenBytes, w.written = c.next+1, s.givenBytes+size, w.written+size
-		w.charge(outcomeWork, 0) // the price of sending the body covers this
-	}
+	w.addGiven(s, to.service, &c)
 	s.callers.put(s, callerID(to.service), c)
+}
+
+// addGiven makes crew.copyValue a caller's newest copy.
+func (w *crew) addGiven(s *service, to grid.ServiceID, c *caller) {
+	key := w.givenKey(to, c.next)
+	size := int64(len(key) + len(w.copyValue))
+	s.insert(key, w.copyValue)
+	c.next, s.givenBytes, w.written = c.next+1, s.givenBytes+size, w.written+size
+	w.charge(outcomeWork, 0) // the price of sending the body covers this
+}
+
+// askWhichLack follows an outcome, so that the caller has had those that came straight. While it doesn't answer, it is asked ever more seldom.
+func (w *crew) askWhichLack(s *service, to grid.ServiceID) {
+	c, _ := s.callers.get(callerID(to))
+	copies, unasked := c.next-c.first, c.next-max(c.first, c.asked)
+	if unasked >= max(leastToAsk, copies/2) && !s.deleted && (w.limits.GivenOutcomes.Reached(int(copies)) || s.givenBytes > w.shelfRoom()) {
+		c.asked = c.next
+		s.callers.put(s, callerID(to), c)
+		w.send(&grid.Message{Kind: grid.KindWhichLack, To: to, From: s.id, Number: c.next})
+	}
+}
+
+func (w *crew) onWhichLack(s *service, m *grid.Message) {
+	lacks := map[uint64]bool{}
+	for number, p := range s.pending.rows.all {
+		if p.callee == m.From {
+			lacks[uint64(number)] = true
+		}
+	}
+	w.charge(s.pending.len()*reviewWork, 0)
+	w.send(&grid.Message{Kind: grid.KindLacks, To: m.From, From: s.id, Number: m.Number, Body: appendNumbers(wire.Uint(nil, s.lastCall), lacks)})
+}
+
+// onLacks drops one step's worth of the copies that were asked about, and reports whether that was all. One that is still needed goes
+// to the back. What the answer says stays true, however late it comes.
+func (w *crew) onLacks(s *service, m *grid.Message) (done bool) {
+	c, ok := s.callers.get(callerID(m.From))
+	if !ok || s.deleted {
+		return true
+	}
+	r := wire.Read(m.Body)
+	latest, lacks, end := r.Uint(), readNumbers(r.Rest()), min(m.Number, c.asked, c.next)
+	for dropped := 0; c.first < end && (dropped < 2 || !w.choresDone()); dropped++ {
+		value, _ := w.store.Get(s.space, w.givenKey(m.From, c.first))
+		if number, _, _ := readGiven(value); number > latest || lacks[number] {
+			w.copyValue = append(emptied(w.copyValue), value...)
+			w.charge(0, len(value)*writeByteWork)
+			w.addGiven(s, m.From, &c)
+		}
+		w.dropGiven(s, m.From, &c, ^uint64(0))
+	}
+	w.charge(len(lacks)*reviewWork, 0)
+	s.callers.put(s, callerID(m.From), c)
+	return c.first >= end
 }
 
 // dropGiven drops a caller's oldest copy if its number is at most this, and reports whether it did.

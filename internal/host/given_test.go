@@ -1,13 +1,18 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/knownbug"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
+	"meridian/internal/wire"
 )
 
 func callHaving(number, received uint64) []byte {
@@ -37,15 +42,93 @@ func TestACalleeKeepsAnOutcomeUntilItsCallerHasIt(t *testing.T) {
 	g.expect(g.outcomes(), "[2:replied 3:replied]")
 
 	g.stream(1, callHaving(4, 1), callHaving(5, 1))
-	g.expectGiven(3)
+	g.expectGiven(4)
 	g.sent = nil
 	g.stream(1, inquiry(2, 3, 4, 5))
-	g.expect(g.outcomes(), "[3:replied 4:replied 5:replied 2:lost]")
+	g.expect(g.outcomes(), "[2:replied 3:replied 4:replied 5:replied]")
 
 	g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: far, Number: 5}).Append(nil))
 	g.expectGiven(0)
 	g.expect(g.host.rows[a].service.callers.len(), "0")
 	g.expect(g.ran, "[a:1 a:2 a:3 a:4 a:5]")
+}
+
+// The first call stays unanswered, so no later one says that its caller has had anything. One outcome never arrives.
+func TestCopiesAreDroppedOnlyOnTheirCallersWord(t *testing.T) {
+	lower(t, &defaults.Host.GivenOutcomes, 20)
+	lower(t, &defaults.Host.ShelfBytes, 1000)
+	g := newBench(t)
+	g.stream(1, call(a, 1, 0, "defer"))
+	answer := func(place, latest uint64) {
+		g.stream(1, (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: place, Body: append(wire.Uint(nil, latest), 1, 7)}).Append(nil))
+	}
+	for number := uint64(2); number <= 1000; number++ {
+		g.sent = nil
+		g.stream(1, callHaving(number, 0))
+		if last := g.sent[len(g.sent)-1]; last.Kind == grid.KindWhichLack {
+			answer(last.Number, number)
+		}
+		c, _ := g.host.rows[a].service.callers.get(callerID(far))
+		g.atMost("copies", int(c.next-c.first), 20)
+	}
+	answer(1<<40, 999) // it may be of a record that has since been forgotten
+	g.expectShelvesCounted()
+	g.sent = nil
+	g.stream(1, inquiry(1, 7, 1000))
+	g.expect(g.outcomes(), "[7:replied 1000:replied]")
+}
+
+// Both ends are here, and there are more copies than one step drops.
+func TestACallerSaysWhichOutcomesItLacks(t *testing.T) {
+	lower(t, &defaults.Host.GivenOutcomes, 5000)
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		switch {
+		case m.Self == "a":
+			for range map[string]int{"d": 1, "hundred": 100}[string(m.Method)] {
+				err = errors.Join(err, h.Call([]byte("b"), m.Method, nil, nil, nil, 0))
+			}
+		case string(m.Method) == "d":
+			_, err = h.Defer()
+		}
+		return err
+	}
+	g.client(1, g.now, "d")
+	for number := range uint64(200) {
+		g.expect(g.client(2+number, g.now, "hundred"), fmt.Sprint(2+number, " replied"))
+		g.drain(nil)
+		c, _ := g.host.rows[b].service.callers.get(callerID(a))
+		g.atMost("copies", int(c.next-c.first), 5100)
+	}
+	g.expect(g.host.waitingPool().Used, "0")
+}
+
+func TestACalleeOnFullDisksKeepsCopiesAndGivesNoLargeReply(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if string(m.Method) == "large" {
+			return h.Reply(make([]byte, grid.MaxBodyBytes))
+		}
+		return h.Reply(m.Body)
+	}
+	g.grant(diskspace.ClientCall, -1)
+	g.stream(1, call(a, 1, 0, "get"), call(a, 2, 1, "large"))
+	g.drain(nil)
+	g.expect(g.outcomes(), "[1:replied 2:rejected]")
+	g.stream(1, inquiry(1, 2))
+	g.expect(g.outcomes(), "[1:replied 2:rejected]")
+}
+
+func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
+	if knownbug.Open(t, "P11", `got \[1:lost\], want`) {
+		return
+	}
+	g := newBench(t)
+	g.stream(1, callHaving(1, 0))
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
+	g.sent = nil
+	g.stream(1, inquiry(1))
+	g.expect(g.outcomes(), "[1:replied]")
 }
 
 // The outcomes come out of order, and calls to b lie between those to far.

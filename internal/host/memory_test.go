@@ -165,7 +165,7 @@ func TestCallsThatHaveNoRoomRunInOrder(t *testing.T) {
 		g.wait(time.Millisecond)
 		g.acknowledgeAll(1)
 	}
-	g.sent = slices.DeleteFunc(g.sent, isWarning)
+	g.sent = slices.DeleteFunc(g.sent, func(m grid.Message) bool { return isWarning(m) || m.Kind == grid.KindWhichLack })
 	g.expect(len(g.sent), fmt.Sprint(calls))
 	for i, m := range g.sent {
 		g.expect(fmt.Sprint(m.Number, m.Status), fmt.Sprint(i+1, grid.Replied))

@@ -255,7 +255,7 @@ func TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
 
 // strandOutcome has a come from group 2, which took the outcome of its call to b, and went down before it had passed that on. The
 // outcome is to bring a reply that another handler has put off. It returns what the client is told.
-func (g *bench) strandOutcome() string {
+func (g *bench) strandOutcome(deleteCallee bool) string {
 	g.rows(&control.Row{Service: 4, Address: "other", Owner: 2, Epoch: 1})
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 		switch string(m.Method) {
@@ -275,6 +275,9 @@ func (g *bench) strandOutcome() string {
 	g.wait(time.Millisecond)
 	g.expect(g.outcomes(), "[1:replied]")
 	g.acknowledgeAll(2)
+	if deleteCallee { // which drops its copies
+		g.rows(&control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
+	}
 	g.host.rows[a].Route = grid.Route{Epoch: 2}
 	g.passSeconds(2 * grid.MaxReplyWait)
 	return g.told()
@@ -282,13 +285,12 @@ func (g *bench) strandOutcome() string {
 
 func TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft(t *testing.T) {
 	g := newBench(t)
-	g.expect(g.strandOutcome(), "1 replied")
+	g.expect(g.strandOutcome(false), "1 replied")
 }
 
 func TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy(t *testing.T) {
-	lower(t, &defaults.Host.ShelfBytes, 1)
 	g := newBench(t)
-	g.expect(g.strandOutcome(), "")
+	g.expect(g.strandOutcome(true), "")
 	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 2})
 	g.restart()
 	g.passSeconds(2 * grid.MaxReplyWait)

@@ -203,11 +203,12 @@ type (
 func (id callerID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagCaller), id) }
 
 func (c caller) appendValue(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, c.lastRun), c.askAt), c.skippedCalls), c.first), c.next)
+	b = wire.Bool(wire.Uint(wire.Uint(b, c.lastRun), c.askAt), c.skippedCalls)
+	return wire.Uint(wire.Uint(wire.Uint(b, c.first), c.next), c.asked)
 }
 
 func readCaller(r *wire.Reader) caller {
-	return caller{r.Uint(), grid.Time(r.Uint()), r.Bool(), given{r.Uint(), r.Uint()}}
+	return caller{r.Uint(), grid.Time(r.Uint()), r.Bool(), given{r.Uint(), r.Uint(), r.Uint()}}
 }
 
 // An asker is whoever waits for the outcome of a call: a service, or if that is 0 a client.

@@ -25,12 +25,12 @@ type Host struct {
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
 	// off may take as much again, and all of it has to be copied when the service moves.
 	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`
-	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, again of the marks of idle sessions, and
-	// again of copies of the outcomes that it has sent to services.
+	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, and again of the marks of idle sessions. With
+	// more than this in copies of the outcomes that it has sent to services, it asks those which they lack.
 	ShelfBytes DiskBytes `default:"16MiB" draw:"1B.."`
 	// StampSpans is in how many spans it keeps the stamps that it has seen, and again those whose marks had no room.
 	StampSpans Count `default:"24" draw:"1.."`
-	// GivenOutcomes is how many of those copies it keeps for one caller. An inquiry reads them all.
+	// GivenOutcomes is at how many copies for one caller it asks too. An inquiry reads them all.
 	GivenOutcomes Count `default:"16384" draw:"1.."`
 	// ReceivedSearch is how many of its earlier calls it looks at, with each new one, to tell the callee which copies may go.
 	ReceivedSearch Count `default:"64" draw:"1.."`

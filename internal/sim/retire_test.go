@@ -57,12 +57,6 @@ func (s *simulation) heard(c *service, status grid.Status, reason string) (n int
 	return n
 }
 
-// The source of a move dies with calls to the frozen service, and outcomes for it, in its custody. None has been copied,
-// and the callee had no room to keep them.
-func TestCallsThatADeadGroupHeldEndWhenItIsRetired(t *testing.T) {
-	retireSourceOfHeldCalls(t, withNoCopies(), 200*time.Millisecond, true)
-}
-
 func withNoCopies() setup {
 	shape := calm(3, 3)
 	shape.limits = func(l *limits.Set) {
@@ -75,10 +69,11 @@ func withNoCopies() setup {
 // The freeze lasts until the source holds more than the default bound lets it copy. The outcomes come first, so they
 // are among the copies.
 func TestCallsThatADeadGroupHeldBehindCopiesEndWhenItIsRetired(t *testing.T) {
-	retireSourceOfHeldCalls(t, calm(3, 3), 2*time.Second, false)
+	retireSourceOfHeldCalls(t, calm(3, 3), 2*time.Second)
 }
 
-func retireSourceOfHeldCalls(t *testing.T, shape setup, frozen time.Duration, losesOutcomes bool) {
+// retireSourceOfHeldCalls has the source of a move die with calls to the frozen service, and outcomes for it, in its custody.
+func retireSourceOfHeldCalls(t *testing.T, shape setup, frozen time.Duration) {
 	story(t, shape, func(s *simulation) {
 		services := s.deployOn(0, 2)
 		peer, mover := services[0], services[1]
@@ -102,7 +97,7 @@ func retireSourceOfHeldCalls(t *testing.T, shape setup, frozen time.Duration, lo
 		s.readDiaries()
 		s.expect(s.heard(peer, grid.Rejected, "retired") > 0, "no call was rejected")
 		lost := s.heard(mover, grid.Lost, "retired")
-		s.expect((lost > 0) == losesOutcomes, "%d outcomes were lost", lost)
+		s.expect(lost == 0, "%d outcomes were lost", lost)
 	})
 }
 

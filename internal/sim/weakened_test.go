@@ -25,14 +25,12 @@ func TestAClientThatWasCutOffForLongStillGetsItsOutcome(t *testing.T) {
 
 // The groups of the caller and of the callee are sound throughout.
 func TestAnOutcomeOutlivesTheGroupThatWasToPassItOn(t *testing.T) {
-	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond, false)
+	retireSourceOfHeldCalls(t, copyingHeld(1, calm(3, 3)), 200*time.Millisecond)
 }
 
+// No held call has been copied, and the callee's shelves have no room. This replaces TestCallsThatADeadGroupHeldEndWhenItIsRetired, in which outcomes were lost.
 func TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo(t *testing.T) {
-	if knownbug.Open(t, "P11", `[1-9]\d* outcomes were lost`) {
-		return
-	}
-	retireSourceOfHeldCalls(t, withNoCopies(), 200*time.Millisecond, false)
+	retireSourceOfHeldCalls(t, withNoCopies(), 200*time.Millisecond)
 }
 
 // The source and the destination are sound, and in touch with each other.

@@ -246,10 +246,10 @@ var wideMutants = []mutant{
 		"internal/host/doubts.go",
 		"	if ok && p.handler > 0 &&",
 		"	if false && ok && p.handler > 0 &&",
-	}, { // the copies of outcomes came later, and hide it while they have room
+	}, { // the copies of outcomes came later, and hide it unless their service is deleted
 		"internal/host/given.go",
-		"	if !ok || c.askAt == grid.Never || s.deleted || !w.diskAllows(diskspace.Growth) {",
-		"	if !ok || true || !w.diskAllows(diskspace.Growth) {",
+		"	if !ok || c.askAt == grid.Never || s.deleted {",
+		"	if !ok || true {",
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
 		"internal/host/tickets.go",
