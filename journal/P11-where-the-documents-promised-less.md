@@ -33,7 +33,7 @@ With handlers that do nothing, a call between two services took 2.1 to 2.3 µs o
 (the protocol's version, `entryFormat`, `savedFormat`).
 
 At first a callee kept at most 16 MiB of copies, and 16,384 for one caller, and none on full disks. Rejecting the calls that had no room for one was built and run, and not kept: behind one deferred call it rejected 13,615 of 30,000, and 24 of 40 whose replies had 1 MiB.
-Now every outcome is copied, and no copy is dropped for its room. At those bounds the callee asks its caller which outcomes it lacks, and drops the rest. So its copies are no more than those bounds and what is on its way, which streams and mailboxes limit.
+Now every outcome is copied, and no copy is dropped for its room. At those bounds the callee asks its caller which outcomes it lacks, and drops the rest. So beyond those bounds it has a few small copies for each caller, and about as many as were lately on their way, which streams and mailboxes limit.
 Tests: `TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo`, and in `host` `TestCopiesAreDroppedOnlyOnTheirCallersWord`, `TestACallerSaysWhichOutcomesItLacks` and `TestACalleeOnFullDisksKeepsCopiesAndGivesNoLargeReply`.
 It costs disk: an outcome that is on its way lies there twice, and moves with its callee, and small copies are made from the reserve. A group with under half of its reserve now rejects a service's call whose reply is over 4 KiB, as it does a client's.
 There are two new kinds of message (the protocol's version, `entryFormat`, `savedFormat`).

@@ -254,7 +254,7 @@ func (w *crew) conclude(s *service, to *asker, status grid.Status, body []byte) 
 	}
 	w.keepGiven(s, to, status, body)
 	w.sendOutcome(s, to, status, body)
-	w.askWhichLack(s, to.service)
+	w.askWhichLack(s, to.service, body)
 }
 
 func (w *crew) sendOutcome(s *service, to *asker, status grid.Status, body []byte) {

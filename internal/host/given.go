@@ -13,13 +13,13 @@ import (
 // outcomes, and so does a caller's consent to be forgotten. Most copies are therefore gone before a checkpoint.
 //
 // One call that stays unanswered holds that number back. So a callee with many copies asks their caller which outcomes it lacks, and drops
-// the rest. No copy is dropped for its room: what is left is no more than is on its way, which the streams and mailboxes bound.
-// Only a deleted service keeps none.
+// the rest. No copy is dropped for its room: what is left is a few small ones for each caller, and about as many as were lately on their
+// way, which the streams and mailboxes bound. Only a deleted service keeps none.
 
 // given is the places of the copies for one caller, in the order in which the outcomes were sent. The caller has been asked about those before the third.
 type given struct{ first, next, asked uint64 }
 
-// leastToAsk is how many new copies are worth a question.
+// leastToAsk is how many new copies of small outcomes are worth a question.
 const leastToAsk = 16
 
 func (w *crew) givenKey(caller grid.ServiceID, place uint64) []byte {
@@ -52,10 +52,11 @@ func (w *crew) addGiven(s *service, to grid.ServiceID, c *caller) {
 }
 
 // askWhichLack follows an outcome, so that the caller has had those that came straight. While it doesn't answer, it is asked ever more seldom.
-func (w *crew) askWhichLack(s *service, to grid.ServiceID) {
+func (w *crew) askWhichLack(s *service, to grid.ServiceID, body []byte) {
 	c, _ := s.callers.get(callerID(to))
 	copies, unasked := c.next-c.first, c.next-max(c.first, c.asked)
-	if unasked >= max(leastToAsk, copies/2) && !s.deleted && (w.limits.GivenOutcomes.Reached(int(copies)) || s.givenBytes > w.shelfRoom()) {
+	worth := unasked >= max(1, copies/2) && (unasked >= leastToAsk || len(body) > w.limits.SmallReplyBytes.Get())
+	if worth && !s.deleted && (w.limits.GivenOutcomes.Reached(int(copies)) || s.givenBytes > w.shelfRoom()) {
 		c.asked = c.next
 		s.callers.put(s, callerID(to), c)
 		w.send(&grid.Message{Kind: grid.KindWhichLack, To: to, From: s.id, Number: c.next})

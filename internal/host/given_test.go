@@ -103,6 +103,22 @@ func TestACallerSaysWhichOutcomesItLacks(t *testing.T) {
 	g.expect(g.host.waitingPool().Used, "0")
 }
 
+// Many callers that each have one would otherwise fill the disks until they are asked for their consent.
+func TestACalleeAsksAtOnceAboutALargeCopyThatHasNoRoom(t *testing.T) {
+	lower(t, &defaults.Host.ShelfBytes, 1)
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Self == "a" {
+			return h.Call([]byte("b"), []byte("get"), nil, nil, nil, 0)
+		}
+		return h.Reply(make([]byte, 100<<10))
+	}
+	g.client(1, g.now, "ask")
+	g.passSeconds(5 * time.Second)
+	c, _ := g.host.rows[b].service.callers.get(callerID(a))
+	g.expect(fmt.Sprint(c.next, g.host.rows[b].service.givenBytes), "1 0")
+}
+
 func TestACalleeOnFullDisksKeepsCopiesAndGivesNoLargeReply(t *testing.T) {
 	g := newBench(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
