@@ -57,3 +57,6 @@ slices waited for witnesses, on which a group could have been retired. And a lea
 wiped disks and power cuts. All went on, and no replica took itself to have diverged; in 55 one ran its log again. Three minutes of the check from outside held too, with groups of 7.
 Small disks broke it twice, each time with a group that stopped until it was given space: [S90](S90-a-laggard-waits-for-witnesses-that-have-forgotten.md) and [S92](S92-a-leader-that-replayed-nothing-made-nothing-stable.md).
 [S91](S91-a-response-in-the-words-of-one-build.md) is an answer that depended on the build.
+
+**Attacked again,** with divergence. In 500 random stories of 3, 5 and 7, replicas diverged 1,074 times, often the leader with up to a whole minority, and alike. In 300 of those another fault followed within 10 ms. The faults were one-way cuts, splits, power cuts, old and wiped disks,
+slow machines, hand-overs, losses for good and an operator who vouches. Logs were run again 241 times, and states copied 4,856 times. No wrong answer or state got out, and every group went on.

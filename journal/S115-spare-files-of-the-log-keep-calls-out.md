@@ -9,4 +9,6 @@ and the group then answered no call, for the minute that it was watched.
 
 **The test.** `TestALogsSpareFilesKeepNoCallOut` (`sim`). S90's story now passes with 40 seeds.
 
-**What it costs.** On such a disk the log makes new files more often. No format changes. No second person has attacked it.
+**What it costs.** On such a disk the log makes new files more often. No format changes.
+
+**Attacked.** It held in 90 stories like S90's, with from 18 to 32 32nds of the reserve left, and calls of 4 to 31 KiB.

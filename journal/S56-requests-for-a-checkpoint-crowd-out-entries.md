@@ -13,3 +13,5 @@ Since [L32](L32-a-diverged-replica-is-believed.md) the checkpoint waits for a ma
 
 **Attacked,** by reading only. No wish is lost between the lanes. A wish for index 0 would have got a task of its own each time. Nothing makes one, since each caller asks for more than some checkpoint has, so that queue could not grow.
 It now shares the one task too (`replica`: `TestWishesForCheckpointsShareOneTask`).
+
+**Attacked again,** with [S95](S95-a-catch-up-left-the-peer-that-was-about-to-serve.md). It held in those 90 stories, in which half of the replicas that had a state were slow.

@@ -237,3 +237,15 @@ Someone who wrote none of these checked them. None had to be put back.
 | S95's story plays 30 seeds | Stricter. The old seed is the first, the limit is the same, and 6 fail without the fix. |
 | `replica.tenures` is listed as fixed | Yes. It is a new factor of `LeastTenure`, which seeds draw. |
 | the wide seeds' narrowings (read only) | They touch only the trials, which are new, so no older check is weaker. Each gives up a demand that no promise makes, except the excuse for a move that lacks copiers. That lets a real abort pass, and asks only that the leader of a group of over three has cut links, not that it reaches a bare majority. [The limits on records](wide-seeds.md) were not listed, and are now. |
+
+## Holders, and skipped time
+
+These were changed by the author of the fixes, and listed for a second person to check.
+
+| change | why |
+|---|---|
+| `TestCutsAloneDoNotLeaveAGroupWithoutAState` | It demanded that holders give up their states, which [S8's fix](S8-waiting-replicas-stop-their-group.md) prevents. It now demands that the first does not, and has a second case that wipes it. It no longer demands that the last one does. |
+| `TestAMoveIsAbortedWhenCutsLeaveOneHolder` | The first holder loses its copy to a wiped disk. The demands are the same. |
+| `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | In a group of three the laggard is no longer rebased. A group of five is added, in which it must be. |
+| `TestTheOnlyStateIsCopiedThoughItLacksACopy` | The laggard is cut off before it has verified its copy. The demands are the same. |
+| `leapForWaitingCalls` | It helps no call whose reply will never be given, and so ends [outages of its own making](wide-seeds.md). It also helps a session's later calls. No limit has changed. |

@@ -97,6 +97,12 @@ outcomes that this record names had been erased. They were erased again, so the 
 About 3,700 wide seeds were run while the code changed, and none showed lost data or a wrong answer. At `a9434d1`, seeds 1 to 200 and 329 from 5,000 pass. One takes about 2 s.
 
 One ordinary seed in 1,000, 75000311 at `7c6faa3`, missed its minute, and nothing was changed for it. It gives an entry 1 µs for handlers. Its group served 8 calls a second, with 1,500 messages waiting.
+It was slow and not stuck: given more patience at that commit, it ends after 103 s, and all 2,222 calls pass the audit. It made 370 entries a second, and a handler pays off its time at 1 µs an entry, so that is the rate that its limits ask for.
+
+Wide seed 7100193 is said to have failed once, but it passes at each of the 14 commits of that hour that were tried, so its own failure was not seen again. Its setup was then played with 80 other courses, and 3 missed their limits, by a fault of the check.
+That setup has room for no saved outcome, so the check skipped the lifetime of records each second for as long as any call waited. A call whose reply is never given kept that going. Each skip deposes the leaders, and
+[an outage doesn't count](L18-deferred-reply-runs-out-in-an-outage.md) toward the 2 minutes for a reply, which so took over 3. Given more patience all three ended, with no promise broken. Now no time is skipped for such a call once it has run
+(`TestNoTimeIsSkippedForAReplyThatIsNeverGiven`), and all three pass with the old limits.
 
 **Wrong guesses.** The check was wrong six times. It exported by a cached route, where a gateway asks the registry. It didn't know that a deleted service of a dead group gets an heir with no move.
 Its operator waited for moves from a dead group to be aborted one by one, where the refusal of `delete` says to cancel them. It gave up a deletion that it was told to try again. It wanted a reply whose timer waited for disk space. And it gave a service of 5 MB a minute to move in pages of 128 bytes.

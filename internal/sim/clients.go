@@ -44,6 +44,7 @@ type call struct {
 	firstSent grid.Time
 	sentAt    time.Duration
 	attempts  int
+	forgotten bool // its handler puts the reply off, and never gives it
 	outcome   *outcome
 	done      func(*outcome)
 }
@@ -79,13 +80,15 @@ func (s *simulation) performBy(deadline grid.Time, from *session, task witness.T
 	task.Session, task.Number = from.name, from.numbers+1
 	task.Reserve = s.shared.Host.StoredBytes.Get() < 1<<30
 	s.clients.forgot = s.clients.forgot || task.Ending == witness.Never
-	return s.call(from, witness.Method, task.Encode(), func(o *outcome) {
+	c := s.call(from, witness.Method, task.Encode(), func(o *outcome) {
 		o.ending, o.longTimer = task.Ending, task.Timer+task.Timer/8 >= s.shared.Client.MaxReplyWait.Get()
 		s.clients.outcomes = append(s.clients.outcomes, o)
 		if mark, err := witness.DecodeMark(o.body); err == nil && o.status == grid.Replied {
 			o.callee.confirmed = max(o.callee.confirmed, mark.Line)
 		}
 	})
+	c.forgotten = task.Ending == witness.Never
+	return c
 }
 
 // call resends a call, through any gateway, until it has an outcome.

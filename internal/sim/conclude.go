@@ -131,7 +131,12 @@ func (s *simulation) expireRecords() {
 
 func (s *simulation) leapForWaitingCalls() {
 	wait := min(3*time.Second, s.shared.Client.OutcomeLife.Get()/2) // or the call would expire first
-	waiting := func(c *session) bool { return len(c.pending) > 0 && s.Now()-c.pending[0].sentAt >= wait }
+	// No leap helps a call whose reply will never be given. Each is an outage, which doesn't count toward the time for that reply.
+	waiting := func(c *session) bool {
+		return slices.ContainsFunc(c.pending, func(p *call) bool {
+			return s.Now()-p.sentAt >= wait && !(p.forgotten && s.handled[callID{c.name, p.number}])
+		})
+	}
 	if s.ranInto("Host.RecordBytes", "Host.MaxSavedBytes") && (s.operator.impaired || s.unreadyReplicas() == "") && slices.ContainsFunc(s.clients.sessions, waiting) {
 		s.Leap(s.shared.Client.OutcomeLife.Get() + s.shared.Client.SessionLife.Get())
 	}
