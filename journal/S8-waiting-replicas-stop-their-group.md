@@ -40,6 +40,7 @@ The cause is that replicas without the copy counted toward the stable index, so 
 - So that the log doesn't grow for ever, a replica that lacks a sealed copy fetches it at once, from its peers if the source fails it. A move that isn't sealed is aborted once it has kept a reserve's worth of log.
 
 In 450 random stories a minority couldn't reach the source, others fell behind near the seal, leaders kept changing, the source went down at the commit, and a minority was lost. Every group went on.
+On real processes, with groups of 3, every promise held in the three `holders-` scenarios of the check from outside (seed 13000).
 
 A laggard that keeps its copy through a catch-up was not built. Its peer may have dropped the writes that it needs, so that could never be enough.
 
