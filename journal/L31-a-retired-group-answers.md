@@ -26,7 +26,7 @@ could have answered a service. A group that is added later is told of the retire
 
 **The tests.** In `internal/e2e`: `TestARestartedGatewayRemembersThatAGroupIsRetired`, `TestAGatewayThatMissedARetirementIsNotAnsweredByThatGroup`, `TestAGatewayThatIsCutOffWithARetiredGroupIsNotAnsweredByIt` and
 `TestAGatewayThatMissedARetirementCallsTheOtherGroupsWithoutTheRegistry`. In `internal/router`, those of `lease_test.go`.
-The simulation's gateways have no lease.
+The gateways of [wide seeds](wide-seeds.md) have the lease too, and one of their trials retires a group that comes back.
 
 **What it costs.** When the registry *and* at least half of the groups are down or out of reach, a gateway stops sending calls after at most 10 s, and is not ready. With two groups, that is the registry and one of them.
 Each gateway adds an empty entry to the registry's log every 2 s, and to each group's while the registry is silent. `retire --dead` takes 11 s longer, and doesn't succeed while a group that owns services is down.
@@ -47,7 +47,7 @@ The two steps cost this. Calls between services that were lost with the group ge
 There is a new command and a new notice (`entryFormat`), the registry and the groups save who is condemned (`stateFormat`, `savedFormat`), and gateways ask each other one question (the protocol's version).
 
 **The first step, attacked.** It held in the registry: among random moves, swaps, deploys, drains and restarts, a condemned group is part of no move and can always be retired (`TestACondemnedGroupIsGivenNoServiceAndCanBeRetired`, which fails
-if condemning leaves the group open). The simulation's seeds skip this step.
+if condemning leaves the group open).
 
 **A gateway with an old disk** forgot what it had been told, and took a lease from the retired majority. A lease that always needs *all* groups was built, and not kept: it stops every call when the registry and any one group are down.
 Now most groups can only *renew* a lease. A gateway that has none, since it has just started or has been cut off, needs the registry, or all the groups that nobody calls retired. Those include the grid's first groups, which are in its configuration. So

@@ -49,7 +49,7 @@ The checks were narrowed several times after they had failed. Each was then held
 | narrowing | verdict |
 |---|---|
 | a move may be aborted if its destination's leader has cut links | It hid [S140](S140-a-leader-hears-too-few-copiers.md), and has gone. The trial now aims at that case, and moves a service to every group |
-| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full |
+| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full, until the reserves are down to where the runbook says `busy`. At first that had no such end, and seeds 122 and 15040162 failed: a simulated disk never gets a table's space back, so some 130 checkpoints use up its 1 MiB. Only `internal/e2e/fulldisk` shows that reads go on for long |
 | no low limits on records while links stay cut | Gone |
 | an export asks the registry for the owner | Right: a gateway does |
 | a dead group's deleted service gets an heir with no move | Right: its epoch must still rise by exactly one |

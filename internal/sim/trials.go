@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/registry/request"
 	"meridian/internal/replica"
@@ -353,14 +354,14 @@ func (s *simulation) disksStayFull() {
 	for _, c := range s.servicesOn(g) {
 		if c.doomed {
 			continue
-		}
-		if s.expectRead(c); c != s.services[0] && s.Chance(0.3) {
+		} else if c != s.services[0] && s.Chance(0.3) {
 			s.delete(c)
 		} else if s.Chance(0.5) {
 			s.moveSurely(c, (g.id+1)%grid.GroupID(len(s.groups)))
 		}
 	}
 	s.await(patience, s.operator.pending)
+	s.expectReads(g, nil)
 }
 
 // starveReplicas leaves some or all of a group's disks too full for a checkpoint, for long enough that their replicas
@@ -440,29 +441,48 @@ func (s *simulation) longPause() {
 	s.finishMoves()
 	s.await(patience, s.undrainedStreams)
 	for _, c := range s.servicesOn(g) {
-		if c.doomed || c == mover {
-			continue
+		read := c.doomed || c == mover
+		if !read {
+			s.readPage(c, func(int, int) { read = true })
 		}
-		read := false
-		s.readPage(c, func(int, int) { read = true })
 		s.await(patience, func() string { return unless(read, c.address+" answers no read") }) // other calls may wait for space
-		s.expectRead(c)
 	}
+	s.expectReads(g, mover)
 	s.operator.amend = nil
 	s.delete(mover) // it is too large for the rest of the run
 }
 
-// expectRead wants a service to answer a read, however full its disks are.
-func (s *simulation) expectRead(c *service) {
-	s.await(patience, func() string {
+// expectReads wants a reply to a read from each of a group's services but one, though its disks be full. A simulated disk never
+// gets a table's space back, so enough checkpoints take any group down to where it answers `busy`. There the demand ends.
+func (s *simulation) expectReads(g *group, but *service) {
+	for _, c := range s.servicesOn(g) {
 		var got *outcome
-		s.call(s.newSession(c), witness.MethodRead, witness.ReadRequest(witness.Mark{Line: math.MaxUint32}), func(o *outcome) { got = o })
-		s.await(patience, func() string { return unless(got != nil, c.address+" answers no read") })
-		if got.status != grid.Replied && !got.mayExpire {
-			s.fail("promise 5: a read of %s has ended with status %d: %s", c.address, got.status, got.body)
-		}
-		return unless(got.status == grid.Replied, "the reads of "+c.address+" expire")
+		asked := false
+		s.await(patience, func() string {
+			switch {
+			case c.doomed || c == but || got != nil && got.status == grid.Replied:
+				return ""
+			case got != nil && !got.mayExpire:
+				s.fail("promise 5: a read of %s has ended with status %d: %s", c.address, got.status, got.body)
+			case g.usedUpReserves():
+				s.count("reserves used up before a read")
+				return ""
+			case !asked || got != nil:
+				asked, got = true, nil
+				s.call(s.newSession(c), witness.MethodRead, witness.ReadRequest(witness.Mark{Line: math.MaxUint32}), func(o *outcome) { got = o })
+			}
+			return c.address + " answers no read"
+		})
+	}
+}
+
+// usedUpReserves reports whether no majority has a little more than a client's call must leave.
+func (g *group) usedUpReserves() bool {
+	roomy := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool {
+		reserve := m.s.setup.drawn.values["Replica.ReserveBytes"]
+		return !diskspace.Usage{Available: m.disk.Available(), Reserve: reserve}.Allows(diskspace.SmallOutcome)
 	})
+	return len(roomy) < grid.Majority(len(g.members))
 }
 
 // oldDisksReturn has a bare majority commit something, and most of it come back with old disks before the rest does. The
@@ -587,9 +607,5 @@ func (s *simulation) loneHolder() {
 	back := &repair{pick(s.Rand, s.cutOff, s.pause, s.cutOneWay)(holder)}
 	s.pass(s.Between(time.Second, 40*time.Second))
 	back.make()
-	for _, c := range s.servicesOn(g) {
-		if !c.doomed {
-			s.expectRead(c)
-		}
-	}
+	s.expectReads(g, nil)
 }

@@ -30,6 +30,9 @@ func (d *Disk) SetFree(bytes uint64) {
 	d.space.free = int64(bytes)
 }
 
+// Available returns the free space and the ballast's.
+func (d *Disk) Available() int64 { return d.space.left() + d.Ballast().Size() }
+
 func (s *space) left() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
