@@ -62,24 +62,24 @@ A group that reports a dispute is still helped by an operator who knows which re
 
 ## It can fail
 
-`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `5220b87`, and those below S140
-from just before. Only seeds that begin with the fitting trial were tried, which is every tenth.
+`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `b724f89`, where they pass without the mutant.
+Only seeds that begin with the fitting trial were tried, which is every tenth.
 
 | bug | mutant | caught by seed | as |
 |---|---|---|---|
-| L2 | `erase-on-the-stable-index-alone` | 153 | a group could not rebuild its state without a minority |
-| L6 | `tolerate-only-one-old-disk` | 205 | the same |
-| L7 | `vouch-for-any-life` | 15 | replicas differ at an index |
-| L15 | `believe-lost-at-once` | 6, once S141 was mended | an outcome is said to be lost, and isn't |
-| L18 | `count-an-outage-against-a-reply` | 90 | a caller is told of no reply, which isn't so |
-| S3 | `charge-arriving-writes-to-nothing` | 4 | a stream to the destination never drains |
-| S6 | `lead-on-without-commits` | 101 | calls have no outcome |
-| S9 | `delete-nothing-that-is-in-a-move` | 16 | a dead group can't be retired |
-| S140 | `lead-on-with-too-few-copiers` | 21 | a move is aborted |
-| | `give-up-a-state-at-the-takeover` | 39 | a service answers no read |
-| | `scribe-speaks-alone` | 28 | replicas differ at an index |
-| L31 | `call-without-a-lease`, `lease-from-any-group` | 77, 37 | a retired group answers |
-| L31 | `call-a-denounced-group`, `call-a-condemned-group` | 47, 7 | the same |
+| L2 | `erase-on-the-stable-index-alone` | 123 | a group could not rebuild its state without a minority |
+| L6 | `tolerate-only-one-old-disk` | 25 | the same |
+| L7 | `vouch-for-any-life` | 85 | replicas differ at an index |
+| L15 | `believe-lost-at-once` | 286 | an outcome is said to be lost, and isn't |
+| L18 | `count-an-outage-against-a-reply` | 40 | a caller is told of no reply, which isn't so |
+| S3 | `charge-arriving-writes-to-nothing` | 34 | a stream to the destination never drains |
+| S6 | `lead-on-without-commits` | 11 | calls have no outcome |
+| S9 | `delete-nothing-that-is-in-a-move` | 136 | a dead group can't be retired |
+| S140 | `lead-on-with-too-few-copiers` | 131 | a move is aborted |
+| | `give-up-a-state-at-the-takeover` | 109 | a service answers no read |
+| | `scribe-speaks-alone` | 68 | replicas differ at an index |
+| L31 | `call-without-a-lease`, `lease-from-any-group` | 87, 47 | a retired group answers |
+| L31 | `call-a-denounced-group`, `call-a-condemned-group` | 7, 67 | the same |
 
 Ordinary seeds had ceased to catch the two that have no bug. A wrong scribe misleads only a follower that gets the entry after the transcript. And a replica that gives up its state too soon is held up
 only while the source and the other holders stay away. No seed had those faults together.
