@@ -49,7 +49,7 @@ The checks were narrowed several times after they had failed. Each was then held
 | narrowing | verdict |
 |---|---|
 | a move may be aborted if its destination's leader has cut links | It hid [S140](S140-a-leader-hears-too-few-copiers.md), and has gone. The trial now aims at that case, and moves a service to every group |
-| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full |
+| a paused move's full destination need only answer reads | Timers may wait for space, so that is right. But a reject for full disks passed as an answer. Now a read must get its reply, there and on disks that stay full, until the reserves are down to where the runbook says `busy`. At first that had no such end, and seeds 122 and 15040162 failed: a simulated disk never gets a table's space back, so some 130 checkpoints use up its 1 MiB. Only `internal/e2e/fulldisk` shows that reads go on for long |
 | no low limits on records while links stay cut | Gone |
 | an export asks the registry for the owner | Right: a gateway does |
 | a dead group's deleted service gets an heir with no move | Right: its epoch must still rise by exactly one |
@@ -62,24 +62,24 @@ A group that reports a dispute is still helped by an operator who knows which re
 
 ## It can fail
 
-`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `5220b87`, and those below S140
-from just before. Only seeds that begin with the fitting trial were tried, which is every tenth.
+`go run ./internal/sim/mutants` hunts these with wide seeds, from 1. Each takes out the fix of one bug, or breaks one rule. A seed replays only at its own commit: these are from `b724f89`, where they pass without the mutant.
+Only seeds that begin with the fitting trial were tried, which is every tenth.
 
 | bug | mutant | caught by seed | as |
 |---|---|---|---|
-| L2 | `erase-on-the-stable-index-alone` | 153 | a group could not rebuild its state without a minority |
-| L6 | `tolerate-only-one-old-disk` | 205 | the same |
-| L7 | `vouch-for-any-life` | 15 | replicas differ at an index |
-| L15 | `believe-lost-at-once` | 6, once S141 was mended | an outcome is said to be lost, and isn't |
-| L18 | `count-an-outage-against-a-reply` | 90 | a caller is told of no reply, which isn't so |
-| S3 | `charge-arriving-writes-to-nothing` | 4 | a stream to the destination never drains |
-| S6 | `lead-on-without-commits` | 101 | calls have no outcome |
-| S9 | `delete-nothing-that-is-in-a-move` | 16 | a dead group can't be retired |
-| S140 | `lead-on-with-too-few-copiers` | 21 | a move is aborted |
-| | `give-up-a-state-at-the-takeover` | 39 | a service answers no read |
-| | `scribe-speaks-alone` | 28 | replicas differ at an index |
-| L31 | `call-without-a-lease`, `lease-from-any-group` | 77, 37 | a retired group answers |
-| L31 | `call-a-denounced-group`, `call-a-condemned-group` | 47, 7 | the same |
+| L2 | `erase-on-the-stable-index-alone` | 123 | a group could not rebuild its state without a minority |
+| L6 | `tolerate-only-one-old-disk` | 25 | the same |
+| L7 | `vouch-for-any-life` | 85 | replicas differ at an index |
+| L15 | `believe-lost-at-once` | 286 | an outcome is said to be lost, and isn't |
+| L18 | `count-an-outage-against-a-reply` | 40 | a caller is told of no reply, which isn't so |
+| S3 | `charge-arriving-writes-to-nothing` | 34 | a stream to the destination never drains |
+| S6 | `lead-on-without-commits` | 11 | calls have no outcome |
+| S9 | `delete-nothing-that-is-in-a-move` | 136 | a dead group can't be retired |
+| S140 | `lead-on-with-too-few-copiers` | 131 | a move is aborted |
+| | `give-up-a-state-at-the-takeover` | 109 | a service answers no read |
+| | `scribe-speaks-alone` | 68 | replicas differ at an index |
+| L31 | `call-without-a-lease`, `lease-from-any-group` | 87, 47 | a retired group answers |
+| L31 | `call-a-denounced-group`, `call-a-condemned-group` | 7, 67 | the same |
 
 Ordinary seeds had ceased to catch the two that have no bug. A wrong scribe misleads only a follower that gets the entry after the transcript. And a replica that gives up its state too soon is held up
 only while the source and the other holders stay away. No seed had those faults together.
@@ -97,6 +97,12 @@ outcomes that this record names had been erased. They were erased again, so the 
 About 3,700 wide seeds were run while the code changed, and none showed lost data or a wrong answer. At `a9434d1`, seeds 1 to 200 and 329 from 5,000 pass. One takes about 2 s.
 
 One ordinary seed in 1,000, 75000311 at `7c6faa3`, missed its minute, and nothing was changed for it. It gives an entry 1 µs for handlers. Its group served 8 calls a second, with 1,500 messages waiting.
+It was slow and not stuck: given more patience at that commit, it ends after 103 s, and all 2,222 calls pass the audit. It made 370 entries a second, and a handler pays off its time at 1 µs an entry, so that is the rate that its limits ask for.
+
+Wide seed 7100193 is said to have failed once, but it passes at each of the 14 commits of that hour that were tried, so its own failure was not seen again. Its setup was then played with 80 other courses, and 3 missed their limits, by a fault of the check.
+That setup has room for no saved outcome, so the check skipped the lifetime of records each second for as long as any call waited. A call whose reply is never given kept that going. Each skip deposes the leaders, and
+[an outage doesn't count](L18-deferred-reply-runs-out-in-an-outage.md) toward the 2 minutes for a reply, which so took over 3. Given more patience all three ended, with no promise broken. Now no time is skipped for such a call once it has run
+(`TestNoTimeIsSkippedForAReplyThatIsNeverGiven`), and all three pass with the old limits.
 
 **Wrong guesses.** The check was wrong six times. It exported by a cached route, where a gateway asks the registry. It didn't know that a deleted service of a dead group gets an heir with no move.
 Its operator waited for moves from a dead group to be aborted one by one, where the refusal of `delete` says to cancel them. It gave up a deletion that it was told to try again. It wanted a reply whose timer waited for disk space. And it gave a service of 5 MB a minute to move in pages of 128 bytes.
