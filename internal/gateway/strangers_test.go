@@ -88,10 +88,14 @@ func overOneConnection(t *testing.T, gateway *testGateway, secret string) (func(
 	t.Cleanup(func() { conn.Close() })
 	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}
 	transport.Protocols.SetUnencryptedHTTP2(true)
+	client, err := transport.NewClientConn(t.Context(), "http", conn.RemoteAddr().String()) // a pool may dial twice, and close the spare
+	if err != nil {
+		t.Fatal(err)
+	}
 	return func(body string) {
 		request, _ := http.NewRequest(http.MethodPost, gateway.url+"/v1/call/s/add", strings.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+secret)
-		response, err := transport.RoundTrip(request)
+		response, err := client.RoundTrip(request)
 		if err != nil {
 			t.Fatal(err)
 		}
