@@ -35,7 +35,7 @@ That lost no data: the source frees its copy only once the takeover is stable, a
 
 The cause is that replicas without the copy counted toward the stable index, so the log was cut beyond the majority on whose word the move went ahead. Now (`replica/holders.go`):
 
-- From when a majority may have verified a copy until the takeover, a replica that lacks it doesn't count toward the stable index. A new leader assumes that those it hasn't heard have verified.
+- From when a majority may have verified a copy until the takeover, a replica that lacks it doesn't count toward the stable index. Until it has applied its predecessors' entries, a new leader assumes that those it hasn't heard have verified.
 - The leader logs that the copies are verified only while a majority of holders is at the stable index, and at its own term.
 - So that the log doesn't grow for ever, a replica that lacks a sealed copy fetches it at once, from its peers if the source fails it. A move that isn't sealed is aborted once it has kept a reserve's worth of log.
 
@@ -64,7 +64,7 @@ The protocol changes: one more field in the answer to a question for traces.
 For the third part, a replica holds an arriving service's writes in memory for two checkpoints, about 48 MiB at most. A checkpoint that comes before a takeover is stable waits for a duplicate of the service, or until the takeover is stable.
 A replica that can get the copy from nobody takes a state one round of questions later. The store has a new kind of space, and replicas fetch copies within their group, which changes the protocol.
 
-While a holder of a bare majority is away and another replica lacks the copy, the logs grow, and no other move to that group settles. A paused move may be aborted for that. Standings have one more field, which changes the protocol.
+While a holder of a bare majority is away and another replica lacks the copy, the logs grow, and no other move to that group settles. A paused move may be aborted for that ([S160](S160-a-paused-move-holds-up-all-others.md)). Standings have one more field, which changes the protocol.
 
 **Attacked.** Broken: the first rule let one diverged replica give its state to all the others. See [L42](L42-lone-holder-copied-unchecked.md). The second held in the stories of [L14](L14-damage-before-the-takeover.md), and the stories of holders fail if one rank fewer is asked for.
 

@@ -121,6 +121,7 @@ type facts struct {
 	stalled     chore // a copy that the leader has, and with which no majority is getting on
 	stalledAt   time.Duration
 	credits
+	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
 }
@@ -143,7 +144,7 @@ func newFacts(r *Replica) facts {
 	n := r.cfg.Replicas
 	return facts{
 		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{},
-		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r),
+		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r), unhinderedAt: r.world.Elapsed(),
 	}
 }
 

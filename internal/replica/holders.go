@@ -17,6 +17,9 @@ import (
 // give it once the move is sealed. A move that isn't sealed may be paused for days, so it is given up once it has cost as much log as
 // the reserve. On disks that are too full for services to grow, the log would take the space that the copy needs, and then stop
 // the group. So there it is given up at once, and every replica counts.
+//
+// Nor does any other move settle meanwhile. So a late copy is then fetched though its move is paused, and if that doesn't help,
+// the paused move is given up.
 
 // counted returns the index up to which a replica counts toward the stable one.
 func (f *facts) counted(s *control.Standing) uint64 {
@@ -26,20 +29,22 @@ func (f *facts) counted(s *control.Standing) uint64 {
 	return s.GetDurable()
 }
 
-// binds reports whether a move may rest on its holders by now. An earlier leader may have heard those that we have not.
+// binds reports whether a move may rest on its holders by now. We log that only on the word of those in touch. But until we have
+// applied all that an earlier leader logged, it may have done so on the word of any.
 func (f *facts) binds(move uint64) bool {
 	checks := f.r.state.chores.Checks
 	i := slices.IndexFunc(checks, func(c host.Check) bool { return uint64(c.Move) == move })
 	if i < 0 {
 		return true
 	}
-	possible := 0
-	for _, s := range f.standings {
-		if s == nil || slices.Contains(s.Verified, move) {
+	possible, behind := 0, f.r.state.applied < f.r.leader.first
+	for j, s := range f.standings {
+		if s == nil && behind || slices.Contains(s.GetVerified(), move) && (behind || f.r.node.Live(j)) {
 			possible++
 		}
 	}
-	return checks[i].Passed || possible >= grid.Majority(len(f.standings))
+	logged := f.agreed[chore{move: checks[i].Move, stage: control.Ready_VERIFIED}].logged
+	return checks[i].Passed || logged || possible >= grid.Majority(len(f.standings))
 }
 
 // holdersKeepUp reports whether a majority has verified a copy, and is behind no index that we or an earlier leader have called stable.
@@ -62,16 +67,34 @@ func (f *facts) reviewStable() {
 	unheld, _ := ofMajority(f, func(_ int, s *control.Standing) uint64 { return s.Durable })
 	keptBytes := r.log.Bytes(r.node.Stable()) - r.log.Bytes(min(unheld, logged))
 	full := f.credit != nil && !usageOf(f.credit).Allows(diskspace.Growth)
-	if keptBytes <= 0 || keptBytes <= r.space.Usage().Reserve && !full {
-		return
+	costly := keptBytes > 0 && (full || keptBytes > r.space.Usage().Reserve)
+	unsettled := slices.ContainsFunc(r.state.chores.Reached, func(index uint64) bool { return r.node.Stable() < index && index <= min(unheld, logged) })
+	if !unsettled {
+		f.unhinderedAt = r.world.Elapsed()
 	}
+	hinders := r.cfg.Limits.Transfer.UnavailableAfter.Exceeded((r.world.Elapsed() - f.unhinderedAt) / 4)
 	for _, c := range r.state.chores.Checks {
 		lacks := func(s *control.Standing) bool { return slices.Contains(s.GetLacking(), uint64(c.Move)) }
-		if slices.ContainsFunc(f.standings, lacks) && f.binds(uint64(c.Move)) {
+		if (costly || hinders && c.Paused) && slices.ContainsFunc(f.standings, lacks) && f.binds(uint64(c.Move)) {
 			f.refuse(c.Move)
 		}
 	}
 	if full {
 		r.node.LearnStable(min(unheld, logged))
+	}
+}
+
+// fetchIfLogIsKept goes on with the late copies of paused moves, once an index has long failed to become stable.
+func (r *Replica) fetchIfLogIsKept() {
+	s, now := &r.state, r.world.Elapsed()
+	if r.node.Stable() >= s.unstable || !r.known.Known {
+		s.unstable, s.unstableAt = s.agreement.logged, now
+	} else if r.cfg.Limits.Transfer.UnavailableAfter.Exceeded(now - s.unstableAt) {
+		s.unstableAt = now
+		for _, c := range s.chores.Checks {
+			if c.Paused && c.Lacking {
+				r.puller.Lane.Do(func() { r.puller.Need(c.Move) })
+			}
+		}
 	}
 }

@@ -98,6 +98,8 @@ type state struct {
 	copies     []transfer.Status
 	inquiry    inquiry
 	agreement  witnessing
+	unstable   uint64 // an index that was witnessed by unstableAt: see fetchIfLogIsKept
+	unstableAt time.Duration
 
 	imageRequest uint64 // see control.Standing
 	erased       bool   // it is restoring, but waits for disk space before it fetches anything
@@ -489,6 +491,7 @@ func (r *Replica) tick() {
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
 	r.seekWitnesses()
+	r.fetchIfLogIsKept()
 	r.setEager(awaited)
 	r.node.Tick()
 	r.settle()

@@ -2,14 +2,17 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/knownbug"
 	"meridian/internal/limits"
+	"meridian/internal/replica"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
+	"meridian/internal/world"
 )
 
 // In these stories a bare majority has the copy of an arriving service, and one of it is away while the log grows.
@@ -142,4 +145,73 @@ func TestADestinationOutlivesItsSourceThoughFullDisksLeftItsLastHolderBehind(t *
 		s.pass(45 * time.Second)
 		s.expectServed(resident, witness.Task{}, 5*time.Second)
 	})
+}
+
+// The move is paused before the third replica has its copy, and then a holder dies. That must not keep other moves from ending.
+func TestAPausedMoveDoesNotHoldUpOthersWhenAHolderDies(t *testing.T) {
+	for _, reaches := range []bool{true, false} {
+		t.Run(fmt.Sprint("the late replica reaches the source ", reaches), func(t *testing.T) {
+			story(t, calm(3, 3), func(s *simulation) {
+				services, g := s.deployOn(0, 2), s.groups[1]
+				leader, late := g.leader(), s.follower(g)
+				s.fill(services[0], 100<<10)
+				s.awaitCalls()
+				mend := s.cutFromSource(late)
+				id := s.pauseOnceChecked(services[0])
+				if reaches {
+					mend()
+				}
+				s.pass(30 * time.Second)
+				s.expect(!late.disk.HasCopy(id), "the pause has not stopped the copy")
+				except(g.members, leader, late)[0].kill()
+				if s.move(services[1], 1); reaches {
+					s.pass(time.Minute)
+					s.setPaused(id, false)
+					s.expectDone(id)
+				} else {
+					s.expectAborted(id)
+				}
+			})
+		})
+	}
+}
+
+// One replica dies before the move, or once it has verified its copy. The other follower is slow to verify, while the log grows.
+func TestADeadReplicaIsNotTakenForAHolder(t *testing.T) {
+	shape := cramped(2, 3)
+	shape.tuning = func() replica.Tuning {
+		t := smallTuning()
+		t.PageBytes = 1 << 10
+		return t
+	}
+	for _, heard := range []bool{false, true} {
+		t.Run(fmt.Sprint("the leader has heard it ", heard), func(t *testing.T) {
+			story(t, shape, func(s *simulation) {
+				services, g := s.deployOn(0, 1), s.groups[1]
+				s.fill(services[0], 100<<10)
+				s.awaitCalls()
+				dead := s.follower(g)
+				if !heard {
+					dead = g.leader()
+					dead.kill()
+					s.expectServed(services[1], witness.Task{}, 5*time.Second)
+				}
+				slow := except(g.members, dead, g.leader())[0]
+				s.watch.promptly = phaseCopied
+				s.when(phaseCopied, func(*sighting) { slow.hardware.Drag[world.Background] = 200 * time.Millisecond })
+				id := s.startMove(services[0], 1)
+				if s.expectEvent("copy read back"); heard {
+					s.awaitEvents("copy read back", 2)
+					s.pass(150 * time.Millisecond)
+					dead.kill()
+					s.pass(time.Second)
+				}
+				for range 80 {
+					s.outcomeOf(s.ask(services[1], largeCall(16<<10)))
+				}
+				s.expect(!slices.Contains(s.watch.moves[id].phases, phaseChecked), "the copies are verified already")
+				s.expectDone(id)
+			})
+		})
+	}
 }

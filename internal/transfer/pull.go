@@ -16,7 +16,7 @@ type pull struct {
 	Status
 	intake    *store.Intake
 	at        store.Progress // the intake's, also while that is closed
-	needed    bool           // its move is sealed, or the state machine is waiting for it
+	needed    bool           // its move is sealed, or the state machine or the stable index is waiting for it
 	abandoned bool           // its space has been dropped, or the store has failed
 
 	// Of a move:

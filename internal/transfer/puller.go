@@ -101,7 +101,7 @@ func (p *Puller) Want(copies []host.Copy) {
 	p.run()
 }
 
-// Need says that the state machine is waiting for a copy, which is then fetched at once, even if it is paused.
+// Need says that the state machine or the stable index is waiting for a copy, which is then fetched at once, even if it is paused.
 func (p *Puller) Need(move grid.MoveID) {
 	for _, l := range p.pulls {
 		if l.Copy.Move == move {
