@@ -8,6 +8,7 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/sim/witness"
+	"meridian/internal/world"
 )
 
 // leaveLoneHolder has two services arrive at group 1, perhaps in one entry. Half of its followers can't reach the one source,
@@ -74,10 +75,15 @@ func TestALoneHolderThatHasDivergedIsNotCopiedToALaggard(t *testing.T) {
 				s.outrunLog(resident)
 				allowFreeze()
 				s.expectEvent("waited for a copy")
-				for _, m := range others[1:] {
-					s.cutOff(m)
+				for _, m := range others[1:] { // they help to commit the entry in which the holder diverges, but can't witness it
+					m.hardware.Drag[world.Compute] = 5 * time.Second
+					s.After(100*time.Millisecond, func() { s.cutOff(m); m.hardware.Drag[world.Compute] = 0 })
 				}
-				s.After(time.Second, mend)
+				s.After(time.Second, func() {
+					if mend(); s.reached["replica diverged"] == 0 {
+						s.fail("the laggard is back before the holder has diverged")
+					}
+				})
 				s.After(20*time.Second, s.MendAll)
 				if s.expectDivergenceUndone(holder, resident); replicas == 5 {
 					s.expectEvent("log rebased")
