@@ -10,3 +10,6 @@ Only two replicas have cut links, and four have the copy. Yet each move to that 
 **The tests.** `sim`: `TestALeaderThatHearsTooFewCopiersGivesWay`, which fails without the fix, and `TestAMoveThatNoLeaderHasCopiersForIsAborted`. The excuse has gone, and the wide seeds catch the mutant `lead-on-with-too-few-copiers`.
 
 **What it costs.** If the replicas that it doesn't hear are dead, the lead is handed over in vain every 6 s, until the move is aborted. No format changes.
+
+**Attacked.** With the registry out of reach nobody aborts the move, so the lead goes round for as long as that lasts: up to 17 times in 2 minutes, in groups of 5 and 7. The group's calls waited 12 ms at most,
+and 0.6 s where the other copier was cut off from the rest. That is left as it is.

@@ -70,3 +70,8 @@ While a holder of a bare majority is away and another replica lacks the copy, th
 
 **Attacked again,** for the third part. 16 stories cut a lone holder and its peers off, cut their power, and had the holder forge its pages, and then moved the service away and back. No wrong copy was believed, and no duplicate
 was left. Broken twice on full disks, and mended: [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md) and [S102](S102-no-room-for-a-copy-that-the-group-needs.md). The memory that the writes take was only read, and not measured.
+
+**Attacked a third time,** for the rule of holders. In 240 random stories of groups of 3, 5 and 7, two services arrived with different holders, both sources and the registry were cut off, replicas restarted, and a minority died or was wiped.
+Every group went on, and cut its log again. In 56 more a sealed copy was lent under writes, in 37 of them across the takeover, and in some across a restart of the leader: none was torn.
+Broken twice, and mended: [S160](S160-a-paused-move-holds-up-all-others.md) and [S161](S161-a-dead-replica-counted-as-a-holder.md).
+Read, and not run: a replica whose sealed copy is wrong fetches it again only at the takeover, so with the registry and a holder down the log is kept until the disks are low.

@@ -249,3 +249,12 @@ These were changed by the author of the fixes, and listed for a second person to
 | `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | In a group of three the laggard is no longer rebased. A group of five is added, in which it must be. |
 | `TestTheOnlyStateIsCopiedThoughItLacksACopy` | The laggard is cut off before it has verified its copy. The demands are the same. |
 | `leapForWaitingCalls` | It helps no call whose reply will never be given, and so ends [outages of its own making](wide-seeds.md). It also helps a session's later calls. No limit has changed. |
+
+Someone who wrote none of these then checked them, by the events of each story. Two had lost what they were about.
+
+| change | verdict |
+|---|---|
+| `TestCutsAloneDoNotLeaveAGroupWithoutAState` | The change is forced. But in both cases the late copy now comes from a peer, where the old story had a committed move whose copy only the source had. `TestTheSourceKeepsACopyThatEveryHolderHasLost` has that again. |
+| `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | It was weaker. In the group of five nothing could be committed until the laggard had its state, so the holder diverged only after it had been copied. It now diverges first, and the story demands that. |
+| `TestAMoveIsAbortedWhenCutsLeaveOneHolder`, `TestTheOnlyStateIsCopiedThoughItLacksACopy` | As strict. Both reach their old states, and make their old demands. |
+| `leapForWaitingCalls` (read only) | Stricter. If a later call has waited long enough, so has the session's first, so for this change it never leaps where it didn't before. |
