@@ -12,3 +12,5 @@ A call that was still in a mailbox, or that the callee's former group passed on 
 
 **What it costs.** A byte in each row of a group's table (`savedFormat`), and an entry may do otherwise (`entryFormat`). A group that is added after the retirement isn't told which services were lost.
 For such a call to get there, it would have to be on its way for as long as it takes to add that group and move the callee to it.
+
+**Attacked.** Broken, and mended: it dropped calls that were only out of order ([L155](L155-a-lost-services-calls-are-dropped.md)). They are now dropped once the grid has been flushed.

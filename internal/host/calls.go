@@ -167,7 +167,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	before, known := s.callers.get(callerID(m.From))
 	c := before
 	switch {
-	case c.skippedCalls && m.Number <= c.lastRun, c.lastRun < m.After && w.host.rows[m.From].lost:
+	case c.skippedCalls && m.Number <= c.lastRun:
 		w.env.Note("late call dropped")
 		w.discard(message)
 		return 0
@@ -175,6 +175,7 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 		w.env.Note("early call")
 		w.charge(recordWork, len(message)*readByteWork)
 		s.keepEarly(earlyKey{m.From, m.After}, slices.Clone(message))
+		w.doubtCalls(s, m.From)
 		return 0
 	case isStub(m) && w.unstow(m) == nil:
 		return 0

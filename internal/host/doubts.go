@@ -19,8 +19,10 @@ import (
 // is settled only for the epoch in which it arose. A caller that has moved doubts again.
 //
 // While a live group is down, no flush ends: it may have the outcome.
+//
+// The same goes for a call that an early one waits for, if their caller was lost with the dead group, and so can't inquire.
 
-// A doubt is a call whose outcome is said to be lost.
+// A doubt is a call whose outcome is said to be lost. One with no number is for the calls that the second service made to the first.
 type doubt struct {
 	caller, callee grid.ServiceID
 	number         uint64
@@ -46,12 +48,24 @@ type owedFlush struct {
 func (w *crew) onLost(s *service, m *grid.Message) int64 {
 	p, ok := s.pending.get(callNumber(m.Number))
 	epoch := w.host.rows[s.id].Epoch
+	if m.Kind == grid.KindLost && m.Number == 0 && m.CallersEpoch == epoch { // after a move they have come again, and been doubted again
+		w.env.Note("calls of a lost service dropped")
+		s.dropEarly(func(key earlyKey) bool { return key.from == m.From })
+	}
 	if ok && p.handler > 0 && !s.deleted && (m.Kind != grid.KindLost || m.CallersEpoch != epoch) {
 		w.env.Note("lost outcome doubted")
 		w.doubts = append(w.doubts, doubt{s.id, m.From, m.Number, epoch})
 		return 0
 	}
 	return w.onOutcome(s, &grid.Message{From: m.From, Number: m.Number, Status: grid.Lost, Body: []byte(reasonOutcomeLost)})
+}
+
+// doubtCalls is for a caller with an early call.
+func (w *crew) doubtCalls(s *service, from grid.ServiceID) {
+	d := doubt{s.id, from, 0, w.host.rows[s.id].Epoch}
+	if w.host.rows[from].lost && !slices.Contains(w.doubts, d) && !slices.Contains(w.host.doubts.all, d) {
+		w.doubts = append(w.doubts, d)
+	}
 }
 
 func (h *Host) onFlush(m *control.Flush) {

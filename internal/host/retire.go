@@ -64,8 +64,9 @@ func (h *Host) onRetire(m *control.Retire) {
 		}
 	}
 	for s := range h.services {
-		// The calls that these wait for were lost with their callers, who can't inquire. Any that come later are dropped by onCall.
-		s.dropEarly(func(key earlyKey) bool { return h.rows[key.from].lost })
+		for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
+			s.crew.doubtCalls(s, key.from)
+		}
 		s.crew.inquire(s, true, func(grid.ServiceID) bool { return true })
 		for _, caller := range slices.Sorted(maps.Keys(maps.Collect(s.callers.rows.all))) {
 			s.crew.send(&grid.Message{Kind: grid.KindInquireAgain, To: grid.ServiceID(caller), From: s.id})

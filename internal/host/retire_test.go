@@ -55,6 +55,7 @@ func TestARetiredGroupIsNotHeardAfterARestart(t *testing.T) {
 	g.stream(2, call(a, 2, 1, "set"))
 	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
+	g.flushTwice()
 	g.expect(g.host.waitingPool().Used, "0")
 	g.restart()
 	g.stream(2, call(a, 1, 0, "set"))
@@ -67,11 +68,41 @@ func TestALateCallOfALostServiceDoesNotWaitForEver(t *testing.T) {
 	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
 	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
 	g.stream(1, call(a, 2, 1, "set"))
+	g.flushTwice()
 	g.expect(g.host.waitingPool().Used, "0")
 	g.restart()
 	g.stream(1, call(a, 3, 2, "set"))
+	g.flushTwice()
 	g.expect(g.host.waitingPool().Used, "0")
 	g.expect(g.ran, "[]")
+}
+
+// flushTwice plays the registry and group 1 in the flushes that the group has asked for.
+func (g *bench) flushTwice() {
+	for range 2 {
+		g.restart()
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Groups: []uint32{0, 1}}}}).Encode())
+		g.stream(1, (&control.Message{Kind: &control.Message_Flushed{Flushed: true}}).Encode())
+		g.acknowledgeAll(1)
+		g.acknowledgeAll(grid.Registry)
+		g.drain(nil)
+	}
+}
+
+// L155: the callee has come from group 1, which passes its mailbox on. The calls that it had on its disk come after the others. Only call 6 was lost.
+func TestCallsOfALostServiceThatAreOnlyOutOfOrderRun(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, call(a, 2, 1, "set"))
+	retire := &control.Retire{Group: 2, Dead: true, LostServices: []uint32{uint32(far)}}
+	g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Retire{Retire: retire}}).Encode())
+	g.stream(1, call(a, 4, 3, "set"), call(a, 5, 4, "set"), call(a, 7, 6, "set"))
+	g.expect(len(g.host.doubts.all), "1")
+	g.stream(1, (&grid.Message{Kind: grid.KindLost, To: a, Epoch: 1, From: far, CallersEpoch: 0}).Append(nil)) // of flushes before its move
+	g.wait(time.Hour)
+	g.stream(1, call(a, 1, 0, "set"), call(a, 3, 2, "set"))
+	g.flushTwice()
+	g.expect(g.ran, "[a:1 a:2 a:3 a:4 a:5]")
+	g.expect(g.host.waitingPool().Used, "0")
 }
 
 func TestOnlyAServiceThatCannotRunIsBlocked(t *testing.T) {

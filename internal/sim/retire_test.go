@@ -146,3 +146,29 @@ func TestCallsToTheDeletedServicesOfADeadGroupEnd(t *testing.T) {
 		s.expect(before == 3 && after == 2, "%d calls were lost and %d rejected", before, after)
 	})
 }
+
+// L155: the first call is safe in the group that the callee has left. The second has come straight.
+func TestACallOfALostServiceWaitsForAnEarlierOneThatALiveGroupHas(t *testing.T) {
+	story(t, calm(3, 3), func(s *simulation) {
+		services := s.deployOn(0, 2)
+		callee, lost := services[0], services[1]
+		hearRegistry := s.cutLinks(grid.Registry, 2)
+		s.move(callee, 1)
+		forward := s.cutLinks(0, 1)
+		s.outcomeOf(s.ask(lost, relay(callee, 1)))
+		s.expectEvent("forwarded")
+		hearRegistry()
+		s.pass(5 * time.Second)
+		s.outcomeOf(s.ask(lost, relay(callee, 1)))
+		s.expectEvent("early call")
+		s.killGroup(s.groups[2])
+		s.delete(lost)
+		g := s.retireDead()
+		s.pass(time.Minute)
+		s.expect(s.loadOf(s.groups[1]).GetWaiting() > 0, "the second call has been dropped")
+		forward()
+		s.expectEvent("calls of a lost service dropped")
+		s.expect(s.loadOf(s.groups[1]).GetWaiting() == 0, "a call still waits")
+		s.comeBackAndGo(g)
+	})
+}
