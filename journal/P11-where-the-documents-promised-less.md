@@ -38,6 +38,9 @@ Tests: `TestAnOutcomeThatItsCalleeHadNoRoomForOutlivesThatGroupToo`, and in `hos
 It costs disk: an outcome that is on its way lies there twice, and moves with its callee, and small copies are made from the reserve. A group with under half of its reserve now rejects a service's call whose reply is over 4 KiB, as it does a client's.
 There are two new kinds of message (the protocol's version, `entryFormat`, `savedFormat`).
 
+*Attacked.* No way was found to drop a copy that its caller lacks. But the few small copies added up: on full disks, 1,000 callers that had each read 15 times 4 KiB left 59 MiB in the reserve, and the messages that would have freed it need space there too.
+Now a callee on full disks asks however few the copies are, once it has 16 KiB of them, and any callee asks about the rest when an answer has freed some (`TestSmallCopiesDoNotUseUpTheReserve`). On full disks that may be two small messages for each call.
+
 Open: a deleted service keeps no copies (`TestAnOutcomeOutlivesItsCalleesDelete` is expected to fail). Carrying them into its new space was built and run. That test then passed, but a service with 40 KB of copies
 that was deleted on full disks, while its caller was silent, still had all of its space an hour later, and a delete is how such a group gets space back. It was not kept. One fix is left to try: to keep them when they fit, which would leave only a delete on full disks.
 

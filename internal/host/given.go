@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -19,7 +20,7 @@ import (
 // given is the places of the copies for one caller, in the order in which the outcomes were sent. The caller has been asked about those before the third.
 type given struct{ first, next, asked uint64 }
 
-// leastToAsk is how many new copies of small outcomes are worth a question.
+// leastToAsk is how many new copies of small outcomes are worth a question, unless they lie in the disks' reserve.
 const leastToAsk = 16
 
 func (w *crew) givenKey(caller grid.ServiceID, place uint64) []byte {
@@ -55,7 +56,7 @@ func (w *crew) addGiven(s *service, to grid.ServiceID, c *caller) {
 func (w *crew) askWhichLack(s *service, to grid.ServiceID, body []byte) {
 	c, _ := s.callers.get(callerID(to))
 	copies, unasked := c.next-c.first, c.next-max(c.first, c.asked)
-	worth := unasked >= max(1, copies/2) && (unasked >= leastToAsk || len(body) > w.limits.SmallReplyBytes.Get())
+	worth := unasked >= max(1, copies/2) && (unasked >= leastToAsk || len(body) > w.limits.SmallReplyBytes.Get() || !w.diskAllows(diskspace.Growth))
 	if worth && !s.deleted && (w.limits.GivenOutcomes.Reached(int(copies)) || s.givenBytes > w.shelfRoom()) {
 		c.asked = c.next
 		s.callers.put(s, callerID(to), c)
@@ -81,7 +82,7 @@ func (w *crew) onLacks(s *service, m *grid.Message) (done bool) {
 	if !ok || s.deleted {
 		return true
 	}
-	r := wire.Read(m.Body)
+	r, before := wire.Read(m.Body), s.givenBytes
 	latest, lacks, end := r.Uint(), readNumbers(r.Rest()), min(m.Number, c.asked, c.next)
 	for dropped := 0; c.first < end && (dropped < 2 || !w.choresDone()); dropped++ {
 		value, _ := w.store.Get(s.space, w.givenKey(m.From, c.first))
@@ -94,6 +95,9 @@ func (w *crew) onLacks(s *service, m *grid.Message) (done bool) {
 	}
 	w.charge(len(lacks)*reviewWork, 0)
 	s.callers.put(s, callerID(m.From), c)
+	if s.givenBytes < before { // no further outcome may come to ask about the rest
+		w.askWhichLack(s, m.From, nil)
+	}
 	return c.first >= end
 }
 

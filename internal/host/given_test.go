@@ -135,6 +135,37 @@ func TestACalleeOnFullDisksKeepsCopiesAndGivesNoLargeReply(t *testing.T) {
 	g.expect(g.outcomes(), "[1:replied 2:rejected]")
 }
 
+// Each caller reads a batch, and has all of it but the first outcome of the first. What frees a copy needs space too.
+func TestSmallCopiesDoNotUseUpTheReserve(t *testing.T) {
+	g := newBench(t)
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
+		return h.Reply(make([]byte, defaults.Host.SmallReplyBytes.Get()))
+	}
+	for from := far; from < 50; from++ {
+		g.rows(&control.Row{Service: uint32(from), Address: fmt.Sprint("caller", from), Owner: 1, Epoch: 1})
+		g.grant(diskspace.Write, -1)
+		g.sent = nil
+		for n := range uint64(leastToAsk - 1) {
+			g.stream(1, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: from, Number: n + 1, After: n, Method: []byte("get")}).Append(nil))
+		}
+		for i := 0; i < len(g.sent); i++ {
+			if m := g.sent[i]; m.Kind == grid.KindWhichLack {
+				answer := grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: from, Number: m.Number, Body: []byte{leastToAsk - 1}}
+				if from == far {
+					answer.Body = append(answer.Body, 1)
+				}
+				g.stream(1, answer.Append(nil))
+			}
+			g.atMost("messages", len(g.sent), 2*leastToAsk)
+		}
+		g.acknowledgeAll(1)
+		g.atMost("bytes of copies", int(g.host.rows[a].service.givenBytes), defaults.Host.ReserveBytes.Get())
+	}
+	g.sent = nil
+	g.stream(1, inquiry(1))
+	g.expect(g.outcomes(), "[1:replied]")
+}
+
 func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
 	if knownbug.Open(t, "P11", `got \[1:lost\], want`) {
 		return
