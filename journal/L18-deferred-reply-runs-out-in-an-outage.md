@@ -67,3 +67,6 @@ the same harm, and nine tests failed because a group with slow entries took long
 
 **`recall`, attacked.** It held. An outcome that comes again, at once, after a restart, or while it is kept for a handler that fails, is handled once (`TestAnOutcomeThatComesTwiceIsHandledOnce`). In 50 new seeds of the twins about 400 services
 recalled with calls unanswered, and no outcome was lost.
+
+**The later rules, attacked.** They held. 24,000 random and malformed questions, answers and outcomes changed no frozen service, miscounted no call, and left a replica that kept restarting the same as one that didn't.
+With pulses at random points, word of an outage went up a chain of nine. On real processes a forgotten reply ended after 2 min 0.06 s. In 220 new seeds of the twins every forgotten reply ended, and none other did.

@@ -33,3 +33,6 @@ looks for one in the store. It changes what an entry does (`entryFormat`), and a
 so after an outage it would have told new clients `busy` for up to a day. They count now (`host`: `TestAServiceWhoseOtherRecordsLeaveNoRoomForgetsItsSessionsAfterAnOutage`). Such a service is truly short from 65 sessions on.
 
 The marks held under random resends ([P11](P11-where-the-documents-promised-less.md) has what else those found). But they hid the first bug from its own story, which passed with that fix taken out. It now leaves no room for marks.
+
+**The spans, attacked.** They held. A stamp is noted before anything can come of its call, every step saves the head, and a head is only ever copied through its encoding. What is forgotten is always part of what the watermark would have been.
+No call ran twice in 400 seeds of random resends, nor in 200 with at most three spans. No replica differed in 220 new seeds of the twins, which move, delete and cut trials short.

@@ -29,3 +29,8 @@ Once one group had taken its share, the other had nothing waiting and went on re
 where it has one now. It was not kept. No fix is left to try: an outcome may not be dropped or changed, so it must lie on one group's disks until its handler can write, and whichever rank it has, a group below that must leave it where it is.
 
 **Attacked.** It held. In 150 seeds of `TestLeadersThatShedCallsMayFail` (`sim`) replicas were cut off and groups lost their power while slices were being shed, 1,722 in all. The audit found nothing. Without the shedding its story fails.
+
+**The rank of small outcomes, attacked.** Broken, and mended. A slice was weighed by its bytes, but an outcome whose handler can't write is kept in a record of about five times its size. So 1,500 rejects took a group
+from 448 KiB of a reserve of 1 MiB to 68, and a neighbour's client had no answer, where it had had one. Such a slice now counts five times, also among those that were taken lately (`keptWeight`), except between groups that wait for each other.
+The test is `TestSmallOutcomesLeaveAFullGroupSpaceForItsClients`. Of 40 sizes from 10 to 400 the same 32 drain as before. A group that has over half of its reserve still weighs outcomes by their bytes, as it always did:
+on the simulation's disks 1,500 took one from 640 KiB to 236, where it refuses clients until space is freed.

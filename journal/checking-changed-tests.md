@@ -249,3 +249,15 @@ These were changed by the author of the fixes, and listed for a second person to
 | `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | In a group of three the laggard is no longer rebased. A group of five is added, in which it must be. |
 | `TestTheOnlyStateIsCopiedThoughItLacksACopy` | The laggard is cut off before it has verified its copy. The demands are the same. |
 | `leapForWaitingCalls` | It helps no call whose reply will never be given, and so ends [outages of its own making](wide-seeds.md). It also helps a session's later calls. No limit has changed. |
+
+## Stamps, pulses, copies of outcomes and small outcomes
+
+| change | is it as strict as before? |
+|---|---|
+| three stories fill their disks to 9/32 in place of 15/32 | Yes. S29's rank forces it, and each demands that a step did go ahead of its stream. |
+| `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther` has three sizes | Stricter. Two of them fail with the old rank. |
+| `passSeconds` makes an entry at each pulse | The limits are the same, but they are now asked only of a group that is on time. One whose entries are always late has 16 times as long, which is the cost of L18's fix, and has its own test. |
+| the twins' last phase ends after 50 minutes, not 6,000 rounds | Yes, that is the same time. |
+| `TestCallsThatADeadGroupHeldEndWhenItIsRetired` is gone | Yes. Its plot remains, and now allows no lost outcome. |
+| four tests delete the callee, in place of giving it no room for copies | Yes, since only that leaves it with none. |
+| two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. Not yet checked by a second person. |

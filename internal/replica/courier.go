@@ -327,11 +327,18 @@ func (c *courier) mutual(k *link) bool {
 
 // needOf returns what a slice asks of the disks. A few small outcomes must not keep two groups waiting for each other.
 func (c *courier) needOf(k *link, slice []byte) need {
-	if rank := host.RankOf(slice); rank != diskspace.SmallOutcome || !c.mutual(k) {
+	switch rank := host.RankOf(slice); {
+	case rank != diskspace.SmallOutcome:
 		return need{rank, len(slice)}
+	case c.mutual(k):
+		return need{diskspace.Message, len(slice)}
+	default:
+		return need{rank, keptWeight * len(slice)}
 	}
-	return need{diskspace.Message, len(slice)}
 }
+
+// keptWeight is about how many times its size a small outcome takes when it is kept, because its handler can't write.
+const keptWeight = 5
 
 // mayTake reports whether the slice that was last refused, if any, is worth asking for again.
 func (c *courier) mayTake(k *link) bool {
@@ -359,6 +366,8 @@ func (c *courier) refuses(k *link, slice []byte) bool {
 	}
 	if n := c.needOf(k, slice); !c.l.hasSpaceFor(n) {
 		k.refused, k.triedFitted = n, c.mutual(k)
+	} else {
+		c.r.disk.taken[0] += int64(n.bytes - len(slice))
 	}
 	return k.refused != need{}
 }

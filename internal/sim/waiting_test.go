@@ -312,3 +312,28 @@ func TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther(t *testing.T) {
 		}
 	})
 }
+
+// The rejects are small, but their handlers can't write, so each would be kept in a record of several times its size.
+func TestSmallOutcomesLeaveAFullGroupSpaceForItsClients(t *testing.T) {
+	story(t, cramped(2, 3), func(s *simulation) {
+		services := s.deployOn(0, 1, 0)
+		caller, callee, neighbour := services[0], services[1], services[2]
+		s.delete(callee)
+		s.pass(time.Second)
+		mend := s.cutLinks(1, 0)
+		for range 15 {
+			s.outcomeOf(s.ask(caller, relay(callee, 100)))
+		}
+		s.pass(time.Minute)
+		for _, m := range s.groups[0].members {
+			m.fill(0, 14)
+		}
+		s.pass(3 * time.Second)
+		mend()
+		s.pass(40 * time.Second)
+		s.outcomeOf(s.ask(neighbour, witness.Task{}))
+		for _, m := range s.groups[0].members {
+			m.disk.SetFree(simdisk.Capacity)
+		}
+	})
+}
