@@ -30,7 +30,11 @@ where it has one now. It was not kept. No fix is left to try: an outcome may not
 
 **Attacked.** It held. In 150 seeds of `TestLeadersThatShedCallsMayFail` (`sim`) replicas were cut off and groups lost their power while slices were being shed, 1,722 in all. The audit found nothing. Without the shedding its story fails.
 
-**The rank of small outcomes, attacked.** Broken, and mended. A slice was weighed by its bytes, but an outcome whose handler can't write is kept in a record of about five times its size. So 1,500 rejects took a group
-from 448 KiB of a reserve of 1 MiB to 68, and a neighbour's client had no answer, where it had had one. Such a slice now counts five times, also among those that were taken lately (`keptWeight`), except between groups that wait for each other.
-The test is `TestSmallOutcomesLeaveAFullGroupSpaceForItsClients`. Of 40 sizes from 10 to 400 the same 32 drain as before. A group that has over half of its reserve still weighs outcomes by their bytes, as it always did:
-on the simulation's disks 1,500 took one from 640 KiB to 236, where it refuses clients until space is freed.
+**The rank of small outcomes, attacked.** Broken, and partly mended. A slice was weighed by its bytes, but an outcome whose handler can't write is kept in a record of about five times its size. So 1,500 rejects took a group
+from 448 KiB of a reserve of 1 MiB to 68, and a neighbour's client had no answer, where it had had one. Such a slice now counts four times, also among those that were taken lately (`keptWeight`), except between groups that wait for each other.
+The test is `TestSmallOutcomesLeaveAFullGroupSpaceForItsClients`. Of 40 sizes from 10 to 400 the same 32 drain as before.
+Of 16 other floods, 7 shut clients out before, and 1 does now.
+
+**Open: a flood can still do that,** most of all to a group with over half of its reserve, which has always weighed outcomes by their bytes (`TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve`: from 704 KiB to 96).
+Giving them the weight there too was built and run, and not kept: 10 of 40 floods still shut clients out, that one among them. A weight of five left one more pair of groups waiting for each other. Some of the cost may be that of
+the simulation's disks, which never get a table's space back. It was not tried on real ones.

@@ -338,7 +338,7 @@ func (c *courier) needOf(k *link, slice []byte) need {
 }
 
 // keptWeight is about how many times its size a small outcome takes when it is kept, because its handler can't write.
-const keptWeight = 5
+const keptWeight = 4
 
 // mayTake reports whether the slice that was last refused, if any, is worth asking for again.
 func (c *courier) mayTake(k *link) bool {

@@ -313,8 +313,17 @@ func TestTwoFullGroupsTakeTheLargeOutcomesThatEachHasForTheOther(t *testing.T) {
 	})
 }
 
-// The rejects are small, but their handlers can't write, so each would be kept in a record of several times its size.
-func TestSmallOutcomesLeaveAFullGroupSpaceForItsClients(t *testing.T) {
+func TestSmallOutcomesLeaveAFullGroupSpaceForItsClients(t *testing.T) { keepSmallOutcomes(t, 14) }
+
+func TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve(t *testing.T) {
+	if knownbug.Open(t, "S29", `no progress: .* no outcome`) {
+		return
+	}
+	keepSmallOutcomes(t, 22)
+}
+
+// keepSmallOutcomes sends many rejects to a group that has so many 32nds of its reserve. Their handlers can't write, so each is kept in a record of several times its size.
+func keepSmallOutcomes(t *testing.T, left int64) {
 	story(t, cramped(2, 3), func(s *simulation) {
 		services := s.deployOn(0, 1, 0)
 		caller, callee, neighbour := services[0], services[1], services[2]
@@ -326,7 +335,7 @@ func TestSmallOutcomesLeaveAFullGroupSpaceForItsClients(t *testing.T) {
 		}
 		s.pass(time.Minute)
 		for _, m := range s.groups[0].members {
-			m.fill(0, 14)
+			m.fill(0, left)
 		}
 		s.pass(3 * time.Second)
 		mend()
