@@ -200,7 +200,8 @@ func pauseCommand() *cobra.Command {
 		Short: "Hold moves where they are, while their services run on",
 		Long: "Pause stops copying. A paused move keeps its place and what it has copied, and doesn't freeze its service.\n" +
 			"Other moves may use its room meanwhile, and it waits for that when it is resumed. If its source has frozen\n" +
-			"the service in the instant before it hears of the pause, the move is aborted, and the service stays.",
+			"the service in the instant before it hears of the pause, the move is aborted, and the service stays.\n" +
+			"If the destination loses a replica that had the copy, another one fetches it despite the pause, or the move is aborted.",
 		Example: "  meridian pause --order 3",
 	}, func(ctx context.Context, r *remote, ids []uint64, order uint64) (steered, error) {
 		return ask(ctx, r, r.api.Steer, &apiv1.SteerRequest{Ids: ids, Order: order, Paused: new(true)})

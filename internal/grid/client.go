@@ -28,6 +28,7 @@ type ClientCall struct {
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent Time
 	Deadline  Time   // the wall time after which it is rejected instead of begun, or 0
+	Waited    uint32 // milliseconds since an earlier attempt was Taken, which count toward MaxGapWait
 	Method    []byte // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
 	Body      []byte
 }
@@ -49,7 +50,7 @@ func (c *ClientCall) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(b, c.Gateway), c.Attempt)
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
-	b = wire.Uint(wire.Uint(b, c.FirstSent), c.Deadline)
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.FirstSent), c.Deadline), c.Waited)
 	return append(wire.Bytes(b, c.Method), c.Body...)
 }
 
@@ -63,7 +64,7 @@ func (c *ClientCall) Decode(b []byte) error {
 	c.Attempt = AttemptID(r.Uint())
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
-	c.Method, c.Body = r.Bytes(), r.Rest()
+	c.Waited, c.Method, c.Body = uint32(r.Uint()), r.Bytes(), r.Rest()
 	return r.Err()
 }
 

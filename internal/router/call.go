@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -94,6 +95,7 @@ type call struct {
 	sentTo   []*group         // the groups whose word on it counts
 	opened   time.Duration    // none of them was sent before this
 	sentAt   time.Duration    // of the latest attempt; before the first, of arrival; when taken or closing, since when
+	takenAt  time.Duration    // when it first was, since it was last told of a gap; or 0
 	backoff  time.Duration
 
 	outcomeMayBeLost bool // some of its group's answers have been lost since it was last taken
@@ -205,6 +207,9 @@ func (r *Router) send(c *call) {
 	if c.ack {
 		attempt.Received = c.number
 	}
+	if c.takenAt != 0 {
+		attempt.Waited = uint32((r.now - c.takenAt).Milliseconds())
+	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
 	var buffer [112 + grid.MaxMethodBytes]byte
 	head := attempt.Append(buffer[:0])
@@ -280,7 +285,7 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 		if c.state == flying && slices.Contains(c.open, a.Attempt) {
 			r.acknowledged(c)
 			c.service.setState(c, taken)
-			c.sentAt, c.outcomeMayBeLost = r.now, false
+			c.sentAt, c.takenAt, c.outcomeMayBeLost = r.now, cmp.Or(c.takenAt, r.now), false
 			r.reviewBy(c, r.now+r.takenWait(c))
 		}
 	default:
@@ -341,6 +346,7 @@ func (r *Router) retryLater(c *call, why outcome.Code) {
 
 // gap tells a gap that this router will fill, having lost a frame, from one that the client has left.
 func (r *Router) gap(c *call, why outcome.Code) {
+	c.takenAt = 0
 	if before := c.flow.before(c); before != nil && before.state != closing {
 		r.retryLater(c, outcome.Gap)
 	} else {

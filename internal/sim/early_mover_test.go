@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
 	"meridian/internal/router"
 	"meridian/internal/sim/witness"
 )
 
 // A call is early, and its service moves more often than such a call waits. The client must still hear of the gap.
 func TestAnEarlyCallIsRefusedThoughItsServiceKeepsMoving(t *testing.T) {
-	if knownbug.Open(t, "P86", `an early call has had no answer`) {
-		return
-	}
 	story(t, calm(2, 3), func(s *simulation) {
 		mover := s.deployOn(0, 1)[0]
 		from := s.newSession(mover)
