@@ -13,7 +13,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 17
+const savedFormat = 18
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{savedFormat}
