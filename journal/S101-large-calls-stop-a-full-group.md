@@ -15,9 +15,18 @@ that fitted when it came no longer did at its turn, or fitted only the leader's 
   A quarter was too much: followers then refused entries that they had room for, and 2 of 40 other stories stopped. Modules and slices are now judged by a majority's disks too, and every input again when its turn comes.
 - **No reserve is under 64 MiB.** The last 10 of those stories had calls of 1000 KiB, which a replica took into a reserve of 1 MiB before it had measured its disk again. No entry is as much as a third of 64 MiB. A reserve of 1 MiB is now only the simulation's.
 
-If one of the full majority is also down, the others can't elect a leader that lacks the entry. But then the entry fits a whole reserve, so that takes one that is over half gone as well.
+**Open: no leader that lacks the entry can be elected.** The holder votes for no shorter log, so the entry stays wherever its vote is needed. The group then commits nothing until it is given space. Nothing is lost.
+It takes an entry of over a 16th of a reserve, so a disk of under 2.5 GiB, and a reserve that is mostly gone. The same burst of calls can have taken it.
 
-**The tests.** `sim`: `TestLargeCallsDoNotStopAFullGroup`, `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen`. `diskspace`: `TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice`.
+- *One of the full majority is down or cut off.* The leader would have to cut its own log, which raft never does. That was not tried.
+- *Replicas restart in the 5 s before the entry is taken back.* One of them may have come back with an old disk. So the holder can't tell an entry that nobody else took from one that was committed and answered, and must keep it.
+
+**The tests.** `sim`: `TestLargeCallsDoNotStopAFullGroup`, `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen`, `TestLargeCallsDoNotStopAGroupOfOne`, `TestLargeCallsDoNotStopAGroupWhoseLeaderHasALargerReserve`.
+`diskspace`: `TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice`. `TestLargeCallsDoNotStopABareMajorityWhoseDisksFillJustThen` and `TestLargeCallsDoNotStopAGroupThatRestartsAsItsDisksFill` (`sim`) are expected to fail.
 
 **What it costs.** On nearly full disks such a call is refused sooner. With the usual reserve that means 16 MiB of calls in one frame. Taking an entry back stops the group for about 5.5 s. On a disk of under 2.5 GiB, an election takes
 up to two timeouts longer if the leader is lost in the middle of a large module. On a disk of under 512 MiB the reserve is more than an eighth, and no service can grow on one of 128 MiB or less. No format changes.
+
+**Attacked.** Two holes were mended. A group of one never stepped down, so its queue stayed stuck: now it does. And a leader with a larger reserve than its followers' took no entry for large: now it goes by the smallest disk that it has heard of.
+In 40 drawn stories with 3, 5 and 7 replicas, no group took an entry back more than twice, and no call was lost or run twice. Of the 20 with a power cut 4 to 7 s after the calls, 7 stopped, which is the second open case. All went on once they had space.
+Roomy groups of 3 and 7, with or without one nearly full follower, refused no call of 900 KiB. A group of one still stops if it has logged a call as large as all that it has left before it has measured its disk. For that the story must take the reserve itself, which no program can.

@@ -241,6 +241,10 @@ func (n *Node) checkQuorum() {
 // StepDown ends our term as leader, and names no successor.
 func (n *Node) StepDown() {
 	n.Event("leader stepped down")
+	if n.Replicas == 1 { // it is its own quorum, so only word of a later term deposes it
+		n.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(voterID(int(n.Self.Index))), Term: new(n.term + 1)})
+		return
+	}
 	for range 2 { // the first clears raft's own record of who is active
 		n.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}

@@ -6,7 +6,21 @@ import "meridian/internal/grid"
 // entry, nor any behind it that would free space. Raft has one way to take an entry back: a leader that lacks it. So the leader
 // steps down, and those who hold the entry stand last. Its inputs are sent again, to a leader who knows better.
 
-func (r *Replica) large(bytes int64) bool { return bytes > r.space.Usage().LargeEntry() }
+// large goes by the smallest disk that we know of in the group.
+func (r *Replica) large(bytes int64) bool {
+	return bytes > r.space.Usage().LargeEntry() || r.disk.leastLarge > 0 && bytes > r.disk.leastLarge
+}
+
+// noteLeastLarge outlasts the term, so that a leader with a larger disk than its followers' stands last too.
+func (f *facts) noteLeastLarge() {
+	least := f.r.space.Usage().LargeEntry()
+	for _, s := range f.standings {
+		if s.GetDisk() != nil {
+			least = min(least, usageOf(s.Disk).LargeEntry())
+		}
+	}
+	f.r.disk.leastLarge = least
+}
 
 // burden returns the first large entry that isn't known to be committed, or 0.
 func (r *Replica) burden() (index uint64, bytes int64) {
@@ -30,7 +44,7 @@ func (l *leader) blocked() bool {
 	index, bytes := r.burden()
 	logged := index != 0 && l.facts.disksTooSmall(bytes, index) >= grid.Majority(r.cfg.Replicas)
 	queued := len(l.batches) > 0 && r.large(int64(len(l.batches[0]))) && l.wouldBlock(len(l.batches[0]))
-	if !logged && !queued || r.cfg.Replicas == 1 {
+	if !logged && !queued {
 		l.unblockedAt = now
 	}
 	return r.limits.SpacePatience.Reached(now - l.unblockedAt)

@@ -397,6 +397,7 @@ func (l *leader) tick() {
 	l.courier.tick()
 	l.facts.review()
 	l.facts.allowErasures()
+	l.facts.noteLeastLarge()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	if l.blocked() {

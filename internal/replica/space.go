@@ -20,6 +20,7 @@ type diskState struct {
 	waiting     int64               // see applier.waitingBytes
 	streams     int64               // of those, in the streams to other groups
 	taken       [2]int64            // of slices, as the leader: since the last measurement, and in the time before
+	leastLarge  int64               // see noteLeastLarge; 0 until we have led
 	starved     bool                // a checkpoint is waiting for space
 	squeeze     squeeze
 	erasure

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/knownbug"
+	"meridian/internal/limits"
 	"meridian/internal/sim/simdisk"
 	"meridian/internal/sim/witness"
 )
@@ -67,4 +69,73 @@ func TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The calls wait in its queue when it finds that its disk has filled, and it has nobody to give way to.
+func TestLargeCallsDoNotStopAGroupOfOne(t *testing.T) {
+	for _, bytes := range []int{250 << 10, 900 << 10} {
+		t.Run(fmt.Sprint(bytes>>10, " KiB"), func(t *testing.T) {
+			story(t, cramped(1, 1), func(s *simulation) {
+				s.outliveLargeCalls(s.groups[0].members, 0, bytes)
+				s.expect(s.reached["event: entry taken back for lack of disk space"] == 1, "it should step down once")
+			})
+		})
+	}
+}
+
+// No entry is large for the leader's own disk.
+func TestLargeCallsDoNotStopAGroupWhoseLeaderHasALargerReserve(t *testing.T) {
+	for _, bytes := range []int{250 << 10, 900 << 10} {
+		t.Run(fmt.Sprint(bytes>>10, " KiB"), func(t *testing.T) {
+			shape, reserve := calm(1, 3), int64(crampedReserve)
+			shape.limits = func(l *limits.Set) { l.Replica.ReserveBytes.Set(reserve) }
+			story(t, shape, func(s *simulation) {
+				g := s.groups[0]
+				s.deployOn(0)
+				large := s.follower(g)
+				large.kill()
+				reserve *= 16
+				large.start()
+				reserve /= 16
+				s.awaitReady(large)
+				for tries := 0; s.awaitLeader(g) != large; tries++ {
+					s.expect(tries < 100, "it is never elected")
+					leader := g.leader()
+					leader.kill()
+					s.pass(5 * time.Second)
+					leader.start()
+					s.awaitReady(leader)
+				}
+				s.pass(5 * time.Second)
+				s.expect(g.leader() == large, "another leads")
+				s.outliveLargeCalls(except(g.members, large), 0, bytes)
+			})
+		})
+	}
+}
+
+// The leader is needed for every majority, and votes for no replica that lacks its entry.
+func TestLargeCallsDoNotStopABareMajorityWhoseDisksFillJustThen(t *testing.T) {
+	if knownbug.Open(t, "S101", `a small call has no outcome`) {
+		return
+	}
+	story(t, cramped(1, 3), func(s *simulation) {
+		followers := except(s.groups[0].members, s.awaitLeader(s.groups[0]))
+		mend := s.cutOff(followers[0])
+		s.outliveLargeCalls(followers[1:], 0, 250<<10)
+		mend()
+	})
+}
+
+// The power fails before the entry has been taken back. Replicas that have restarted count only once they hold a new entry.
+func TestLargeCallsDoNotStopAGroupThatRestartsAsItsDisksFill(t *testing.T) {
+	if knownbug.Open(t, "S101", `a small call has no outcome`) {
+		return
+	}
+	story(t, cramped(1, 3), func(s *simulation) {
+		g := s.groups[0]
+		followers := except(g.members, s.awaitLeader(g))
+		s.After(3*time.Second, func() { s.cutPower(g.members)() })
+		s.outliveLargeCalls(followers, 0, 900<<10)
+	})
 }
