@@ -18,7 +18,19 @@ A first version only grew the ballast. The cut still waited, the log took the cl
 
 **Open: the disks fill just before the entry.** The entries that are then on their way, about six, run on the old credit. If those alone send over half a reserve, no checkpoint can hold the calls, and they can't be shed, since the other group may
 have taken them. One handler can't do that: it sends 8 MiB at most, and no reserve is under 64. By default it takes eight groups that are down. Closing it would take a second limit in the credit, on what the streams may
-hold beyond what a majority has written or claimed. That would reject calls of healthy groups in a burst, and was not built.
+hold beyond what a majority has written or claimed.
+
+**That was tried, and failed.** The host noted what its streams held at each credit, and refused calls that took them over a quarter of a reserve beyond that. The leader logged a credit whenever what waited had changed by a 16th.
+In 30 drawn stories the disks filled, and 16 services then ran 32 handlers that each sent an eighth of the reserve, as a real one may.
+
+| | stories that failed | the marked test |
+|---|---|---|
+| no limit | 29 | fails |
+| a limit on what earlier handlers have sent | 19 | fails |
+| and on what this one has | 17 | passes, as most of its calls are refused |
+
+With the first limit, a *healthy* group had about 150 of a burst's 192 calls refused. Two ways round the limit are plain from the code: a credit that was measured before a burst can be logged after it, and the eight crews of a round each go by the same figure.
+A sound limit needs the claim in each replica's credit, and a share of it for each crew. That would refuse more calls still, on every group, to spare a rare stop that loses nothing. It was not kept.
 
 **The tests.** `sim`: `TestABacklogForADeadGroupIsWrittenOnce`, `TestABurstForADeadGroupIsSoonWritten`, `TestAReplicaThatWasRestoredSendsAWrittenBacklog`. `stream`: `TestEachSendersMessagesArriveOnceAndInOrder` compares
 two sets that save at different moments. `store`: `TestPiecesAreWrittenOnceAndGiveTheirRoomBack`.
@@ -29,3 +41,4 @@ For the claim: `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` (`sim`) a
 
 **Attacked.** The pieces held: 150 seeds of `TestPiecesSurviveCrashesRewindsAndCatchUps` (`machine`) cut the power within checkpoints, drop ones that are cut, restore from an image whose pieces go meanwhile, and close streams,
 on a real store. They don't run out of space, or change peers within a catch-up. Without pieces both stories of a backlog fail. But what waited in a sender's queue was in no trace: [L95](L95-a-waiting-call-was-not-in-the-trace.md).
+The claim held: all four cases of its story fail without it, and every other story with a small reserve also passes when claims succeed.

@@ -249,3 +249,14 @@ These were changed by the author of the fixes, and listed for a second person to
 | `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | In a group of three the laggard is no longer rebased. A group of five is added, in which it must be. |
 | `TestTheOnlyStateIsCopiedThoughItLacksACopy` | The laggard is cut off before it has verified its copy. The demands are the same. |
 | `leapForWaitingCalls` | It helps no call whose reply will never be given, and so ends [outages of its own making](wide-seeds.md). It also helps a session's later calls. No limit has changed. |
+
+## Full disks
+
+Someone who wrote none of these checked them. None had to be put back.
+
+| change | is it as strict as before? |
+|---|---|
+| `TestTablesDoNotPileUpWhileCompactionsWaitForSpace` waits for each compaction | Yes. The limit is the same, and now holds after every checkpoint. Without the fix it fails at the 200th. |
+| `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen` | Stricter. The old story is one of its eight. |
+| `cramped` lets no claim succeed | Yes: its stories meet the disks that they met before. They also pass when claims succeed. |
+| `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` excuses a replica whose disk filled before it ran the handler | Its first case demands less, but nothing promised: that replica is a full minority, which may wait. A majority must have the space, the group must delete and read, and the replica must catch up in the end. Three new cases demand a checkpoint of all, and the marked test has a majority that is too late. All four fail without the claim. |
