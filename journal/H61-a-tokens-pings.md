@@ -8,4 +8,7 @@
 
 **The tests.** `TestATokensPingsAreReadSlowly`, and `TestATokensCallsNeedNoTurn`, in which no turn ever comes. Both are in `internal/gateway`.
 
-**What it costs.** The bodies of refused requests, and headers beyond 4 KiB, are read at that pace too. The server reads at most 64 KiB ahead of a connection's handlers. No format changes.
+**What it costs.** The bodies of some refused requests, and headers beyond 4 KiB, are read at that pace too. The server reads at most 64 KiB ahead of a connection's handlers. No format changes.
+
+**Attacked.** On real processes, against a build without the fix. Nothing deadlocked, since a turn always comes. 90 streams of 1 MB on one connection were as fast as before, and bodies that came a byte at a time took twice as long.
+It broke for a client that is over a limit: [S175](S175-refused-bodies-hold-up-a-connection.md). Large downloads and TLS were not run.

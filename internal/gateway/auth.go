@@ -193,6 +193,11 @@ func (g *Gateway) enter(r *http.Request, needed token.Role, w weight) (*bearer, 
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may keep %d connections of HTTP/2 busy", maxBusyConnections))}
 	case b.rate != nil && !b.rate.Allow():
 		d = &denial{outcome.RateLimited, b.limitReached(fmt.Sprintf("may make %d requests a second", b.Rate))}
+		if b.open.Add(int64(w)) <= maxOpen && r.ProtoMajor > 1 { // it is held meanwhile, so it counts as open
+			accountForBody(r)
+			skipBody(r)
+		}
+		b.leave(w)
 	case b.open.Add(int64(w)) > maxOpen:
 		b.leave(w)
 		d = &denial{outcome.RateLimited, b.limitReached("has too many requests and pipelines open")}

@@ -144,7 +144,9 @@ func (g *Gateway) callFromRequest(w http.ResponseWriter, r *http.Request, b *bea
 		room = roomFor(int(r.ContentLength))
 	}
 	if d == nil {
-		d = g.reserveAlone(b, room)
+		if d = g.reserveAlone(b, room); d != nil {
+			skipBody(r)
+		}
 	}
 	if d != nil {
 		return d.ending()

@@ -197,9 +197,18 @@ func (v *visitor) repay(bytes int) {
 
 // accountFor is for a request of HTTP/2 that is let in. Its headers count as a helping.
 func accountFor(r *http.Request) {
-	v := visitorOf(r)
-	v.repay(helping)
-	r.Body = accountedBody{r.Body, v}
+	visitorOf(r).repay(helping)
+	accountForBody(r)
+}
+
+func accountForBody(r *http.Request) { r.Body = accountedBody{r.Body, visitorOf(r)} }
+
+// skipBody is for a call that is refused for one of its token's limits. A client of HTTP/2 sends the body unasked, and if
+// the server dropped it, it would count as pings do, and hold up all else on its connection. The request's deadline bounds the wait.
+func skipBody(r *http.Request) {
+	if r.ProtoMajor > 1 {
+		io.CopyN(io.Discard, r.Body, smallRequestBytes)
+	}
 }
 
 type accountedBody struct {
