@@ -8,7 +8,8 @@ A call that was still in a mailbox, or that the callee's former group passed on 
 
 **The fix** (`host/retire.go`). The table remembers which services were lost, and such a call is dropped whenever it comes.
 
+A group that was added after the retirement wasn't told, though a callee could bring such a call to it. The registry now saves the list (its `stateFormat`), and tells it too (the story `a-dead-group`).
+
 **The test.** `host`: `TestALateCallOfALostServiceDoesNotWaitForEver`, which fails without the fix.
 
-**What it costs.** A byte in each row of a group's table (`savedFormat`), and an entry may do otherwise (`entryFormat`). A group that is added after the retirement isn't told which services were lost.
-For such a call to get there, it would have to be on its way for as long as it takes to add that group and move the callee to it.
+**What it costs.** A byte in each row of a group's table (`savedFormat`), and an entry may do otherwise (`entryFormat`).

@@ -172,7 +172,9 @@ func (r *Registry) addGroup(c *request.Command, add *apiv1.AddGroupRequest) (*ap
 	r.sendTable(add.Group, 0)
 	for _, g := range r.state.Groups {
 		if g.Retired || g.Condemned { // gateways ask it, when the registry is down
-			r.tell(add.Group, &control.Message{Kind: &control.Message_Retire{Retire: &control.Retire{Group: g.Id, Condemned: !g.Retired}}})
+			// A service may bring calls with it that wait for one that was lost.
+			notice := &control.Retire{Group: g.Id, Condemned: !g.Retired, Dead: len(g.LostServices) > 0, LostServices: g.LostServices}
+			r.tell(add.Group, &control.Message{Kind: &control.Message_Retire{Retire: notice}})
 		}
 	}
 	r.audit(c, 0, "add-group", "%d", add.Group)

@@ -72,6 +72,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 		return err
 	}
 	g.Retired, g.Draining, g.Modules, g.MissedFrom = true, true, nil, 0
+	g.LostServices = notice.LostServices
 	r.env.Streams.Close(grid.GroupID(g.Id))
 	for _, other := range r.state.Groups {
 		if !other.Retired {

@@ -260,12 +260,13 @@ type Group struct {
 	Services      uint32                 `protobuf:"varint,2,opt,name=services,proto3" json:"services,omitempty"` // not counting deleted ones
 	Draining      bool                   `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	Retired       bool                   `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
-	Modules       []*Delivery            `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`                          // by hash
-	Acked         uint64                 `protobuf:"varint,6,opt,name=acked,proto3" json:"acked,omitempty"`                             // of the stream to it, when last looked at
-	Owing         bool                   `protobuf:"varint,7,opt,name=owing,proto3" json:"owing,omitempty"`                             // it has something to acknowledge,
-	OwingSince    int64                  `protobuf:"varint,8,opt,name=owing_since,json=owingSince,proto3" json:"owing_since,omitempty"` // and has acknowledged nothing since this stamp
-	MissedFrom    uint64                 `protobuf:"varint,9,opt,name=missed_from,json=missedFrom,proto3" json:"missed_from,omitempty"` // the first version whose rows were kept from it, if any
-	Condemned     bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                    // it is being retired as dead, or has been
+	Modules       []*Delivery            `protobuf:"bytes,5,rep,name=modules,proto3" json:"modules,omitempty"`                                        // by hash
+	Acked         uint64                 `protobuf:"varint,6,opt,name=acked,proto3" json:"acked,omitempty"`                                           // of the stream to it, when last looked at
+	Owing         bool                   `protobuf:"varint,7,opt,name=owing,proto3" json:"owing,omitempty"`                                           // it has something to acknowledge,
+	OwingSince    int64                  `protobuf:"varint,8,opt,name=owing_since,json=owingSince,proto3" json:"owing_since,omitempty"`               // and has acknowledged nothing since this stamp
+	MissedFrom    uint64                 `protobuf:"varint,9,opt,name=missed_from,json=missedFrom,proto3" json:"missed_from,omitempty"`               // the first version whose rows were kept from it, if any
+	Condemned     bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                                  // it is being retired as dead, or has been
+	LostServices  []uint32               `protobuf:"varint,11,rep,packed,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"` // those that it had when it was retired as dead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +369,13 @@ func (x *Group) GetCondemned() bool {
 		return x.Condemned
 	}
 	return false
+}
+
+func (x *Group) GetLostServices() []uint32 {
+	if x != nil {
+		return x.LostServices
+	}
+	return nil
 }
 
 // A Delivery is a module that has been sent to a group.
@@ -1330,7 +1338,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xaa\x02\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xcf\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -1344,7 +1352,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\vmissed_from\x18\t \x01(\x04R\n" +
 	"missedFrom\x12\x1c\n" +
 	"\tcondemned\x18\n" +
-	" \x01(\bR\tcondemned\"P\n" +
+	" \x01(\bR\tcondemned\x12#\n" +
+	"\rlost_services\x18\v \x03(\rR\flostServices\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
