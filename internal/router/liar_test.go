@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/knownbug"
 )
 
 // The holder of a key of group 1 says that a service of group 0 has come to it. No move has been ordered.
@@ -149,6 +150,19 @@ func TestAFormerOwnersKeyCannotKeepAServicesCalls(t *testing.T) {
 		if sent := s.attempts(); sent != "1/0@2[2]" {
 			t.Errorf("told %v, the router has sent %q", lie, sent)
 		}
+	}
+}
+
+// The service has moved to group 1 since the last check, and the holder of a key of group 0 keeps quiet about it.
+func TestAFormerOwnersKeyGetsNoCallBeforeTheNextCheck(t *testing.T) {
+	if knownbug.Open(t, "H60", `a call went to the former owner`) {
+		return
+	}
+	s := newChecking(t)
+	s.passListed(time.Second, row("a", 1, 2), func() {})
+	s.call("a", 2)
+	if sent := s.attempts(); strings.HasPrefix(sent, "0/") {
+		t.Errorf("a call went to the former owner: %s", sent)
 	}
 }
 
