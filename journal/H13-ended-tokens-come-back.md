@@ -21,3 +21,5 @@ On a provisioned grid with TLS, old tokens were refused by restarted gateways an
 If no gateway answered at all, `--unchecked` did write a folder with the old key. That brought ended tokens back, and so would a gateway's old disk. Now a new key carries the fingerprints of all earlier ones, and a gateway that has it has the registry revoke those. A gateway whose own key is on the list lets nobody in,
 and a new one waits for the list (`TestAGatewayFromAnOldBackupLetsNoEndedTokenIn`, `TestAKeyNamesAllThatWentBeforeIt`). It costs this: once one gateway has been restarted with the new key, the others serve nobody until they have it too.
 The registry must have been reached by one gateway with the new key. And a gateway that has no list yet still takes a pass that was signed with its key.
+
+**Ended keys, attacked.** It held on a local grid whose tokens were ended twice in a row. The new token worked at once, an old one didn't, and each old key was revoked once.

@@ -12,3 +12,5 @@
 
 **Attacked.** The records waited in memory, so a gateway that stopped before the registry was back lost them, and a second power cut is likely enough. Now each has a file in the gateway's folder, from before the request is answered
 until the registry has it (`TestAWordIsAuditedThoughItsGatewayDiesBeforeTheRegistryIsBack`). That costs an export or an import two flushes. A gateway that loses its disk, or has no space, still loses what waits.
+
+The files held on real processes too: with the registry paused, the gateway was stopped gracefully twice, and the word was then in the trail once.

@@ -249,3 +249,12 @@ These were changed by the author of the fixes, and listed for a second person to
 | `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | In a group of three the laggard is no longer rebased. A group of five is added, in which it must be. |
 | `TestTheOnlyStateIsCopiedThoughItLacksACopy` | The laggard is cut off before it has verified its copy. The demands are the same. |
 | `leapForWaitingCalls` | It helps no call whose reply will never be given, and so ends [outages of its own making](wide-seeds.md). It also helps a session's later calls. No limit has changed. |
+
+## The lease, and the wide seeds' last excuses
+
+| change | is it as strict as before? |
+|---|---|
+| `TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired` | Its plot differs, and had to: the old one forbade what `TestCallsNeedTheRegistryOrMostGroups` demands after the same messages. The new one has both ways to lose a lease, and shows that a call is sent when it may be. A gateway that keeps its lease rests on being told, which the next test holds. |
+| `TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows` | It was weaker: it removed the gateway's list unread. It now first demands that the list names the group. |
+| the excuse for `unknown_session` | It is narrow enough: never a session's first call, and only for a deleted service that has met a destroyed group. |
+| `expectReads` ends at used-up reserves | It ended too soon, at 5/16 of the reserve, where clients are told `busy` only under 4/16. It now ends there. |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -176,7 +177,12 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 		u.onEachReplica(group, (*localgrid.Node).Kill)
 	}
 	u.fault("restart", "2")
-	u.must(os.Remove(filepath.Join(u.gridDir(), "nodes", "gateway-1", topology.RetiredGroupsFile))) // an old disk makes it forget
+	list := filepath.Join(u.gridDir(), "nodes", "gateway-1", topology.RetiredGroupsFile)
+	var saved []grid.GroupID
+	if u.must(topology.ReadJSON(list, &saved)); !slices.Contains(saved, 1) {
+		t.Errorf("the group was retired, and the gateway has saved only %v", saved)
+	}
+	u.must(os.Remove(list)) // an old disk makes it forget
 	u.expectNoStaleReply(1, "10s")
 }
 

@@ -480,7 +480,7 @@ func (s *simulation) expectReads(g *group, but *service) {
 func (g *group) usedUpReserves() bool {
 	roomy := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool {
 		reserve := m.s.setup.drawn.values["Replica.ReserveBytes"]
-		return !diskspace.Usage{Available: m.disk.Available(), Reserve: reserve}.Allows(diskspace.SmallOutcome)
+		return !diskspace.Usage{Available: m.disk.Available(), Reserve: reserve}.Allows(diskspace.ClientCall)
 	})
 	return len(roomy) < grid.Majority(len(g.members))
 }
