@@ -258,3 +258,23 @@ These were changed by the author of the fixes, and listed for a second person to
 | `TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows` | It was weaker: it removed the gateway's list unread. It now first demands that the list names the group. |
 | the excuse for `unknown_session` | It is narrow enough: never a session's first call, and only for a deleted service that has met a destroyed group. |
 | `expectReads` ends at used-up reserves | It ended too soon, at 5/16 of the reserve, where clients are told `busy` only under 4/16. It now ends there. |
+
+Someone who wrote none of these then checked them, by the events of each story. Two had lost what they were about.
+
+| change | verdict |
+|---|---|
+| `TestCutsAloneDoNotLeaveAGroupWithoutAState` | The change is forced. But in both cases the late copy now comes from a peer, where the old story had a committed move whose copy only the source had. `TestTheSourceKeepsACopyThatEveryHolderHasLost` has that again. |
+| `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | It was weaker. In the group of five nothing could be committed until the laggard had its state, so the holder diverged only after it had been copied. It now diverges first, and the story demands that. |
+| `TestAMoveIsAbortedWhenCutsLeaveOneHolder`, `TestTheOnlyStateIsCopiedThoughItLacksACopy` | As strict. Both reach their old states, and make their old demands. |
+| `leapForWaitingCalls` (read only) | Stricter. If a later call has waited long enough, so has the session's first, so for this change it never leaps where it didn't before. |
+## Stamps, pulses, copies of outcomes and small outcomes
+
+| change | is it as strict as before? |
+|---|---|
+| three stories fill their disks to 9/32 in place of 15/32 | Yes. S29's rank forces it, and each demands that a step did go ahead of its stream. |
+| `TestTwoFullGroupsTakeTheLastOutcomesThatEachHasForTheOther` has three sizes | Stricter. Two of them fail with the old rank. |
+| `passSeconds` makes an entry at each pulse | The limits are the same, but they are now asked only of a group that is on time. One whose entries are always late has 16 times as long, which is the cost of L18's fix, and has its own test. |
+| the twins' last phase ends after 50 minutes, not 6,000 rounds | Yes, that is the same time. |
+| `TestCallsThatADeadGroupHeldEndWhenItIsRetired` is gone | Yes. Its plot remains, and now allows no lost outcome. |
+| four tests delete the callee, in place of giving it no room for copies | Yes, since only that leaves it with none. |
+| two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. Not yet checked by a second person. |
