@@ -260,6 +260,14 @@ Someone who wrote none of these checked them. None had to be put back.
 | `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen` | Stricter. The old story is one of its eight. |
 | `cramped` lets no claim succeed | Yes: its stories meet the disks that they met before. They also pass when claims succeed. |
 | `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` excuses a replica whose disk filled before it ran the handler | Its first case demands less, but nothing promised: that replica is a full minority, which may wait. A majority must have the space, the group must delete and read, and the replica must catch up in the end. Three new cases demand a checkpoint of all, and the marked test has a majority that is too late. All four fail without the claim. |
+## The lease, and the wide seeds' last excuses
+
+| change | is it as strict as before? |
+|---|---|
+| `TestMostGroupsAreNotBelievedWhenTheyHaveAllBeenRetired` | Its plot differs, and had to: the old one forbade what `TestCallsNeedTheRegistryOrMostGroups` demands after the same messages. The new one has both ways to lose a lease, and shows that a call is sent when it may be. A gateway that keeps its lease rests on being told, which the next test holds. |
+| `TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows` | It was weaker: it removed the gateway's list unread. It now first demands that the list names the group. |
+| the excuse for `unknown_session` | It is narrow enough: never a session's first call, and only for a deleted service that has met a destroyed group. |
+| `expectReads` ends at used-up reserves | It ended too soon, at 5/16 of the reserve, where clients are told `busy` only under 4/16. It now ends there. |
 
 Someone who wrote none of these then checked them, by the events of each story. Two had lost what they were about.
 
