@@ -41,8 +41,14 @@ There are two new kinds of message (the protocol's version, `entryFormat`, `save
 *Attacked.* No way was found to drop a copy that its caller lacks. But the few small copies added up: on full disks, 1,000 callers that had each read 15 times 4 KiB left 59 MiB in the reserve, and the messages that would have freed it need space there too.
 Now a callee on full disks asks however few the copies are, once it has 16 KiB of them, and any callee asks about the rest when an answer has freed some (`TestSmallCopiesDoNotUseUpTheReserve`). On full disks that may be two small messages for each call.
 
-Open: a deleted service keeps no copies (`TestAnOutcomeOutlivesItsCalleesDelete` is expected to fail). Carrying them into its new space was built and run. That test then passed, but a service with 40 KB of copies
-that was deleted on full disks, while its caller was silent, still had all of its space an hour later, and a delete is how such a group gets space back. It was not kept. One fix is left to try: to keep them when they fit, which would leave only a delete on full disks.
+A deleted service kept no copies. Always carrying them into its new space was built and run first, and not kept: a service with 40 KB of copies that was deleted on full disks, while its caller was silent, still had
+all of its space an hour later. Now they are carried over if that leaves clients' calls their part of the reserve (five sixteenths), and are left behind otherwise ([`host/burial.go`](../internal/host/burial.go)). A deleted service also copies the
+outcomes that it gives from then on. Tests: `TestAnOutcomeOutlivesItsCalleesDelete` and `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace` in `host`, and `TestAnOutcomeThatARetiredGroupSwallowedIsSentAgainByADeletedService`.
+The four tests that need a callee with no copy now delete it on full disks. `TestRetiringItsCalleesGroupsLosesNoOutcomeOnItsWayToAServiceThatKeepsMoving` reaches the doubts with callees that are destroyed.
+It costs a second write of the copies at a delete, and their room until the callers have their outcomes. The same entries now leave another state (`entryFormat`, `savedFormat`).
+
+Open: a delete on disks that full (`TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks` is expected to fail). The store frees only whole spaces, so there either the copies go or the data stays.
+One fix is left, and has not been tried: a store that can drop a part of a space, so that a delete copies nothing. That reaches into its caches, checkpoints and copies of states.
 
 **W10.** Three that stayed up and two that restarted get exactly the same messages in two histories. In one, the other two are dead and all disks are current. In the other, the two that restarted have old disks, and
 confirmed a call with the two that are merely cut off. Going on loses that call, with only a minority of bad disks. [The full argument](limits-of-the-guarantees.md#recovery) covers any size.

@@ -17,6 +17,7 @@ import (
 // the service does nothing else meanwhile.
 //
 // The copy must fit on the disk. If its large outcomes don't, the service keeps its old space until they do, or have expired.
+// Its copies of outcomes (given.go) never expire, so if those don't fit they are left behind: a delete is how full disks get space back.
 type burial struct {
 	from []byte    // the next key to copy
 	sum  store.Sum // of the new space
@@ -33,7 +34,7 @@ func (h *Host) bury(s *service) {
 }
 
 func (s *service) beginBurial() {
-	s.burial = &burial{from: []byte{tagOutcome}}
+	s.burial = &burial{from: []byte{tagGiven}}
 	s.save()
 	s.unsaved = true // the step at hand may yet change the head
 }
@@ -83,17 +84,22 @@ func (w *crew) buryPage(s *service) {
 			s.burial, s.sweepAt, s.unsaved = nil, s.clock, true
 			return
 		}
-		w.written += s.largeBytes // at once, so that the next burial doesn't count on the same space
+		if s.givenBytes > 0 && w.host.disk.usage().Spare(diskspace.SmallOutcome)-w.written < s.savedBytes+s.givenBytes {
+			w.abandonGiven(s)
+		}
+		w.written += s.largeBytes + s.givenBytes // at once, so that the next burial doesn't count on the same space
 	}
 	var page, next []byte
 	w.scanKept(s, b.from, func(key, value []byte) bool {
-		if w.choresDone() {
+		if len(page) > 0 && w.choresDone() {
 			next = slices.Clone(key)
 			return false
 		}
 		w.charge(recordWork, len(value)*writeByteWork)
 		if key[0] == tagOutcome {
 			w.written -= s.ifLarge(value)
+		} else if key[0] == tagGiven {
+			w.written -= int64(len(key) + len(value))
 		}
 		page = wire.Bytes(wire.Bytes(page, key), value)
 		return true
@@ -121,7 +127,10 @@ func (w *crew) buryPage(s *service) {
 // and finds each outcome by its session.
 func (w *crew) scanKept(s *service, from []byte, visit func(key, value []byte) bool) {
 	more := true
-	if from[0] == tagOutcome {
+	if from[0] == tagGiven {
+		more, from = w.scanGiven(s, from, visit), []byte{tagOutcome}
+	}
+	if more && from[0] == tagOutcome {
 		more, from = w.scanOutcomes(s, from, visit), []byte{tagCallee}
 	}
 	for _, span := range [...][2]byte{{tagCallee, tagTimer}, {tagTicket, tagTicket + 1}} {
@@ -135,6 +144,53 @@ func (w *crew) scanKept(s *service, from []byte, visit func(key, value []byte) b
 			})
 		}
 	}
+}
+
+// abandonGiven leaves the copies of outcomes to go with the old space.
+func (w *crew) abandonGiven(s *service) {
+	w.env.Note("copies of outcomes left behind")
+	for _, id := range w.callersWithCopies(s) {
+		c, _ := s.callers.get(id)
+		c.first = c.next
+		s.callers.put(s, id, c)
+		w.charge(recordWork, 0)
+	}
+	s.givenBytes = 0
+	s.save() // the records are copied from the store
+	s.unsaved = true
+}
+
+func (w *crew) callersWithCopies(s *service) (ids []callerID) {
+	w.charge(s.callers.len()*reviewWork, 0)
+	for id, c := range s.callers.rows.all {
+		if c.first < c.next {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// scanGiven reports whether it has visited them all.
+func (w *crew) scanGiven(s *service, from []byte, visit func(key, value []byte) bool) bool {
+	var first callerID
+	var start uint64
+	if len(from) > 1 {
+		first, start = callerID(binary.BigEndian.Uint32(from[1:])), binary.BigEndian.Uint64(from[5:])
+	}
+	for _, id := range w.callersWithCopies(s) {
+		c, _ := s.callers.get(id)
+		if id == first {
+			c.first = start
+		}
+		for place := c.first; place < c.next && id >= first; place++ {
+			key := w.givenKey(grid.ServiceID(id), place)
+			if value, _ := w.store.Get(s.space, key); !visit(key, value) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // scanOutcomes reports whether it has visited them all.

@@ -15,7 +15,7 @@ import (
 //
 // One call that stays unanswered holds that number back. So a callee with many copies asks their caller which outcomes it lacks, and drops
 // the rest. No copy is dropped for its room: what is left is a few small ones for each caller, and about as many as were lately on their
-// way, which the streams and mailboxes bound. Only a deleted service keeps none.
+// way, which the streams and mailboxes bound. Only a delete on full disks drops them unasked (burial.go).
 
 // given is the places of the copies for one caller, in the order in which the outcomes were sent. The caller has been asked about those before the third.
 type given struct{ first, next, asked uint64 }
@@ -35,7 +35,7 @@ func readGiven(value []byte) (number uint64, status grid.Status, body []byte) {
 
 func (w *crew) keepGiven(s *service, to *asker, status grid.Status, body []byte) {
 	c, ok := s.callers.get(callerID(to.service))
-	if !ok || c.askAt == grid.Never || s.deleted {
+	if !ok || c.askAt == grid.Never {
 		return
 	}
 	w.copyValue = append(wire.Uint(wire.Uint(emptied(w.copyValue), to.number), status), body...)
@@ -57,7 +57,7 @@ func (w *crew) askWhichLack(s *service, to grid.ServiceID, body []byte) {
 	c, _ := s.callers.get(callerID(to))
 	copies, unasked := c.next-c.first, c.next-max(c.first, c.asked)
 	worth := unasked >= max(1, copies/2) && (unasked >= leastToAsk || len(body) > w.limits.SmallReplyBytes.Get() || !w.diskAllows(diskspace.Growth))
-	if worth && !s.deleted && (w.limits.GivenOutcomes.Reached(int(copies)) || s.givenBytes > w.shelfRoom()) {
+	if worth && (w.limits.GivenOutcomes.Reached(int(copies)) || s.givenBytes > w.shelfRoom()) {
 		c.asked = c.next
 		s.callers.put(s, callerID(to), c)
 		w.send(&grid.Message{Kind: grid.KindWhichLack, To: to, From: s.id, Number: c.next})
@@ -79,7 +79,7 @@ func (w *crew) onWhichLack(s *service, m *grid.Message) {
 // to the back. What the answer says stays true, however late it comes.
 func (w *crew) onLacks(s *service, m *grid.Message) (done bool) {
 	c, ok := s.callers.get(callerID(m.From))
-	if !ok || s.deleted {
+	if !ok {
 		return true
 	}
 	r, before := wire.Read(m.Body), s.givenBytes
@@ -117,9 +117,6 @@ func (w *crew) dropGiven(s *service, from grid.ServiceID, c *caller, upTo uint64
 
 // confirmGiven drops the copies that a caller no longer needs, or one step's worth. Its record has to be put back.
 func (w *crew) confirmGiven(s *service, from grid.ServiceID, c *caller, upTo uint64) {
-	if s.deleted { // they go with its space
-		c.first = c.next
-	}
 	for dropped := 0; c.first < c.next && (dropped < 2 || !w.choresDone()) && w.dropGiven(s, from, c, upTo); {
 		dropped++
 	}
@@ -128,7 +125,7 @@ func (w *crew) confirmGiven(s *service, from grid.ServiceID, c *caller, upTo uin
 // sendGiven sends again the copies of those of a caller's calls that are in a set, and takes them out of it.
 func (w *crew) sendGiven(s *service, from grid.ServiceID, wanted map[uint64]bool) {
 	c, _ := s.callers.get(callerID(from))
-	for place := c.first; place < c.next && !s.deleted; place++ {
+	for place := c.first; place < c.next; place++ {
 		value, _ := w.store.Get(s.space, w.givenKey(from, place))
 		w.charge(outcomeWork, len(value)*readByteWork)
 		if number, status, body := readGiven(value); wanted[number] {

@@ -166,16 +166,64 @@ func TestSmallCopiesDoNotUseUpTheReserve(t *testing.T) {
 	g.expect(g.outcomes(), "[1:replied]")
 }
 
+// deleteWithCopies gives a 2 MB of copies, for two callers, and deletes it with so much space to spare. It returns the space that a had.
+func (g *bench) deleteWithCopies(spare int64) store.SpaceID {
+	g.rows(&control.Row{Service: 4, Address: "other", Owner: 1, Epoch: 1})
+	g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Reply(make([]byte, 1000)) }
+	for n := uint64(1); n <= 1000; n++ {
+		g.stream(1, callHaving(n, min(n-1, 2)), (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: n, After: n - 1}).Append(nil))
+		g.acknowledgeAll(1)
+	}
+	g.expectGiven(1998)
+	old := g.host.rows[a].service.space
+	g.grant(diskspace.SmallOutcome, spare)
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
+	for g.host.rows[a].service.burial != nil {
+		g.restart()
+		g.wait(time.Millisecond)
+	}
+	g.sent = nil
+	return old
+}
+
 func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
-	if knownbug.Open(t, "P11", `got \[1:lost\], want`) {
+	g := newBench(t)
+	g.expect(g.deleteWithCopies(3<<20) != g.host.rows[a].service.space, "true")
+	g.expectGiven(1998)
+	g.expectShelvesCounted()
+	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
+	g.stream(1, callHaving(1001, 2), inquiry(3, 1000, 1001))
+	g.drain(nil)
+	g.expect(g.outcomes(), "[1001:rejected 3:replied 1000:replied 1001:rejected]")
+
+	for from, last := range map[grid.ServiceID]uint64{far: 1001, 4: 1000} {
+		for range 1000 {
+			g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: from, Number: last}).Append(nil))
+		}
+	}
+	g.expectGiven(0)
+	g.expectShelvesCounted()
+}
+
+// The callers are silent.
+func TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace(t *testing.T) {
+	g := newBench(t)
+	g.expect(g.deleteWithCopies(1<<20) != g.host.rows[a].service.space, "true")
+	g.expectGiven(0)
+	g.expectShelvesCounted()
+	g.stream(1, callHaving(1001, 2), inquiry(3, 1001))
+	g.expect(g.outcomes(), "[1001:rejected 1001:rejected 3:lost]")
+	g.expectGiven(1)
+}
+
+func TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks(t *testing.T) {
+	if knownbug.Open(t, "P11", `got \[3:lost\], want`) {
 		return
 	}
 	g := newBench(t)
-	g.stream(1, callHaving(1, 0))
-	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true})
-	g.sent = nil
-	g.stream(1, inquiry(1))
-	g.expect(g.outcomes(), "[1:replied]")
+	g.deleteWithCopies(1 << 20)
+	g.stream(1, inquiry(3))
+	g.expect(g.outcomes(), "[3:replied]")
 }
 
 // The outcomes come out of order, and calls to b lie between those to far.

@@ -171,7 +171,7 @@ func TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun(t *testing.
 	g.rows(&control.Row{Service: uint32(a), Address: "a", Epoch: 1, Deleted: true})
 	g.restart()
 	g.stream(1, inquiry(1, 2))
-	g.expect(g.outcomes(), "[1:replied 1:lost 2:rejected]")
+	g.expect(g.outcomes(), "[1:replied 1:replied 2:rejected]")
 }
 
 func TestACondemnedGroupIsRememberedAndStillHeard(t *testing.T) {

@@ -203,5 +203,5 @@ func (s *service) clearShelves() {
 	if s.marks.bytes > 0 {
 		s.forgetUpTo(s.marks.newest)
 	}
-	s.marks, s.overdueOutcomes, s.givenBytes = shelf{}, shelf{}, 0
+	s.marks, s.overdueOutcomes = shelf{}, shelf{}
 }

@@ -244,9 +244,9 @@ var wideMutants = []mutant{
 		"internal/host/doubts.go",
 		"	if ok && p.handler > 0 &&",
 		"	if false && ok && p.handler > 0 &&",
-	}, { // the copies of outcomes came later, and hide it unless their service is deleted
+	}, { // the copies of outcomes came later, and hide it unless their service is destroyed
 		"internal/host/given.go",
-		"	if !ok || c.askAt == grid.Never || s.deleted {",
+		"	if !ok || c.askAt == grid.Never {",
 		"	if !ok || true {",
 	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
