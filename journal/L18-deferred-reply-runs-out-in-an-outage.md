@@ -60,10 +60,16 @@ if it is over 62 ms late, the time since the last one counts as 62 ms (`excuseLa
 in the log, hitches look just like entries that are always slow, and there a forgotten reply must end too. It now does so after about 2,000 turns, at most half an hour (`TestAForgottenReplyEndsThoughEveryPulseIsLate`). An election no longer excuses the time before the last entry.
 The tests of `host` had let time pass with one entry a second, which is a pause each second. They now make one at each pulse, as a leader does (`stayUp`), with the same limits. It changes `entryFormat`.
 
-**Open.** *Hitches of a callee's group,* of under 2 s (`TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply`). To the caller they look like a long link.
-Taking a late acknowledgement for a late pulse was built and run. That test then passed, but with a sound callee whose acknowledgements take 0.3 s or 0.6 s a forgotten reply ended after 3 min 24 s or 9 min 37 s, and six tests failed. It was not kept.
-One fix is left to try: a group that is being asked could keep a pulse of its own, and answer when that is late. It would not reach a callee's callee, unless that word were passed on too.
-the same harm, and nine tests failed because a group with slow entries took longer than it may to say "no reply". It was not kept.
+*Hitches of a callee's group,* of under 2 s. To the caller they look like a long link. Taking a late acknowledgement for a late pulse was built and run first, and not kept: with a sound callee whose acknowledgements take 0.3 s or 0.6 s
+a forgotten reply ended after 3 min 24 s or 9 min 37 s, and six tests failed. Now a service that is asked after has a pulse too, with or without tickets, and answers with the latest four spans in which that was late
+([`host/hitches.go`](../internal/host/hitches.go)). The caller excuses them, and passes them on to its own callers. Each loses 62 ms at each hop, so no circle keeps one up, and 62 ms count before each, so a forgotten reply ends.
+Of 166 pauses of 0.9 s, with 17 s between them in all, 22 s count: over a link of 0.3 s too, and 43 s three calls further up. Of 375 pauses of 0.4 s, with 37 s between them, 76 s count.
+`TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` had only acknowledgements for a callee. It now has real groups, in lines and circles, and also demands that the reply ends in time afterwards, and every pulse with it.
+`TestALongLinkIsNoHitch` and `TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches` are new. A group that is asked makes two more entries a second, until 4 s after the last question, and a callee whose entries are always slow now delays
+its callers' "no reply" as it does its own. It changes `savedFormat`, `entryFormat` and the protocol's version.
+
+**Open.** Some of each pause still counts, so enough of them end a reply (`TestThousandsOfHitchesDoNotUseUpTheTimeForAReply`). No fix is left to try. A group that is up for a moment each second writes the same log
+as one whose every entry takes a second, and replicas decide by the log alone. In the second a forgotten reply must end (`TestAForgottenReplyEndsThoughEveryPulseIsLate`), so each such entry has to count for something. Less than 62 ms would only trade one for the other.
 
 **`recall`, attacked.** It held. An outcome that comes again, at once, after a restart, or while it is kept for a handler that fails, is handled once (`TestAnOutcomeThatComesTwiceIsHandledOnce`). In 50 new seeds of the twins about 400 services
 recalled with calls unanswered, and no outcome was lost.

@@ -261,3 +261,5 @@ These were changed by the author of the fixes, and listed for a second person to
 | `TestCallsThatADeadGroupHeldEndWhenItIsRetired` is gone | Yes. Its plot remains, and now allows no lost outcome. |
 | four tests delete the callee, in place of giving it no room for copies | Yes, since only that leaves it with none. |
 | two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. Not yet checked by a second person. |
+| four tests delete the callee on full disks, and one expects a deleted service's reply in place of `Lost` | Changed with W6, since only that now leaves a callee with no copy. Each demands that the copies were left behind. Not yet checked by a second person. |
+| `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` has real groups for its callees | The first case has the old pauses, and a few more of them. The reply must now also end afterwards. Not yet checked by a second person. |

@@ -11,6 +11,7 @@ import (
 	"meridian/internal/knownbug"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
+	"meridian/internal/wire"
 )
 
 // passInTouch is passSeconds in which group 1 acknowledges all that it is sent.
@@ -235,20 +236,145 @@ func TestAForgottenReplyEndsThoughEveryPulseIsLate(t *testing.T) {
 	g.expect(g.told(), "1 no reply")
 }
 
-// The callee's group is down for 0.9 s in each second, and then acknowledges all that it has been asked.
+// A line is several groups. In each, a has put off a reply, and another of its handlers has called a in the next group, which it knows
+// as "next". To that one it is "far". Only the questions after callees and their answers are carried.
+type line struct {
+	groups []*bench
+	paused *bench
+	circle bool          // the last calls the first
+	link   time.Duration // that a message takes
+	ways   map[*bench][]carried
+	now    grid.Time
+}
+
+type carried struct {
+	at      grid.Time
+	from    grid.GroupID
+	message []byte
+}
+
+const next grid.ServiceID = 4
+
+// newLine leaves the last service with no ticket, unless it is a circle.
+func newLine(t *testing.T, length int, circle bool, link time.Duration) *line {
+	l := &line{circle: circle, link: link, ways: map[*bench][]carried{}}
+	for i := range length {
+		g := newBench(t)
+		g.rows(&control.Row{Service: uint32(next), Address: "next", Owner: 2, Epoch: 1})
+		g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+			switch string(m.Method) {
+			case "defer":
+				_, err = h.Defer()
+			case "ask":
+				err = h.Call([]byte("next"), []byte("get"), nil, nil, nil, 0)
+			}
+			return err
+		}
+		if g.stream(1, call(a, 1, 0, "get")); circle || i < length-1 {
+			g.client(1, g.now, "ask")
+			g.client(2, g.now, "defer")
+		}
+		l.groups, l.now = append(l.groups, g), g.now
+	}
+	return l
+}
+
+// pass gives each group that isn't paused an entry whenever a message or a pulse is due, to within 50 ms.
+func (l *line) pass(d time.Duration) {
+	for end := l.now.Add(d); l.now < end; {
+		l.now = l.now.Add(50 * time.Millisecond)
+		for i, g := range l.groups {
+			if g == l.paused {
+				continue
+			}
+			for g.now = l.now; len(l.ways[g]) > 0 && l.ways[g][0].at <= l.now; l.ways[g] = l.ways[g][1:] {
+				g.stream(l.ways[g][0].from, l.ways[g][0].message)
+			}
+			if g.host.nextAlarm() <= l.now {
+				g.apply(nil)
+			}
+			before, after := l.groups[(i+len(l.groups)-1)%len(l.groups)], l.groups[(i+1)%len(l.groups)]
+			if g.acknowledgeAll(1); after != l.paused {
+				g.acknowledgeAll(2)
+			}
+			for _, m := range g.sent {
+				switch m.To, m.From = a, far; m.Kind {
+				case grid.KindAskAfter:
+					l.ways[after] = append(l.ways[after], carried{l.now.Add(l.link), 1, m.Append(nil)})
+				case grid.KindStandsStill:
+					m.From = next
+					l.ways[before] = append(l.ways[before], carried{l.now.Add(l.link), 2, m.Append(nil)})
+				}
+			}
+			g.sent = nil
+		}
+	}
+}
+
+// hitch pauses the last group so many times, and has it up for a tenth of a second after each.
+func (l *line) hitch(times int, length time.Duration) {
+	last := l.groups[len(l.groups)-1]
+	for i := range times {
+		l.paused = last
+		l.pass(length)
+		l.paused = nil
+		if l.pass(100 * time.Millisecond); i%50 == 0 {
+			last.restart()
+		}
+	}
+}
+
+// The hitches take 150 s in all. The first service then gets the rest of its time, and no more than all of it.
 func TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply(t *testing.T) {
-	if knownbug.Open(t, "L18", `got 2 no reply, want`) {
+	for _, c := range []struct {
+		groups      int
+		circle      bool
+		link, hitch time.Duration
+	}{{2, false, 0, 900}, {2, false, 0, 400}, {2, false, 300, 900}, {4, false, 50, 900}, {2, true, 0, 900}, {3, true, 500, 900}} {
+		l := newLine(t, c.groups, c.circle, c.link*time.Millisecond)
+		first := l.groups[0]
+		l.hitch(int(150_000/c.hitch), c.hitch*time.Millisecond)
+		first.expect(first.told(), "")
+		l.pass(grid.MaxReplyWait * 13 / 12)
+		first.expect(first.told(), "2 no reply")
+		l.pass(grid.MaxReplyWait / 12)
+		for _, g := range l.groups {
+			g.expect(g.host.rows[a].service.nextPulse() == grid.Never, "true")
+		}
+	}
+}
+
+// The callee has had no step for half an hour when it is first asked after.
+func TestALongLinkIsNoHitch(t *testing.T) {
+	l := newLine(t, 2, false, 600*time.Millisecond)
+	l.groups[1].host.rows[a].service.clock -= grid.Time(time.Hour / 2)
+	l.pass(grid.MaxReplyWait * 13 / 12)
+	l.groups[0].expect(l.groups[0].told(), "2 no reply")
+	l.groups[0].expect(l.groups[0].host.rows[a].service.stoodStill, "0s")
+}
+
+// Several callees may between them always be in a hitch.
+func TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches(t *testing.T) {
+	g := newBench(t)
+	g.client(1, g.now, "defer")
+	word := grid.Message{Kind: grid.KindStandsStill, To: a, Epoch: 1, From: far, Body: wire.Uint(wire.Uint(nil, time.Hour), 0)}
+	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
+		g.stayUp(time.Second)
+		g.stream(1, word.Append(nil))
+	}
+	g.expect(g.told(), "1 no reply")
+}
+
+// The group is up for a millisecond between pauses.
+func TestThousandsOfHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
+	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
 		return
 	}
 	g := newBench(t)
-	g.client(1, g.now, "ask")
-	g.told()
-	g.client(2, g.now, "defer")
-	for range 150 {
-		g.stayUp(900 * time.Millisecond)
-		g.acknowledgeAll(1)
-		g.stayUp(100 * time.Millisecond)
-		g.acknowledgeAll(1)
+	g.client(1, g.now, "defer")
+	for range 3000 {
+		g.wait(time.Second)
+		g.wait(time.Millisecond)
 	}
 	g.expect(g.told(), "")
 }

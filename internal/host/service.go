@@ -45,6 +45,7 @@ type service struct {
 	leaving        *departure
 	burial         *burial
 	conduct
+	hitches
 
 	// These are derived, or this replica's own.
 	mailBytes      int // the charge for its mailboxes and its early calls

@@ -19,6 +19,7 @@ import (
 //   - Any outcome may be the one that brings the reply. So the time also stands still while the service waits for disk space, or for a callee
 //     that can't run. It asks after its callees at each pulse. A group that is down leaves the question unacknowledged, and one that is up
 //     answers only if the callee stands still, and says for how much longer. That only shrinks as it is passed on, so no circle keeps it up.
+//   - A hitch of a callee is too short for either. So a service that is asked after has a pulse too, and answers with its latest hitches (hitches.go).
 //   - It also stands still while an outcome that has been given is held up on its way, in a group that either end has left, and while
 //     the callee's group would still send one that way. Neither waits for any service, so neither can be part of a circle.
 //   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
@@ -55,7 +56,7 @@ func (s *service) standStill(left time.Duration) {
 }
 
 func (s *service) nextPulse() grid.Time {
-	if s.tickets.len() == 0 || s.deleted {
+	if s.tickets.len() == 0 && s.clock >= s.askedUntil || s.deleted {
 		return grid.Never
 	} else if s.afterElection() {
 		return s.countedTo
@@ -82,7 +83,11 @@ func (s *service) pulses() (last, next grid.Time) {
 // has to count for something, or a group whose entries are always slow would never end a forgotten reply.
 func (s *service) excuseLateness(clock grid.Time) {
 	last, pulse := s.pulses()
-	switch late, moment := clock.Sub(pulse), s.crew.limits.ReplyGap.Get()/momentsPerGap; {
+	late, moment := clock.Sub(pulse), s.crew.limits.ReplyGap.Get()/momentsPerGap
+	if late > moment {
+		s.noteHitch(last, clock)
+	}
+	switch {
 	case s.afterElection() || s.crew.limits.ReplyGap.Exceeded(late):
 		s.excuse(s.clock, clock)
 	case late > moment:
@@ -177,7 +182,7 @@ func (h *Host) onAskAfter(message []byte) {
 	if m.Decode(message) != nil {
 		return
 	}
-	left := h.standstill()
+	left, hitches := h.standstill(), []byte(nil)
 	if !h.knows(m.From) || m.CallersEpoch > h.rows[m.From].Epoch { // this group has yet to hear where outcomes should go
 		r := wire.Read(m.Body)
 		if group := r.Uint(); group < grid.MaxGroups && h.env.Streams.HasTaken(grid.GroupID(group)) && h.flows(m.To, grid.GroupID(group)) {
@@ -197,10 +202,11 @@ func (h *Host) onAskAfter(message []byte) {
 			return
 		case r.service != nil && !r.service.frozen() && !r.service.misses(m.From, m.Number):
 			left = r.service.countedTo.Sub(h.env.Now.Add(r.service.shift)) - h.limits.ReplyGap.Get()/hopsPerGap
+			hitches = r.service.askedAfter()
 		}
 	}
-	if left > 0 && h.flows(m.To, h.rows[m.From].Owner) {
-		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(left)})
+	if (left > 0 || hitches != nil) && h.flows(m.To, h.rows[m.From].Owner) {
+		h.desk().send(&grid.Message{Kind: grid.KindStandsStill, To: m.From, From: m.To, Number: uint64(max(left, 0)), Body: hitches})
 	}
 }
 
@@ -214,8 +220,11 @@ func (s *service) misses(from grid.ServiceID, latest uint64) bool {
 func (h *Host) onStandsStill(message []byte) {
 	var m grid.Message
 	if m.Decode(message) == nil && h.knows(m.To) && h.rows[m.To].service != nil {
-		h.env.Note("callee stands still")
-		h.rows[m.To].service.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
+		s := h.rows[m.To].service
+		if s.excuseHitches(m.Body); m.Number > 0 {
+			h.env.Note("callee stands still")
+			s.standStill(time.Duration(min(m.Number, uint64(h.standstill()))))
+		}
 	}
 }
 

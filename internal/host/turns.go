@@ -243,7 +243,7 @@ func (w *crew) step(s *service, client bool) int64 {
 	if !pulse && !sweep && !timer && !kept && !mail && s.burial == nil {
 		return 0
 	}
-	if s.updateTimes(); pulse {
+	if s.updateTimes(); pulse && s.tickets.len() > 0 {
 		w.pulse(s)
 	}
 	if !sweep && !timer && !kept && !mail && s.burial == nil {
