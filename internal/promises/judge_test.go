@@ -249,12 +249,28 @@ func TestAWrongTimePassesWhileStatusShowsIt(t *testing.T) {
 	}
 }
 
+type planting struct {
+	name  string
+	want  Promise
+	plant func(s *story)
+}
+
+func expectCaught(t *testing.T, thorough bool, plantings []planting) {
+	for _, c := range plantings {
+		t.Run(c.name, func(t *testing.T) {
+			s := tell(t)
+			s.Thorough = thorough
+			c.plant(s)
+			if got := Judge(s.Record); !slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == c.want }) {
+				t.Errorf("want %s broken, got %v", c.want, got)
+			}
+		})
+	}
+}
+
+// The thorough checks would catch some of these too, but the tests' runs on real processes don't make them.
 func TestPlantedViolationsAreCaught(t *testing.T) {
-	for _, c := range []struct {
-		name  string
-		want  Promise
-		plant func(s *story)
-	}{
+	expectCaught(t, false, []planting{
 		{"a confirmed call is lost", Saved, func(s *story) { a := s.Services["a"]; a.Ledger = a.Ledger[:len(a.Ledger)-1] }},
 		{"a service's call is lost", Saved, func(s *story) { s.Services["b"].Ledger = s.Services["b"].Ledger[:1] }},
 		{"a call runs twice", NeverTwice, func(s *story) { s.append("a", *s.entry("a", witness.Ran)) }},
@@ -336,6 +352,12 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a call waits on a healthy grid", HonestStatus, func(s *story) { s.stall(func(int) bool { return true }) }},
 		{"a write is rejected for a disk that isn't full", NoReject, func(s *story) { s.rejectForDisk("note", Period{time.Hour, 2 * time.Hour}) }},
 		{"a read is rejected for a full disk", NoReject, func(s *story) { s.rejectForDisk("peek", Period{0, time.Hour}) }},
+		{"a move never ends", Recovery, func(s *story) { s.Moves[0].Phase = apiv1.Phase_PHASE_COMMITTED }},
+	})
+}
+
+func TestAThoroughRunCatchesMore(t *testing.T) {
+	expectCaught(t, true, []planting{
 		{"a write is rejected for another group's disks", NoReject, func(s *story) { s.rejectForDisk("note", Period{0, time.Hour}); s.Shortages[0].Group = 0 }},
 		{"a write is rejected after the disks have space again", NoReject, func(s *story) { s.rejectForDisk("note", Period{0, time.Hour}); s.Shortages[0].To = 1 }},
 		{"a service's call is refused after the disks have space again", NoReject, func(s *story) {
@@ -360,16 +382,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"a service forks, and is deleted later", OneHistory, func(s *story) { s.bury("a", time.Hour); s.got("second").Body = s.got("first").Body }},
 		{"a service's call is rejected long before its callee's deletion", NoReject, func(s *story) { s.bury("b", time.Hour); s.entry("a", witness.Replied).Kind = witness.Rejected }},
 		{"a reply is lost long before its callee's deletion", HonestError, func(s *story) { s.bury("b", time.Hour); s.entry("a", witness.Replied).Kind = witness.NoReply }},
-		{"a move never ends", Recovery, func(s *story) { s.Moves[0].Phase = apiv1.Phase_PHASE_COMMITTED }},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			s := tell(t)
-			c.plant(s)
-			if got := Judge(s.Record); !slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == c.want }) {
-				t.Errorf("want %s broken, got %v", c.want, got)
-			}
-		})
-	}
+	})
 }
 
 func TestErrorsMustMatchTheirTable(t *testing.T) {
