@@ -280,3 +280,20 @@ Someone who wrote none of these then checked them, by the events of each story. 
 | `TestCallsThatADeadGroupHeldEndWhenItIsRetired` is gone | Yes. Its plot remains, and now allows no lost outcome. |
 | four tests delete the callee, in place of giving it no room for copies | Yes, since only that leaves it with none. |
 | two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. Not yet checked by a second person. |
+
+## Tests that failed now and then, and the thorough judge
+
+Someone who wrote none of these checked them. Two were mended.
+
+| change | is it as strict as before? |
+|---|---|
+| the judge's planted violations became those of a thorough run | It was weaker. The thorough checks caught some for the plain ones, which are all that the tests' real runs make: with the plain check of a reject's time undone, all passed. The older ones are planted in a plain run again, and that now fails. |
+| `TestTheDiskOfAnotherGroupDoesNotOverwriteAGroup` ([P77](P77-two-tests-rested-on-speed.md)) | It ignored the answers to its filler, and without that any log is short enough. Each large call must now be rejected by the service. The log went from 15 MB to 2, and both stories fail if the marks' owner is ignored. |
+| the judge's thorough checks (read only) | They only add demands, or narrow an excuse. No test's real run is thorough or deals `full-faults`, so they can't make one fail now and then. The judge's own tests use made-up records. |
+| `TestALoneHolderThatHasDivergedIsNotCopiedToALaggard` | Stricter. Both groups fail if a checkpoint is written and served with no witnesses, and if a replica's own word makes a state witnessed. It passes if only the server's check is undone, since no such checkpoint is written. |
+| `TestTheSourceKeepsACopyThatEveryHolderHasLost` | It is new, and fails if the source is released at the commit. |
+| `TestCrossedDialsEndInOneConnectionAndLoseNothing` | It fails if the loser doesn't wait, or no dial is refused. It no longer shows that the real times of a dial are long enough, which depends on the machine. |
+| `TestAValidModuleIsNotCalledInvalidWhenItsCodeCannotBeMapped` | Stricter. It fails if the system's error is blamed on the module. |
+| `status` and `top` are asked until they show what is wanted | The phrases are the same, but one answer that lacks them is let pass. No promise is made of a single answer on a busy machine. That a restart waits for its node is still shown by `TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone`, which fails if it doesn't. |
+| the rest of [P65](P65-sweeps-by-hand-outran-a-writer.md), [P66](P66-tests-that-rested-on-a-quiet-machine.md), [P76](P76-tests-that-raced-on-real-processes.md) and P77 (read only) | Yes. They wait for a premise, or try again to reach it, and then demand what they did. `flip-late` and the move whose destination fills up have their old rates back before anything is judged. `TestOneTokenCannotUseUpTheGridsAddresses` is stricter. |
+| the tag `slow` | The pattern in `.ci/run` matches every test in the files that have it, the two from `internal/promises` among them. |
