@@ -36,7 +36,7 @@ import (
 	"meridian/internal/store"
 )
 
-const stateFormat = 4
+const stateFormat = 5
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}
