@@ -140,6 +140,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L57](L57-a-resend-joins-a-call-with-another-stamp.md): a resend was told `expired` because of another attempt's stamp.
 - [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
 - [L110](L110-trials-load-the-dice.md): trials loaded a handler's dice.
+- [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -182,6 +183,14 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S102](S102-no-room-for-a-copy-that-the-group-needs.md): a replica had no room for a copy that its group needed.
 - [S103](S103-the-lead-goes-to-and-fro-for-cpu-time.md): the lead went to and fro for CPU time.
 - [S115](S115-spare-files-of-the-log-keep-calls-out.md): spare files of the log kept calls out.
+- [S120](S120-a-group-grew-on-an-old-credit.md): a group grew on the old credit of a replica that was held up.
+- [S121](S121-refused-calls-fill-the-last-of-a-reserve.md): refused calls filled the last of a reserve.
+- [S140](S140-a-leader-hears-too-few-copiers.md): a leader that heard too few copiers had every move to its group aborted.
+- [S141](S141-a-lost-services-late-call-waits-for-ever.md): a late call of a service that was lost with its group waited for ever.
+- [S160](S160-a-paused-move-holds-up-all-others.md): a paused move kept every other move to its destination from ending.
+- [S161](S161-a-dead-replica-counted-as-a-holder.md): a dead replica was taken for a holder, and a sound move was aborted.
+- [S175](S175-refused-bodies-hold-up-a-connection.md): the bodies of refused calls held up their connections.
+- [S176](S176-a-leader-hears-too-few-roomy-disks.md): a leader that hears too few disks with space takes its group for full.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -204,6 +213,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [H40](H40-the-wrong-grids-tokens-ended.md): "All tokens have ended" was said of another grid.
 - [H41](H41-a-word-left-out-of-the-audit-trail.md): `trust-disks` was left out of the audit trail while the registry was down.
 - [H42](H42-headers-beyond-their-limit.md): headers of 19 KiB were let in.
+- [H60](H60-a-former-owners-key-keeps-calls.md): the key of a service's former group kept a gateway's calls.
+- [H61](H61-a-tokens-pings.md): a token's pings had no bound.
+- [H62](H62-a-gateway-knows-only-retired-groups.md): a gateway that restarted without the registry knew only retired groups.
 - [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
 - [P2](P2-an-orders-key.md): an order's key didn't hold.
 - [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.
@@ -226,3 +238,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P46](P46-a-group-joined-before-it-ran.md): a group that wasn't running was let in.
 - [P47](P47-retired-nodes-were-restarted.md): `restart` said that retired nodes were ready again.
 - [P48](P48-the-next-play-finds-its-port-taken.md): the next play found its own port taken.
+- [P65](P65-sweeps-by-hand-outran-a-writer.md): a test's sweeps outran the connection's first writer.
+- [P66](P66-tests-that-rested-on-a-quiet-machine.md): tests within one process that rested on a quiet machine.
+- [P75](P75-a-gateways-port-is-given-away.md): a local gateway's port could be given to another grid while it was down.
+- [P76](P76-tests-that-raced-on-real-processes.md): tests on real processes that could lose a race.
+- [P77](P77-two-tests-rested-on-speed.md): tests on real processes that rested on the machine's speed.
+- [P85](P85-json-of-a-refused-service.md): `--json` panicked while a service was being refused.
+- [P86](P86-each-move-renews-an-early-calls-wait.md): each move of a service begins an early call's 5 s again.
