@@ -27,9 +27,9 @@ type ClientCall struct {
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent Time
-	Deadline  Time   // the wall time after which it is rejected instead of begun, or 0
-	Waited    uint32 // milliseconds since an earlier attempt was Taken, which count toward MaxGapWait
-	Method    []byte // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
+	Deadline  Time          // the wall time after which it is rejected instead of begun, or 0
+	Waited    time.Duration // since an earlier attempt was Taken, which counts toward MaxGapWait
+	Method    []byte        // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
 	Body      []byte
 }
 
@@ -64,7 +64,7 @@ func (c *ClientCall) Decode(b []byte) error {
 	c.Attempt = AttemptID(r.Uint())
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
-	c.Waited, c.Method, c.Body = uint32(r.Uint()), r.Bytes(), r.Rest()
+	c.Waited, c.Method, c.Body = time.Duration(r.Uint()), r.Bytes(), r.Rest()
 	return r.Err()
 }
 

@@ -108,7 +108,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	case c.Number > known.ran+1:
 		w.env.Note("early client call")
 		w.charge(recordWork, len(message)*readByteWork)
-		left := lifetimes.MaxGapWait.Get() - time.Duration(c.Waited)*time.Millisecond // it may have waited at an earlier owner
+		left := lifetimes.MaxGapWait.Get() - max(0, c.Waited) // it may have waited at an earlier owner
 		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(max(0, left)))
 		w.taken(s, &c)
 		s.sweepBy(s.earlyClients[id].until)

@@ -208,7 +208,7 @@ func (r *Router) send(c *call) {
 		attempt.Received = c.number
 	}
 	if c.takenAt != 0 {
-		attempt.Waited = uint32((r.now - c.takenAt).Milliseconds())
+		attempt.Waited = r.now - c.takenAt
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
 	var buffer [112 + grid.MaxMethodBytes]byte
