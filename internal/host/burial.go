@@ -155,7 +155,7 @@ func (w *crew) abandonGiven(s *service) {
 		s.callers.put(s, id, c)
 		w.charge(recordWork, 0)
 	}
-	s.givenBytes = 0
+	s.givenBytes, s.unsaved = 0, true
 	s.save() // the records are copied from the store
 	s.unsaved = true
 }

@@ -3,7 +3,9 @@ package host
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
@@ -28,4 +30,32 @@ func TestADeletedServiceKeepsItsOutcomesWithoutScanningThoseThatHaveEnded(t *tes
 	g.atMost("steps of scans", int(g.store.ScanSteps()-before), 100)
 	g.answers = nil
 	g.expect(g.client(calls+5, g.now, "set"), fmt.Sprint(calls+5, " replied x"))
+}
+
+// giveCopies has a service keep about so many KB of copies of outcomes for far.
+func (g *bench) giveCopies(to grid.ServiceID, copies uint64) {
+	g.replyWith(1000)
+	for n := range copies {
+		g.stream(1, call(to, n+1, n, "get"))
+		g.acknowledgeAll(1)
+	}
+}
+
+// A move finishes a burial outside the service's turns. Only one of the two replicas has made a checkpoint since the delete.
+func TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind(t *testing.T) {
+	replica := func(checkpoints bool) string {
+		g := newBench(t)
+		g.giveCopies(a, 200)
+		g.grant(diskspace.SmallOutcome, 0)
+		g.host.rows[a].service.restUntil = g.now.Add(time.Second)
+		if g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}); checkpoints {
+			g.checkpoint()
+		}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 1, Destination: 1}}}).Encode())
+		g.expectGiven(0)
+		return fmt.Sprint(g.host.disk, g.host.rows[a].service.sum)
+	}
+	if one, other := replica(false), replica(true); one != other {
+		t.Fatalf("one replica has %s, and the other %s", one, other)
+	}
 }
