@@ -6,7 +6,7 @@ It took full disks, a deleted service with copies of outcomes, and a move of it 
 **The cause.** It came with the last fix of [P11](P11-where-the-documents-promised-less.md)'s W6. `abandonGiven` changes the callers' records and saves them, but `save` does nothing unless the service is marked as unsaved.
 A step marks it, and a move finishes a burial outside any step. So a replica that had made a checkpoint since the delete copied the old records, and the others the new ones.
 
-**The fix.** `abandonGiven` marks the service first.
+**The fix.** The service is marked first. Since [S186](S186-deletes-counted-on-the-same-space.md), that is done in `beginBurial`.
 
 **The test.** `TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind`, in `host`.
 

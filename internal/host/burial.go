@@ -29,14 +29,24 @@ func (h *Host) bury(s *service) {
 	s.deleted = true
 	s.updateTimes()
 	s.clearShelves()
-	s.beginBurial()
-	s.enlistIn(&s.crew.turns.busy)
+	h.beginBurial(s)
 }
 
-func (s *service) beginBurial() {
+// beginBurial claims the space for the copy. It is called between rounds, since crews would all count on the same.
+func (h *Host) beginBurial(s *service) {
+	s.enlistIn(&s.crew.turns.busy)
+	if s.unsaved = true; !s.crew.mayBury(s) {
+		h.env.Note("burial put off")
+		s.sweepAt = s.clock
+		return
+	}
+	if s.givenBytes > 0 && h.disk.usage().Spare(diskspace.SmallOutcome) < s.savedBytes+s.givenBytes {
+		s.crew.abandonGiven(s)
+	}
+	h.disk.written += s.largeBytes + s.givenBytes
 	s.burial = &burial{from: []byte{tagGiven}}
-	s.save()
-	s.unsaved = true // the step at hand may yet change the head
+	s.save()         // the records are copied from the store
+	s.unsaved = true // the entry at hand may yet change the head
 }
 
 // mayBury reports whether the copy fits. The small outcomes always do.
@@ -50,7 +60,7 @@ func (w *crew) retryBurial(s *service) grid.Time {
 		return grid.Never
 	}
 	if s.leaving == nil && w.mayBury(s) {
-		s.beginBurial()
+		w.burials = append(w.burials, s)
 	}
 	return s.clock.Add(w.limits.SweepRest.Get())
 }
@@ -78,17 +88,6 @@ func (h *Host) buryPage(s *service) {
 
 func (w *crew) buryPage(s *service) {
 	b := s.burial
-	if b.sum.Keys == 0 {
-		if !w.mayBury(s) {
-			w.env.Note("burial put off")
-			s.burial, s.sweepAt, s.unsaved = nil, s.clock, true
-			return
-		}
-		if s.givenBytes > 0 && w.host.disk.usage().Spare(diskspace.SmallOutcome)-w.written < s.savedBytes+s.givenBytes {
-			w.abandonGiven(s)
-		}
-		w.written += s.largeBytes + s.givenBytes // at once, so that the next burial doesn't count on the same space
-	}
 	var page, next []byte
 	w.scanKept(s, b.from, func(key, value []byte) bool {
 		if len(page) > 0 && w.choresDone() {
@@ -153,11 +152,8 @@ func (w *crew) abandonGiven(s *service) {
 		c, _ := s.callers.get(id)
 		c.first = c.next
 		s.callers.put(s, id, c)
-		w.charge(recordWork, 0)
 	}
-	s.givenBytes, s.unsaved = 0, true
-	s.save() // the records are copied from the store
-	s.unsaved = true
+	s.givenBytes = 0
 }
 
 func (w *crew) callersWithCopies(s *service) (ids []callerID) {

@@ -59,3 +59,44 @@ func TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind(t *testing.T) 
 		t.Fatalf("one replica has %s, and the other %s", one, other)
 	}
 }
+
+// The two services have different crews, and there is room for the copies of either.
+func TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace(t *testing.T) {
+	g := newBench(t)
+	g.giveCopies(a, 2000)
+	g.giveCopies(b, 2000)
+	g.grant(diskspace.SmallOutcome, 3<<20)
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}, &control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
+	g.drain(nil)
+	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
+	g.expect(g.host.rows[a].service.buried && g.host.rows[b].service.buried, "true")
+	g.expectGiven(2000)
+}
+
+// At first there is room for the large replies of one service, or of none. The other gets it when the disks are measured again.
+func TestDeletedServicesWithLargeRepliesDoNotCountOnTheSameSpace(t *testing.T) {
+	for _, spare := range []int64{3 * grid.MaxBodyBytes, 0} {
+		g := newBench(t)
+		g.calls(4, func(i uint64, c *grid.ClientCall) { c.To, c.Method = a+grid.ServiceID(i%2), []byte("large") })
+		g.drain(nil)
+		g.grant(diskspace.LargeReply, spare)
+		g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}, &control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
+		for _, want := range []string{"1 true", "2 true"} {
+			if spare > 0 {
+				g.drain(nil)
+			} else {
+				g.restart()
+				g.grant(diskspace.LargeReply, 3*grid.MaxBodyBytes)
+				g.passSeconds(5 * time.Second)
+			}
+			buried := 0
+			for s := range g.host.services {
+				if s.buried {
+					buried++
+				}
+			}
+			g.expect(fmt.Sprint(buried, g.host.disk.usage().Allows(diskspace.LargeReply)), want)
+			spare = 0
+		}
+	}
+}

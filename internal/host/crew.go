@@ -48,6 +48,7 @@ type crew struct {
 	holding  bool      // some service holds its clients
 	booked   []*notice // once for each call to book
 	freed    []store.SpaceID
+	burials  []*service // that were put off, and may fit now
 	unstowed []unstowed
 	doubts   []doubt
 	written  int64 // bytes to charge to the disk credit
@@ -142,6 +143,12 @@ func (h *Host) merge(w *crew) {
 	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
 	h.disk.written += w.written
 	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false
+	for _, s := range w.burials {
+		if s.burial == nil { // its turn may have had two sweeps
+			h.beginBurial(s)
+		}
+	}
+	w.burials = nil
 	for item, message := range w.sent.drain {
 		if group := grid.GroupID(item.to); group == h.env.Group {
 			h.env.Trace(xxh3.Hash(message))
