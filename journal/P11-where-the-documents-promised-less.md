@@ -47,6 +47,8 @@ outcomes that it gives from then on. Tests: `TestAnOutcomeOutlivesItsCalleesDele
 The four tests that need a callee with no copy now delete it on full disks. `TestRetiringItsCalleesGroupsLosesNoOutcomeOnItsWayToAServiceThatKeepsMoving` reaches the doubts with callees that are destroyed.
 It costs a second write of the copies at a delete, and their room until the callers have their outcomes. The same entries now leave another state (`entryFormat`, `savedFormat`).
 
+*Attacked.* The sums held in 500 seeds of the twins with more deletes, shorter pages and fuller disks. But a move in a burial could make replicas differ ([S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md)), and deletes in one entry counted on the same space ([S186](S186-deletes-counted-on-the-same-space.md)). Both are fixed.
+
 Open: a delete on disks that full (`TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks` is expected to fail). The store frees only whole spaces, so there either the copies go or the data stays.
 One fix is left, and has not been tried: a store that can drop a part of a space, so that a delete copies nothing. That reaches into its caches, checkpoints and copies of states.
 

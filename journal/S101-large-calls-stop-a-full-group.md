@@ -30,3 +30,5 @@ up to two timeouts longer if the leader is lost in the middle of a large module.
 **Attacked.** Two holes were mended. A group of one never stepped down, so its queue stayed stuck: now it does. And a leader with a larger reserve than its followers' took no entry for large: now it goes by the smallest disk that it has heard of.
 In 40 drawn stories with 3, 5 and 7 replicas, no group took an entry back more than twice, and no call was lost or run twice. Of the 20 with a power cut 4 to 7 s after the calls, 7 stopped, which is the second open case. All went on once they had space.
 Roomy groups of 3 and 7, with or without one nearly full follower, refused no call of 900 KiB. A group of one still stops if it has logged a call as large as all that it has left before it has measured its disk. For that the story must take the reserve itself, which no program can.
+
+**A group of one, attacked.** It held. In 40 stories its disk filled twice under large calls, and in half of them the power failed just after. It stepped down 22 times, never twice for one burst, and always served a small call afterwards.

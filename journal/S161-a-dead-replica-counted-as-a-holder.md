@@ -10,3 +10,5 @@ The group logged a reserve's worth meanwhile, and the move was aborted. Moves ar
 **The test.** `sim`: `TestADeadReplicaIsNotTakenForAHolder`. Both cases fail without the fix.
 
 **What it costs.** Nothing. No format changes.
+
+**Attacked.** It held in the stories of [S160](S160-a-paused-move-holds-up-all-others.md).

@@ -287,9 +287,9 @@ Someone who wrote none of these then checked them, by the events of each story. 
 | the twins' last phase ends after 50 minutes, not 6,000 rounds | Yes, that is the same time. |
 | `TestCallsThatADeadGroupHeldEndWhenItIsRetired` is gone | Yes. Its plot remains, and now allows no lost outcome. |
 | four tests delete the callee, in place of giving it no room for copies | Yes, since only that leaves it with none. |
-| two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. Not yet checked by a second person. |
-| four tests delete the callee on full disks, and one expects a deleted service's reply in place of `Lost` | Changed with W6, since only that now leaves a callee with no copy. Each demands that the copies were left behind. Not yet checked by a second person. |
-| `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` has real groups for its callees | The first case has the old pauses, and a few more of them. The reply must now also end afterwards. Not yet checked by a second person. |
+| two tests of lost services' calls play two flushes before the calls must be gone | Changed with [L155](L155-a-lost-services-calls-are-dropped.md), whose bug was to drop them sooner. The demands are the same. A second person checked it: see the last section. |
+| four tests delete the callee on full disks, and one expects a deleted service's reply in place of `Lost` | Changed with W6, since only that now leaves a callee with no copy. Each demands that the copies were left behind. A second person checked it: see the last section. |
+| `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` has real groups for its callees | The first case has the old pauses, and a few more of them. The reply must now also end afterwards. A second person checked it: see the last section. |
 
 ## Tests that failed now and then, and the thorough judge
 
@@ -307,3 +307,17 @@ Someone who wrote none of these checked them. Two were mended.
 | `status` and `top` are asked until they show what is wanted | The phrases are the same, but one answer that lacks them is let pass. No promise is made of a single answer on a busy machine. That a restart waits for its node is still shown by `TestARestartWithAProgramThatFailsOnlyAsANodeIsUndone`, which fails if it doesn't. |
 | the rest of [P65](P65-sweeps-by-hand-outran-a-writer.md), [P66](P66-tests-that-rested-on-a-quiet-machine.md), [P76](P76-tests-that-raced-on-real-processes.md) and P77 (read only) | Yes. They wait for a premise, or try again to reach it, and then demand what they did. `flip-late` and the move whose destination fills up have their old rates back before anything is judged. `TestOneTokenCannotUseUpTheGridsAddresses` is stricter. |
 | the tag `slow` | The pattern in `.ci/run` matches every test in the files that have it, the two from `internal/promises` among them. |
+
+## Deleted callees, hitches and lost services' calls
+
+Someone who wrote none of these checked them. None had to be put back.
+
+| change | is it as strict as before? |
+|---|---|
+| four tests delete the callee on full disks | Yes. Each fails without what it is about: the doubts, the second inquiry, or the time that stands still for an outcome on its way. |
+| `TestADeletedServiceThatHasItsRecordsRejectsACallThatItHasNotRun` | Stricter: it wants the reply where it allowed `Lost`. It fails if the copies are left behind. |
+| `TestAnOutcomeOutlivesItsCalleesDelete` | Stricter. Its old body passes too. |
+| `TestManyHitchesOfACalleesGroupDoNotUseUpTheTimeForAReply` | The change is forced, since the old callee only acknowledged. It fails if a callee names no hitches. |
+| `TestARetiredGroupIsNotHeardAfterARestart`, `TestALateCallOfALostServiceDoesNotWaitForEver` | Yes. Both fail if the calls are not dropped after the flushes. |
+| `TestAResendIsNotRefusedForTheNearbyStampOfAnother` went with the second fix of L57 | It wanted one thing that the fix which was kept doesn't give: a reply at once to a resend with another stamp, which is told `unavailable` and tries again. With that changed, it passes. The test that remains has nearby stamps too. |
+| the judge's two lists, the filler of the swapped disks, and the mends of P65 and P66 (read only) | Yes. No planted violation was dropped, and the rest wait for a premise or demand one. |
