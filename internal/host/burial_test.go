@@ -3,7 +3,9 @@ package host
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
 )
@@ -28,4 +30,73 @@ func TestADeletedServiceKeepsItsOutcomesWithoutScanningThoseThatHaveEnded(t *tes
 	g.atMost("steps of scans", int(g.store.ScanSteps()-before), 100)
 	g.answers = nil
 	g.expect(g.client(calls+5, g.now, "set"), fmt.Sprint(calls+5, " replied x"))
+}
+
+// giveCopies has a service keep about so many KB of copies of outcomes for far.
+func (g *bench) giveCopies(to grid.ServiceID, copies uint64) {
+	g.replyWith(1000)
+	for n := range copies {
+		g.stream(1, call(to, n+1, n, "get"))
+		g.acknowledgeAll(1)
+	}
+}
+
+// A move finishes a burial outside the service's turns. Only one of the two replicas has made a checkpoint since the delete.
+func TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind(t *testing.T) {
+	replica := func(checkpoints bool) string {
+		g := newBench(t)
+		g.giveCopies(a, 200)
+		g.grant(diskspace.SmallOutcome, 0)
+		g.host.rows[a].service.restUntil = g.now.Add(time.Second)
+		if g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}); checkpoints {
+			g.checkpoint()
+		}
+		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 1, Destination: 1}}}).Encode())
+		g.expectGiven(0)
+		return fmt.Sprint(g.host.disk, g.host.rows[a].service.sum)
+	}
+	if one, other := replica(false), replica(true); one != other {
+		t.Fatalf("one replica has %s, and the other %s", one, other)
+	}
+}
+
+// The two services have different crews, and there is room for the copies of either.
+func TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace(t *testing.T) {
+	g := newBench(t)
+	g.giveCopies(a, 2000)
+	g.giveCopies(b, 2000)
+	g.grant(diskspace.SmallOutcome, 3<<20)
+	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}, &control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
+	g.drain(nil)
+	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
+	g.expect(g.host.rows[a].service.buried && g.host.rows[b].service.buried, "true")
+	g.expectGiven(2000)
+}
+
+// At first there is room for the large replies of one service, or of none. The other gets it when the disks are measured again.
+func TestDeletedServicesWithLargeRepliesDoNotCountOnTheSameSpace(t *testing.T) {
+	for _, spare := range []int64{3 * grid.MaxBodyBytes, 0} {
+		g := newBench(t)
+		g.calls(4, func(i uint64, c *grid.ClientCall) { c.To, c.Method = a+grid.ServiceID(i%2), []byte("large") })
+		g.drain(nil)
+		g.grant(diskspace.LargeReply, spare)
+		g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}, &control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
+		for _, want := range []string{"1 true", "2 true"} {
+			if spare > 0 {
+				g.drain(nil)
+			} else {
+				g.restart()
+				g.grant(diskspace.LargeReply, 3*grid.MaxBodyBytes)
+				g.passSeconds(5 * time.Second)
+			}
+			buried := 0
+			for s := range g.host.services {
+				if s.buried {
+					buried++
+				}
+			}
+			g.expect(fmt.Sprint(buried, g.host.disk.usage().Allows(diskspace.LargeReply)), want)
+			spare = 0
+		}
+	}
 }
