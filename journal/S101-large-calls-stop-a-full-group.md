@@ -21,6 +21,18 @@ It takes an entry of over a 16th of a reserve, so a disk of under 2.5 GiB, and a
 - *One of the full majority is down or cut off.* The leader would have to cut its own log, which raft never does. That was not tried.
 - *Replicas restart in the 5 s before the entry is taken back.* One of them may have come back with an old disk. So the holder can't tell an entry that nobody else took from one that was committed and answered, and must keep it.
 
+**An attempt to prevent both, which failed.** A leader logged a large entry only if a live majority could take it with nothing but their reserves. It was built in four ways, and none was kept. They were judged by the two tests,
+and by 32 stories like them (3 and 5 replicas, calls of 40 to 330 KiB, seeds from 22000001), of which 11 stop as the code is. A roomy group was also sent 20 calls of 250 KiB, which take 70 ms, and hold up a small call for 16 ms.
+
+| what counted against the reserve | the two tests | the 32 stories | the roomy group |
+|---|---|---|---|
+| the uncommitted entries | both still stop: committed ones take the reserve too | not run | not run |
+| all entries since that replica measured its disk | the first passes | 2 stop | 18.7 s, and a small call waits 18.5 s |
+| the same, and a replica measures and reports after each large entry | both stop | 3 stop | 2.6 s, and a small call waits 1.2 s |
+| either of the first two, and an entry that no reserve could take is refused | the second can't pass: its calls of 900 KiB are `busy` for ever, even with space. Four other tests fail | not run | not run |
+
+So the stop gets rarer, but stays, and groups with plenty of space pay for it. Why the last stories stop was not traced. Left to try: a majority claims the space of a large entry before the leader logs it.
+
 **The tests.** `sim`: `TestLargeCallsDoNotStopAFullGroup`, `TestLargeCallsDoNotStopAGroupWhoseDisksFillJustThen`, `TestLargeCallsDoNotStopAGroupOfOne`, `TestLargeCallsDoNotStopAGroupWhoseLeaderHasALargerReserve`.
 `diskspace`: `TestTheReserveOfAnyDiskHoldsTheLargestEntryTwice`. `TestLargeCallsDoNotStopABareMajorityWhoseDisksFillJustThen` and `TestLargeCallsDoNotStopAGroupThatRestartsAsItsDisksFill` (`sim`) are expected to fail.
 

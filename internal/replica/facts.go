@@ -85,6 +85,8 @@ func (r *Replica) onStanding(from int, content []byte) {
 		r.onMayErase(s.MayErase, s.Applied)
 	case s.SpaceAdvice != nil:
 		r.onSpaceAdvice(from, s.SpaceAdvice)
+	case s.Canvass != nil:
+		r.onCanvass(from, s.Canvass)
 	case s.Reach != nil:
 		r.onReach(from, grid.GroupID(min(*s.Reach, uint32(grid.Registry))), s)
 	case r.leader != nil:
@@ -121,6 +123,7 @@ type facts struct {
 	stalled     chore // a copy that the leader has, and with which no majority is getting on
 	stalledAt   time.Duration
 	credits
+	canvass         canvass
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'

@@ -398,6 +398,7 @@ func (l *leader) tick() {
 	l.facts.review()
 	l.facts.allowErasures()
 	l.facts.noteLeastLarge()
+	l.facts.askAround()
 	l.appointScribe()
 	l.budget.adjust(r.world.Elapsed(), l.commitTime, r.cfg.Limits)
 	if l.blocked() {
@@ -410,6 +411,10 @@ func (l *leader) tick() {
 		l.handOverTo(holder)
 	} else if copier, ok := l.facts.otherCopier(); ok {
 		l.handOverTo(copier)
+	} else if successor, ok := l.facts.reachesMoreSpace(); ok {
+		r.cfg.Log.Warn("this leader can't reach a majority with disk space, and a follower can", "follower", successor)
+		r.relievedAt[successor] = r.world.Elapsed()
+		l.handOverTo(successor)
 	} else if successor, ok := l.facts.leastStolen(); ok && r.limits.LeastTenure.Reached(r.world.Elapsed()-l.since) {
 		r.cfg.Log.Warn("this leader's machine is denied CPU time", "stolen_percent", r.steal.percent(), "follower", successor)
 		r.relievedAt[successor] = r.world.Elapsed()

@@ -56,7 +56,7 @@ type Replica struct {
 	gateways   map[uint16]gateway // by index
 	state      state
 	known      grid.Leadership
-	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for lack of CPU time
+	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for lack of CPU time or of links to disks with space
 	steady     followerClock
 	wall       *world.WallClock
 	stoodAt    time.Duration // when it last told the leader its standing

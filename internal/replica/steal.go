@@ -63,7 +63,7 @@ func (f *facts) leastStolen() (successor int, ok bool) {
 	return successor, ok
 }
 
-// gaveBack reports whether we have lately handed over to a follower for that reason, and lead again. It may be unable to
+// gaveBack reports whether we have lately handed over to a follower for relief, and lead again. It may be unable to
 // commit anything, and each try then stops the group for seconds.
 func (f *facts) gaveBack(index int) bool {
 	const tenures = 30

@@ -122,6 +122,58 @@ func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
 	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25, 0}
 }
 
+type Canvass_Step int32
+
+const (
+	Canvass_ASK_AROUND Canvass_Step = 0 // from the leader to a follower
+	Canvass_ASK        Canvass_Step = 1 // from that follower to each peer
+	Canvass_ROOMY      Canvass_Step = 2 // back, from one on whose disk services may grow
+	Canvass_REACHED    Canvass_Step = 3 // from the follower to the leader
+)
+
+// Enum value maps for Canvass_Step.
+var (
+	Canvass_Step_name = map[int32]string{
+		0: "ASK_AROUND",
+		1: "ASK",
+		2: "ROOMY",
+		3: "REACHED",
+	}
+	Canvass_Step_value = map[string]int32{
+		"ASK_AROUND": 0,
+		"ASK":        1,
+		"ROOMY":      2,
+		"REACHED":    3,
+	}
+)
+
+func (x Canvass_Step) Enum() *Canvass_Step {
+	p := new(Canvass_Step)
+	*p = x
+	return p
+}
+
+func (x Canvass_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Canvass_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_grid_control_control_proto_enumTypes[2].Descriptor()
+}
+
+func (Canvass_Step) Type() protoreflect.EnumType {
+	return &file_internal_grid_control_control_proto_enumTypes[2]
+}
+
+func (x Canvass_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Canvass_Step.Descriptor instead.
+func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30, 0}
+}
+
 // The public API has these names in lower case, and describes them.
 type Refused_Cause int32
 
@@ -165,11 +217,11 @@ func (x Refused_Cause) String() string {
 }
 
 func (Refused_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_grid_control_control_proto_enumTypes[2].Descriptor()
+	return file_internal_grid_control_control_proto_enumTypes[3].Descriptor()
 }
 
 func (Refused_Cause) Type() protoreflect.EnumType {
-	return &file_internal_grid_control_control_proto_enumTypes[2]
+	return &file_internal_grid_control_control_proto_enumTypes[3]
 }
 
 func (x Refused_Cause) Number() protoreflect.EnumNumber {
@@ -178,7 +230,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type BlockedService_Cause int32
@@ -220,11 +272,11 @@ func (x BlockedService_Cause) String() string {
 }
 
 func (BlockedService_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_grid_control_control_proto_enumTypes[3].Descriptor()
+	return file_internal_grid_control_control_proto_enumTypes[4].Descriptor()
 }
 
 func (BlockedService_Cause) Type() protoreflect.EnumType {
-	return &file_internal_grid_control_control_proto_enumTypes[3]
+	return &file_internal_grid_control_control_proto_enumTypes[4]
 }
 
 func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
@@ -233,7 +285,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -2614,7 +2666,9 @@ type Standing struct {
 	// From the leader instead: that request. A majority of the others have since said that they have reached the index in applied.
 	MayErase uint64 `protobuf:"fixed64,39,opt,name=may_erase,json=mayErase,proto3" json:"may_erase,omitempty"`
 	// While it is getting on with a catch-up, after it was erased for lack of space.
-	Squeeze       *Squeeze `protobuf:"bytes,81,opt,name=squeeze,proto3" json:"squeeze,omitempty"`
+	Squeeze *Squeeze `protobuf:"bytes,81,opt,name=squeeze,proto3" json:"squeeze,omitempty"`
+	// Between any two replicas instead.
+	Canvass       *Canvass `protobuf:"bytes,84,opt,name=canvass,proto3" json:"canvass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2873,6 +2927,66 @@ func (x *Standing) GetSqueeze() *Squeeze {
 	return nil
 }
 
+func (x *Standing) GetCanvass() *Canvass {
+	if x != nil {
+		return x.Canvass
+	}
+	return nil
+}
+
+// A Canvass is how a leader finds out which replicas with disk space a follower reaches.
+type Canvass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          Canvass_Step           `protobuf:"varint,1,opt,name=step,proto3,enum=meridian.control.Canvass_Step" json:"step,omitempty"`
+	Replica       uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"` // that was reached
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Canvass) Reset() {
+	*x = Canvass{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Canvass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Canvass) ProtoMessage() {}
+
+func (x *Canvass) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
+func (*Canvass) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Canvass) GetStep() Canvass_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Canvass_ASK_AROUND
+}
+
+func (x *Canvass) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
 // A Squeeze says how little log a replica can take while it fetches a state.
 type Squeeze struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2884,7 +2998,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3010,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3023,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -2939,7 +3053,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3065,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3078,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -3004,7 +3118,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3130,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3143,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -3183,7 +3297,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3309,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3322,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -3231,7 +3345,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3357,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3370,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -3297,7 +3411,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3423,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3436,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -3349,7 +3463,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3475,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3488,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -3403,7 +3517,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3529,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3542,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -3473,7 +3587,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3599,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3612,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3554,7 +3668,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3680,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3693,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Report) GetError() string {
@@ -3673,7 +3787,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3799,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3812,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Health) GetRole() string {
@@ -3854,7 +3968,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +3980,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +3993,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -3920,7 +4034,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4046,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4059,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -3974,7 +4088,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4100,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4113,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -4063,7 +4177,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4189,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4202,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -4265,7 +4379,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4391,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4404,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -4333,7 +4447,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4459,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4472,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -4395,7 +4509,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4521,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4534,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Refused) GetAddress() string {
@@ -4463,7 +4577,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4589,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4602,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4526,7 +4640,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4652,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4665,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4606,7 +4720,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4618,7 +4732,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4631,7 +4745,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4716,7 +4830,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[51]
+	mi := &file_internal_grid_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4842,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[51]
+	mi := &file_internal_grid_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4855,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4992,7 +5106,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x03R\areserve\x12\x1e\n" +
 	"\n" +
 	"compaction\x18\x04 \x01(\x03R\n" +
-	"compaction\"\xbc\b\n" +
+	"compaction\"\xf1\b\n" +
 	"\bStanding\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\x06R\x05trace\x12\x18\n" +
@@ -5031,8 +5145,18 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\fspace_advice\x18% \x01(\v2\x1d.meridian.control.SpaceAdviceR\vspaceAdvice\x12#\n" +
 	"\rerase_request\x18& \x01(\x06R\feraseRequest\x12\x1b\n" +
 	"\tmay_erase\x18' \x01(\x06R\bmayErase\x123\n" +
-	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueezeB\b\n" +
-	"\x06_reachJ\x04\b\a\x10\b\"B\n" +
+	"\asqueeze\x18Q \x01(\v2\x19.meridian.control.SqueezeR\asqueeze\x123\n" +
+	"\acanvass\x18T \x01(\v2\x19.meridian.control.CanvassR\acanvassB\b\n" +
+	"\x06_reachJ\x04\b\a\x10\b\"\x90\x01\n" +
+	"\aCanvass\x122\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x1e.meridian.control.Canvass.StepR\x04step\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\"7\n" +
+	"\x04Step\x12\x0e\n" +
+	"\n" +
+	"ASK_AROUND\x10\x00\x12\a\n" +
+	"\x03ASK\x10\x01\x12\t\n" +
+	"\x05ROOMY\x10\x02\x12\v\n" +
+	"\aREACHED\x10\x03\"B\n" +
 	"\aSqueeze\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x01 \x01(\x03R\troomBytes\x12\x18\n" +
@@ -5235,135 +5359,139 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_grid_control_control_proto_rawDescData
 }
 
-var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
-	(Refused_Cause)(0),        // 2: meridian.control.Refused.Cause
-	(BlockedService_Cause)(0), // 3: meridian.control.BlockedService.Cause
-	(*Message)(nil),           // 4: meridian.control.Message
-	(*Rows)(nil),              // 5: meridian.control.Rows
-	(*Row)(nil),               // 6: meridian.control.Row
-	(*Retire)(nil),            // 7: meridian.control.Retire
-	(*Flush)(nil),             // 8: meridian.control.Flush
-	(*Module)(nil),            // 9: meridian.control.Module
-	(*ModuleReady)(nil),       // 10: meridian.control.ModuleReady
-	(*DropModule)(nil),        // 11: meridian.control.DropModule
-	(*ModuleGone)(nil),        // 12: meridian.control.ModuleGone
-	(*Begin)(nil),             // 13: meridian.control.Begin
-	(*Begun)(nil),             // 14: meridian.control.Begun
-	(*Expect)(nil),            // 15: meridian.control.Expect
-	(*Pace)(nil),              // 16: meridian.control.Pace
-	(*Ready)(nil),             // 17: meridian.control.Ready
-	(*Mirror)(nil),            // 18: meridian.control.Mirror
-	(*Changes)(nil),           // 19: meridian.control.Changes
-	(*Held)(nil),              // 20: meridian.control.Held
-	(*Seal)(nil),              // 21: meridian.control.Seal
-	(*Frozen)(nil),            // 22: meridian.control.Frozen
-	(*Prepared)(nil),          // 23: meridian.control.Prepared
-	(*Left)(nil),              // 24: meridian.control.Left
-	(*Settled)(nil),           // 25: meridian.control.Settled
-	(*Release)(nil),           // 26: meridian.control.Release
-	(*Abort)(nil),             // 27: meridian.control.Abort
-	(*Failed)(nil),            // 28: meridian.control.Failed
-	(*Progress)(nil),          // 29: meridian.control.Progress
-	(*Facts)(nil),             // 30: meridian.control.Facts
-	(*Overtime)(nil),          // 31: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 32: meridian.control.DiskCredit
-	(*Standing)(nil),          // 33: meridian.control.Standing
-	(*Squeeze)(nil),           // 34: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),       // 35: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 36: meridian.control.Question
-	(*Lives)(nil),             // 37: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 38: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 39: meridian.control.Timeline
-	(*Addresses)(nil),         // 40: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 41: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 42: meridian.control.ExportQuestion
-	(*Report)(nil),            // 43: meridian.control.Report
-	(*Health)(nil),            // 44: meridian.control.Health
-	(*Clock)(nil),             // 45: meridian.control.Clock
-	(*GatewayClock)(nil),      // 46: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 47: meridian.control.Backlog
-	(*Load)(nil),              // 48: meridian.control.Load
-	(*LongWait)(nil),          // 49: meridian.control.LongWait
-	(*Pool)(nil),              // 50: meridian.control.Pool
-	(*Refused)(nil),           // 51: meridian.control.Refused
-	(*CalendarLead)(nil),      // 52: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 53: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 54: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 55: meridian.control.ExportPage
+	(Canvass_Step)(0),         // 2: meridian.control.Canvass.Step
+	(Refused_Cause)(0),        // 3: meridian.control.Refused.Cause
+	(BlockedService_Cause)(0), // 4: meridian.control.BlockedService.Cause
+	(*Message)(nil),           // 5: meridian.control.Message
+	(*Rows)(nil),              // 6: meridian.control.Rows
+	(*Row)(nil),               // 7: meridian.control.Row
+	(*Retire)(nil),            // 8: meridian.control.Retire
+	(*Flush)(nil),             // 9: meridian.control.Flush
+	(*Module)(nil),            // 10: meridian.control.Module
+	(*ModuleReady)(nil),       // 11: meridian.control.ModuleReady
+	(*DropModule)(nil),        // 12: meridian.control.DropModule
+	(*ModuleGone)(nil),        // 13: meridian.control.ModuleGone
+	(*Begin)(nil),             // 14: meridian.control.Begin
+	(*Begun)(nil),             // 15: meridian.control.Begun
+	(*Expect)(nil),            // 16: meridian.control.Expect
+	(*Pace)(nil),              // 17: meridian.control.Pace
+	(*Ready)(nil),             // 18: meridian.control.Ready
+	(*Mirror)(nil),            // 19: meridian.control.Mirror
+	(*Changes)(nil),           // 20: meridian.control.Changes
+	(*Held)(nil),              // 21: meridian.control.Held
+	(*Seal)(nil),              // 22: meridian.control.Seal
+	(*Frozen)(nil),            // 23: meridian.control.Frozen
+	(*Prepared)(nil),          // 24: meridian.control.Prepared
+	(*Left)(nil),              // 25: meridian.control.Left
+	(*Settled)(nil),           // 26: meridian.control.Settled
+	(*Release)(nil),           // 27: meridian.control.Release
+	(*Abort)(nil),             // 28: meridian.control.Abort
+	(*Failed)(nil),            // 29: meridian.control.Failed
+	(*Progress)(nil),          // 30: meridian.control.Progress
+	(*Facts)(nil),             // 31: meridian.control.Facts
+	(*Overtime)(nil),          // 32: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 33: meridian.control.DiskCredit
+	(*Standing)(nil),          // 34: meridian.control.Standing
+	(*Canvass)(nil),           // 35: meridian.control.Canvass
+	(*Squeeze)(nil),           // 36: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),       // 37: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 38: meridian.control.Question
+	(*Lives)(nil),             // 39: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 40: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 41: meridian.control.Timeline
+	(*Addresses)(nil),         // 42: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 43: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 44: meridian.control.ExportQuestion
+	(*Report)(nil),            // 45: meridian.control.Report
+	(*Health)(nil),            // 46: meridian.control.Health
+	(*Clock)(nil),             // 47: meridian.control.Clock
+	(*GatewayClock)(nil),      // 48: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 49: meridian.control.Backlog
+	(*Load)(nil),              // 50: meridian.control.Load
+	(*LongWait)(nil),          // 51: meridian.control.LongWait
+	(*Pool)(nil),              // 52: meridian.control.Pool
+	(*Refused)(nil),           // 53: meridian.control.Refused
+	(*CalendarLead)(nil),      // 54: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 55: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 56: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 57: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
-	5,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	9,  // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	10, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	13, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	14, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	15, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	17, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	19, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	23, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	24, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	25, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	26, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	27, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	28, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	29, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	16, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	7,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	8,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	18, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	20, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	11, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	12, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	6,  // 22: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	6,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
+	10, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	11, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	14, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	15, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	16, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	18, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	20, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	24, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	25, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	26, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	27, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	28, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	29, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	30, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	17, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	8,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	9,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	19, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	21, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	12, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	13, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	7,  // 22: meridian.control.Rows.rows:type_name -> meridian.control.Row
 	0,  // 23: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	21, // 24: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	21, // 25: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	21, // 26: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	22, // 24: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	22, // 25: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	22, // 26: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
 	1,  // 27: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	29, // 28: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	22, // 29: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
-	32, // 30: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	31, // 31: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	29, // 32: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	22, // 33: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
-	32, // 34: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	35, // 35: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	34, // 36: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
-	40, // 37: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	41, // 38: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	42, // 39: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	37, // 40: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	38, // 41: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	5,  // 42: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	44, // 43: meridian.control.Report.health:type_name -> meridian.control.Health
-	48, // 44: meridian.control.Report.load:type_name -> meridian.control.Load
-	55, // 45: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	39, // 46: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	47, // 47: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	45, // 48: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	46, // 49: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	49, // 50: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	49, // 51: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	45, // 52: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	54, // 53: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	53, // 54: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	52, // 55: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	50, // 56: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	50, // 57: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	50, // 58: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	51, // 59: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	49, // 60: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	2,  // 61: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	3,  // 62: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	30, // 28: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	23, // 29: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
+	33, // 30: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	32, // 31: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	30, // 32: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	23, // 33: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
+	33, // 34: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	37, // 35: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	36, // 36: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
+	35, // 37: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
+	2,  // 38: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	42, // 39: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	43, // 40: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	44, // 41: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	39, // 42: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	40, // 43: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	6,  // 44: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	46, // 45: meridian.control.Report.health:type_name -> meridian.control.Health
+	50, // 46: meridian.control.Report.load:type_name -> meridian.control.Load
+	57, // 47: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	41, // 48: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	49, // 49: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	47, // 50: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	48, // 51: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	51, // 52: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	51, // 53: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	47, // 54: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	56, // 55: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	55, // 56: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	54, // 57: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	52, // 58: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	52, // 59: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	52, // 60: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	53, // 61: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	51, // 62: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	3,  // 63: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	4,  // 64: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -5398,7 +5526,7 @@ func file_internal_grid_control_control_proto_init() {
 	}
 	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
 	file_internal_grid_control_control_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[32].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[33].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -5408,14 +5536,14 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Timeline)(nil),
 		(*Question_Retired)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   52,
+			NumEnums:      5,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"time"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+)
+
+// A leader logs the credit of the replicas that it hears. If too few of those have space, the others may be dead, or only cut off
+// from it. A hand-over in vain would stop the group while the next leader waits for their credits. So the followers ask
+// around, and the leader gives way only to one that a majority with space has just answered.
+
+type canvass struct {
+	askedAt   time.Duration
+	reachedAt [grid.MaxReplicas][grid.MaxReplicas]time.Duration // by follower, and by the roomy replica that answered it
+}
+
+func roomy(c *control.DiskCredit) bool { return c != nil && usageOf(c).Allows(diskspace.Growth) }
+
+// roomyAmong counts those of some replicas that have space, as far as we can tell: one that we don't hear is taken to have it.
+func (f *facts) roomyAmong(among func(index int) bool) (n int) {
+	for i, s := range f.standings {
+		if among(i) && (!f.r.node.Live(i) || roomy(s.GetDisk()) && !f.outdated(s.Disk)) {
+			n++
+		}
+	}
+	return n
+}
+
+// hearsTooLittleSpace reports whether services can't grow on the disks that we hear, but might with the rest.
+func (f *facts) hearsTooLittleSpace() bool {
+	majority := grid.Majority(len(f.standings))
+	return (f.creditInDoubt || f.credit != nil && !roomy(f.credit)) &&
+		f.roomyAmong(f.r.node.Live) < majority && f.roomyAmong(func(int) bool { return true }) >= majority
+}
+
+// askAround is called at each tick.
+func (f *facts) askAround() {
+	r, now := f.r, f.r.world.Elapsed()
+	if now-f.canvass.askedAt < r.cfg.Limits.Consensus.ElectionTimeout.Get() || !f.hearsTooLittleSpace() {
+		return
+	}
+	f.canvass.askedAt = now
+	for i := range f.standings {
+		if f.mayLeadRoomier(i) {
+			r.sendCanvass(i, control.Canvass_ASK_AROUND, 0)
+		}
+	}
+}
+
+// mayLeadRoomier rules out a follower that would find its own disk short beside a roomy majority's, and so hand back.
+func (f *facts) mayLeadRoomier(index int) bool {
+	own := f.standings[index].GetDisk()
+	return own != nil && usageOf(own).Allows(diskspace.LogBacklog) && f.maySucceed(index, f.keepsUp) && !f.gaveBack(index)
+}
+
+func (r *Replica) sendCanvass(to int, step control.Canvass_Step, replica int) {
+	r.sendStanding(to, &control.Standing{Canvass: &control.Canvass{Step: step, Replica: uint32(replica)}})
+}
+
+func (r *Replica) onCanvass(from int, c *control.Canvass) {
+	follows := r.leader == nil && r.known.Known
+	switch {
+	case c.Step == control.Canvass_ASK_AROUND && follows && from == int(r.known.Index):
+		for i := range r.cfg.Replicas {
+			if i != int(r.cfg.Self.Index) {
+				r.sendCanvass(i, control.Canvass_ASK, 0)
+			}
+		}
+	case c.Step == control.Canvass_ASK && r.node.Trusted() && !r.state.restoring && roomy(r.disk.credit):
+		r.sendCanvass(from, control.Canvass_ROOMY, 0)
+	case c.Step == control.Canvass_ROOMY && follows:
+		r.sendCanvass(int(r.known.Index), control.Canvass_REACHED, from)
+	case c.Step == control.Canvass_REACHED && r.leader != nil && c.Replica < uint32(r.cfg.Replicas):
+		r.leader.facts.canvass.reachedAt[from][c.Replica] = r.world.Elapsed()
+	}
+}
+
+// reachesMoreSpace returns a follower under which services could grow, if they can't under us. Of several, it is the roomiest.
+func (f *facts) reachesMoreSpace() (successor int, ok bool) {
+	r, now := f.r, f.r.world.Elapsed()
+	if !f.hearsTooLittleSpace() || !r.limits.LeastTenure.Reached(now-r.leader.since) {
+		return 0, false
+	}
+	for i, s := range f.standings {
+		reached := func(peer int) bool {
+			at := f.canvass.reachedAt[i][peer]
+			return peer == i || at != 0 && now-at < r.cfg.Limits.Consensus.ElectionTimeout.Get()
+		}
+		if f.mayLeadRoomier(i) && f.roomyAmong(reached) >= grid.Majority(len(f.standings)) &&
+			(!ok || growthLimit(s.Disk) > growthLimit(f.standings[successor].Disk)) {
+			successor, ok = i, true
+		}
+	}
+	return successor, ok
+}
