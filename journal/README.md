@@ -191,6 +191,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S161](S161-a-dead-replica-counted-as-a-holder.md): a dead replica was taken for a holder, and a sound move was aborted.
 - [S175](S175-refused-bodies-hold-up-a-connection.md): the bodies of refused calls held up their connections.
 - [S176](S176-a-leader-hears-too-few-roomy-disks.md): a leader that hears too few disks with space takes its group for full.
+- [S180](S180-moves-stall-while-links-stay-cut.md): a leader that hears too few verified copies has a move aborted.
+- [S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md): a move of a service that had just been deleted could make replicas differ.
+- [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
+- [S187](S187-each-leader-waits-anew-for-a-late-copy.md): each new leader waits anew for a late copy.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

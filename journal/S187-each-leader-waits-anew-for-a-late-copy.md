@@ -5,6 +5,8 @@
 **The cause.** A majority waits `CopyGrace`, 10 s, for a live replica that has no copy, and each leader counts that from when it first sees the majority (`agree`, in `replica/facts.go`).
 One replica could not fetch its copy, and machines that were denied CPU time handed the lead on every 2 to 8 s. So no grace ever ended, and the registry saw no progress.
 
-**Open.** Nothing has been tried. A leader could count the grace from when it had its own copy, also as a follower. More moves would then rest on a bare majority, so that needs the checks of [the holders](checking-the-holders.md).
+**The fix.** A leader that had its own copy before it led counts the grace from then. So does one that had compiled a module, for a deploy waited in the same way.
 
-**The test.** `TestAMoveGoesOnWithoutALateReplicaThoughLeadersKeepChanging`, in `internal/sim`, is expected to fail.
+**What it costs.** After a change of leader a late replica may get less than its 10 s, so more moves rest on a bare majority of [holders](checking-the-holders.md). No format changes.
+
+**The test.** `TestAMoveGoesOnWithoutALateReplicaThoughLeadersKeepChanging`, in `internal/sim`, fails without the fix.

@@ -64,6 +64,7 @@ func (r *Replica) stand() {
 	}
 	s.Lacking, s.Frozen, s.Squeeze = r.state.chores.Lacking, r.state.chores.Frozen, r.tellSqueeze()
 	s.VerifiedBytes = r.verifier.BytesRead()
+	r.noteDone(s)
 	if r.leader != nil {
 		r.leader.facts.take(int(r.cfg.Self.Index), s)
 	} else {
@@ -127,6 +128,21 @@ type facts struct {
 	unhinderedAt    time.Duration // when no takeover was last kept from being stable for the sake of holders
 	majorityApplied uint64
 	quickestFlush   time.Duration // of the live replicas'
+}
+
+// noteDone keeps since when this replica has had each of the modules and copies for which a majority waits CopyGrace.
+func (r *Replica) noteDone(s *control.Standing) {
+	before := r.state.doneAt
+	r.state.doneAt = map[chore]time.Duration{}
+	note := func(c chore) { r.state.doneAt[c] = cmp.Or(before[c], r.stoodAt) }
+	for _, hash := range s.Compiled {
+		note(chore{module: string(hash)})
+	}
+	for _, c := range r.state.chores.Copies {
+		if stage := nextStage(c); reached(c.Move, stage)(s) {
+			note(chore{move: c.Move, stage: stage})
+		}
+	}
 }
 
 // A chore is a module to compile, a stage of a move's copy, a service to freeze, or an index to reach.
@@ -358,6 +374,9 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duratio
 	now := f.r.world.Elapsed()
 	if !known {
 		a.since = now
+		if at, ok := f.r.state.doneAt[c]; ok && at < f.r.leader.since { // or no grace would end while leaders keep changing
+			a.since = at
+		}
 	}
 	news = !a.logged && (late == 0 || grace == nil || grace.Reached(now-a.since))
 	if a.logged = a.logged || news; f.agreed == nil {

@@ -100,6 +100,7 @@ type state struct {
 	agreement  witnessing
 	unstable   uint64 // an index that was witnessed by unstableAt: see fetchIfLogIsKept
 	unstableAt time.Duration
+	doneAt     map[chore]time.Duration // see noteDone
 
 	imageRequest uint64 // see control.Standing
 	erased       bool   // it is restoring, but waits for disk space before it fetches anything

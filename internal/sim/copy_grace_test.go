@@ -3,15 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"meridian/internal/knownbug"
 )
 
 // Two replicas of seven can't reach the source. The others have their copies at once, but no leader lasts for 10 s.
 func TestAMoveGoesOnWithoutALateReplicaThoughLeadersKeepChanging(t *testing.T) {
-	if knownbug.Open(t, "S187", `was aborted: waited 30s for the replicas of group 1 to copy the state`) {
-		return
-	}
 	story(t, calm(2, 7), func(s *simulation) {
 		mover, g := s.deployOn(0)[0], s.groups[1]
 		s.fill(mover, 100<<10)
