@@ -5,9 +5,11 @@ and one of the others couldn't reach the source. The move was aborted after 30 s
 
 **The cause.** [S140](S140-a-leader-hears-too-few-copiers.md)'s rule looks only at copies that a majority has yet to fetch, and not at those that it has yet to verify.
 
-**Open.** It was found too late, and nothing was built. Left to try: `reportCopies` also takes a check for stalled that the leader has passed, and that no majority is getting on with.
+**The fix.** `reportCopies` also takes a check for stalled that the leader has passed, and that no replica is getting on with.
 
-**The test.** `TestALeaderThatHearsTooFewVerifiersGivesWay`, in `internal/sim`, which is expected to fail.
+**What it costs.** As for S140: if the replicas that it doesn't hear are dead, the lead is handed over in vain every 6 s. No format changes.
+
+**The test.** `TestALeaderThatHearsTooFewVerifiersGivesWay`, in `internal/sim`, which fails without the fix.
 
 **Two more of those 300 seeds failed**, and have no test. They don't replay with `meridian sim`, since the trials had been changed.
 

@@ -394,6 +394,7 @@ func (f *facts) reportCopies() {
 		return
 	}
 	f.reportedAt = now
+	checking := f.checking
 	f.reportChecks()
 	before := f.reported
 	f.reported = map[grid.MoveID]int64{}
@@ -417,6 +418,12 @@ func (f *facts) reportCopies() {
 		if movingFrom[c.Source] {
 			f.note().Copying = append(f.note().Copying, &control.Progress{Move: uint64(c.Move), Bytes: f.reported[c.Move]})
 		} else if _, agreed := f.agreed[next]; !agreed && !c.Paused && stalled.move == 0 && own != nil && reached(c.Move, next.stage)(own) {
+			stalled = next
+		}
+	}
+	for _, c := range f.r.state.chores.Checks {
+		next := chore{move: c.Move, stage: control.Ready_VERIFIED}
+		if _, agreed := f.agreed[next]; !agreed && !checking && c.Verified && !c.Passed && !c.Paused && stalled.move == 0 {
 			stalled = next
 		}
 	}

@@ -5,14 +5,10 @@ import (
 	"time"
 
 	"meridian/internal/grid"
-	"meridian/internal/knownbug"
 )
 
 // The leader loses its links to two of five just after it has logged that a majority has the copy. One of the others can't reach the source.
 func TestALeaderThatHearsTooFewVerifiersGivesWay(t *testing.T) {
-	if knownbug.Open(t, "S180", `to verify their copies`) {
-		return
-	}
 	story(t, calm(2, 5), func(s *simulation) {
 		mover, g := s.deployOn(0)[0], s.groups[1]
 		s.fill(mover, 100<<10)
