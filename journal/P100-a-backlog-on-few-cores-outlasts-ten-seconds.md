@@ -1,0 +1,11 @@
+# P100: on few cores, an outage's backlog outlasts the 10 s
+
+**How it showed.** In [the check from outside](../docs/promises.md#the-last-runs), `meridian bench workloads/two-down.toml --seed 94107 --scale 0.35`, on 9 cores, healed in 13.8 s, where D43 promises 10.
+`draw outage` 94022, at a scale of 0.2 on 7 cores, took 17.7 s. No answer was wrong.
+
+**The cause.** Callers go on sending through an outage, and nothing sizes what waits by how fast it can be worked off. In `two-down` 107,000 calls waited. The group answered 3 s after its processes were started,
+and calls then ended in every second, while 35 replicas kept the 9 cores about 90% busy. On 28 cores the same run took 5.2 s, and at the full rate 8.4 s. But `f65167d` healed that `two-down` in 7.0 s on the same 9 cores, with 1,060 µs of CPU a call against 1,280, so **the fixes since may have caused the miss.** One pair of runs doesn't prove it, and the older program had the machine to itself, where the newer had two grids on the other cores.
+
+**The fix.** Open. None was tried.
+
+**The test.** None: it rests on the machine's speed, so no test would fail every time.
