@@ -249,3 +249,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P77](P77-two-tests-rested-on-speed.md): tests on real processes that rested on the machine's speed.
 - [P85](P85-json-of-a-refused-service.md): `--json` panicked while a service was being refused.
 - [P86](P86-each-move-renews-an-early-calls-wait.md): each move of a service begins an early call's 5 s again.
+- [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
