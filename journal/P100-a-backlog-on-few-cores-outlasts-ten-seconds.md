@@ -6,6 +6,8 @@
 **The cause.** Callers go on sending through an outage, and nothing sizes what waits by how fast it can be worked off. In `two-down` 107,000 calls waited. The group answered 3 s after its processes were started,
 and calls then ended in every second, while 35 replicas kept the 9 cores about 90% busy. On 28 cores the same run took 5.2 s, and at the full rate 8.4 s. But `f65167d` healed that `two-down` in 7.0 s on the same 9 cores, with 1,060 µs of CPU a call against 1,280, so **the fixes since may have caused the miss.** One pair of runs doesn't prove it, and the older program had the machine to itself, where the newer had two grids on the other cores.
 
-**The fix.** Open. None was tried.
+**Open.** Nothing was built, and no fix is possible for every load. The sender's group can't know what a call will cost its callee, which is down, and a call that it has accepted must run.
+So to end them all in 10 s it could accept only as many as would fit if each took the longest that a handler may: some tens, where a group that is down is to be kept megabytes of calls.
+The misses above might be removed by making calls cheaper again. That was not tried.
 
-**The test.** None: it rests on the machine's speed, so no test would fail every time.
+**The test.** `TestABacklogOfSlowCallsEndsWithinTenSeconds`, in `internal/sim`, is expected to fail. It shows the same cause on a simulated clock: 400 calls of 50 ms end 22 s after the outage. With 100 it passes.
