@@ -29,6 +29,8 @@ import (
 type Options struct {
 	Control   bool
 	Autopilot bool
+	// SpareCPU gains a load that fits a busy machine; by how much was not measured. It is off because runs could then not be
+	// compared. Turn it on to show and not to measure, as the demo does. See journal/measuring-waits.md.
 	SpareCPU  bool   // calibrate work to the CPU time that the machine has to spare: for showing, not for measuring
 	Gateways  int    // 0 chooses by the load
 	Dir       string // where the grids' folder is made; default: with temporary files

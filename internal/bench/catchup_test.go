@@ -18,6 +18,8 @@ import (
 )
 
 var (
+	// Gains a catch-up at a real size, on real processes; the recorded runs had 3,815 MiB. Off, since every replica needs that
+	// much disk. Set it after a change to how a whole state is fetched. See journal/catch-up.md.
 	catchUpMiB      = flag.Int64("catch-up-mib", 0, "the size of the service in TestCatchUpOutlivesItsSender, which is skipped without it")
 	catchUpReplicas = flag.Int("catch-up-replicas", 5, "the size of its group")
 	catchUpTraffic  = flag.Duration("catch-up-traffic", 75*time.Second, "how long its traffic lasts")

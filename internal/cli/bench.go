@@ -66,7 +66,12 @@ func addRunFlags(cmd *cobra.Command, control, autopilot *bool, gateways *int) {
 	f := cmd.Flags()
 	f.Float64("scale", 1, "multiply all rates by this")
 	f.Uint64("seed", 0, "use this seed instead of the workload's")
+	// Gains the stalls that the machine causes by itself, to hold those of moves against: 14 and 33 ms in two recorded runs.
+	// Off, since it runs the workload a second time. Turn it on for any figure of what a move costs. See
+	// journal/measuring-waits.md.
 	f.BoolVar(control, "control", false, "run again with no moves or faults, and compare the stalls")
+	// Gains a measure of the autopilot, whose figures are at registry.newAutopilot. Off, since it replaces the workload's own
+	// orders. Turn it on after a change to how moves are chosen. See journal/choosing-moves.md.
 	f.BoolVar(autopilot, "autopilot", false, "leave the orders out, and switch the autopilot on")
 	f.IntVar(gateways, "gateways", 0, "how many gateways to start (default: by the load)")
 }

@@ -111,6 +111,9 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 func addOldDisksFlag(cmd *cobra.Command, chosen **int) {
 	const usage = "the `number` of old disks that a group tolerates when most of it restarts at once (default: a whole minority). " +
 		"With fewer it waits for fewer replicas, and can lose confirmed calls"
+	// A lower number gains availability after a power cut: with 1, five replicas of seven are enough after 2 s, and otherwise
+	// all must be back. Off, since two old disks of seven then lost confirmed calls. Lower it only where no disk is ever
+	// restored or rolled back, and nobody is at hand for trust-disks. See journal/L6-old-disks-in-a-power-cut.md.
 	cmd.Flags().Func("old-disks", usage, func(value string) error {
 		n, err := strconv.Atoi(value)
 		*chosen = &n
@@ -326,6 +329,9 @@ confirmed calls can be lost.`,
 		},
 	}
 	cmd.Flags().StringVar(&host, "host", "", "the new machine (default: one with the old one's name)")
+	// Gains a way to replace a replica while no gateway or registry answers; the time saved was not measured. Off, since without
+	// the check a group can lose a replica that it can't spare. Turn it on only if those are down, and you know that the rest of
+	// the group is a sound majority. See journal/L10-replace-ends-a-needed-replica.md.
 	cmd.Flags().Bool("unchecked", false, "go on if no gateway or no registry answers")
 	return cmd
 }
@@ -410,6 +416,8 @@ other gateways then let nobody in until they have it too.`,
 			return report(cmd, map[string]any{"token_file": file, "ended": plan.Local()}, "%s\nThe operator's new token is in %s.", said, file)
 		},
 	}
+	// Gains the end of every token at once; that was not measured. Off, since all clients are locked out until they have new
+	// ones. Give it when the key to tokens may have leaked. See journal/H13-ended-tokens-come-back.md.
 	cmd.Flags().BoolVar(&yes, "yes", false, "go on, though every client then needs a new token")
 	return cmd
 }

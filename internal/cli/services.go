@@ -117,6 +117,8 @@ group is gone for good.`,
 		}),
 	}
 	cmd.Flags().StringSliceVar(&flagged, "address", nil, "another way to give the address, as for deploy")
+	// Gains a deletion that succeeds without its group; that was not measured. Off, since a group that is only out of touch has
+	// not yet heard of the deletion. Turn it on only for a group that is gone for good. See journal/P8-export-and-delete.md.
 	cmd.Flags().BoolVar(&dead, "dead", false, "the services' group is gone for good: succeed without its confirmation")
 	return cmd
 }

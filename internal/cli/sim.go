@@ -56,6 +56,9 @@ handlers may trap or take long.`,
 	f.Uint64Var(&sweep.First, "first", 1, "the first of them")
 	f.IntVar(&sweep.Workers, "workers", runtime.GOMAXPROCS(0), "run this many at once")
 	f.IntVar(&sweep.MaxFailures, "max-failures", 10, "stop when this many have failed; 0 never stops")
+	// Gains troubles that last, retired groups and failing handlers, without which 1,500 seeds passed over dozens of bugs. Off,
+	// so that an ordinary seed keeps its faults and workload; a wide one takes about 2 s. Turn it on, beside the ordinary ones,
+	// after any change to recovery, moves or disks. See journal/wide-seeds.md.
 	f.BoolVar(&sweep.Wide, "wide", false, "run wide seeds, whose troubles last")
 	f.BoolVar(&coverage, "coverage", false, "say how often each rare state was reached")
 	f.Uint64Var(&seed, "seed", 0, "replay this one seed")

@@ -11,6 +11,8 @@ import (
 
 // With -v these tests print each search's number of states, and each shortest trace.
 
+// Gains searches of up to 89,628,368 states. Off, since one takes up to 363 s, and gigabytes. Turn it on after a change to
+// the rules of recovery. See journal/consensus-model.md.
 var large = flag.Bool("large", false, "also search the model within bounds that take minutes and gigabytes")
 
 // of returns the bounds for a group that tolerates one old disk. That is the default only in a group of 3.

@@ -25,8 +25,12 @@ import (
 
 // These tests measure, so they run only when asked. journal/charges.md says how, and has their results.
 var (
-	measure      = flag.Bool("attacks", false, "measure what the known attacks cost, against what they are charged")
-	search       = flag.Duration("search", 0, "search this long for attacks that cost most, against what they are charged")
+	// Attacks and search gain each attack's time over its charge, which was up to 319. Off, since the figures depend on the
+	// machine and its load. Turn them on after a change to a price. See journal/charges.md.
+	measure = flag.Bool("attacks", false, "measure what the known attacks cost, against what they are charged")
+	search  = flag.Duration("search", 0, "search this long for attacks that cost most, against what they are charged")
+	// Gains the ratio that a running grid would see: 1.4 for that 319. Off, since it hides a price that is too low. Turn it on
+	// after a change to overtime. See journal/charges.md.
 	withOvertime = flag.Bool("overtime", false, "let attacks be charged overtime too, and not only prices")
 	searchSeed   = flag.Uint64("search.seed", 1, "the seed of the search")
 )

@@ -52,6 +52,9 @@ type Options struct {
 	// in memory, and last until Unmount or the end of this program, which must have called EnterMountNamespace.
 	DiskBytes int64
 	// SharedDisks gives one such disk to all the replicas that have the same index, except the registry's.
+	// It gains a test of groups that fill each other's disks; that was not measured. It is off so that a test can fill one
+	// replica alone. Turn it on, with DiskBytes, to test machines that hold several groups. No page is about it;
+	// journal/full-disks.md has the rules that it tests.
 	SharedDisks bool
 
 	// Port is the one that the first gateway takes if it is free. Zero means any.
@@ -59,8 +62,12 @@ type Options struct {
 	// Detach lets the processes outlive this one.
 	Detach bool
 	// Partly lets Start succeed though some nodes aren't ready, if any replica runs. Trouble then says which.
+	// It gains a grid that serves despite one bad node; no time was measured. It is off because a test or a benchmark needs all
+	// of its nodes. Turn it on for an operator's grid, as up does. See journal/P5-one-bad-node-or-program.md.
 	Partly bool
 	// Proxied makes the nodes reach each other through this process, for CutLinks. Such a grid works only until Stop.
+	// It gains cuts of single links, with any build. It is off because each frame then takes one more hop, whose time was not
+	// measured. Turn it on for a test that cuts links. See journal/checking-progress.md.
 	Proxied bool
 }
 

@@ -18,6 +18,8 @@ import (
 // then passed by control messages and by those of other senders (stream/fair.go). The copy is reduced to "the destination becomes ready".
 // held_test.go adds the copies of held messages that follow the freeze.
 
+// Gains searches of up to 60,846,202 states. Off, since that one takes about 5 min on 4 cores, and 4 GB or more. Turn it on
+// after a change to the steps of a move. See journal/checking-the-holders.md.
 var large = flag.Bool("large", false, "also search the models within bounds that take minutes and gigabytes")
 
 func TestMovesKeepEveryPromise(t *testing.T) {

@@ -55,6 +55,8 @@ type Settings struct {
 	// Port is the first that a host's nodes take. Each takes two: for its peers, and for its health.
 	Port int `json:"port"`
 	// DistinctPorts gives no two nodes the same ports, so that several of the hosts may be names of one machine.
+	// That gains a test of many hosts on one machine, and no speed. It is off because real hosts can all use the same few ports.
+	// Turn it on only if hosts may share a machine. See journal/playing-on-many-hosts.md.
 	DistinctPorts bool `json:"distinct_ports,omitempty"`
 	// PublicPort is where gateway 0 serves clients. Each of the others adds its index.
 	PublicPort int `json:"public_port"`
@@ -63,8 +65,9 @@ type Settings struct {
 	// AdminHost is where replicas serve health, metrics and profiles.
 	AdminHost string `json:"admin_host"`
 	// Data is the folder in which each replica has one of its own. By default that is inside the node's.
-	Data        string          `json:"data,omitempty"`
-	Cache       string          `json:"cache,omitempty"`
+	Data  string `json:"data,omitempty"`
+	Cache string `json:"cache,omitempty"`
+	// FaultSwitch is off but for local grids: topology.Config says why.
 	FaultSwitch bool            `json:"fault_switch,omitempty"`
 	Tuning      topology.Tuning `json:"tuning"`
 }
@@ -79,6 +82,9 @@ type Spec struct {
 	// Gateways has the host of each gateway.
 	Gateways []string
 	// NoFolders leaves the nodes' folders out, for each host to make its own with WriteFolders.
+	// That keeps a large grid's folder small (2.0 MiB for three runs), where all folders together grow with the square of the
+	// grid. It is off because each host then needs the authority's keys. Turn it on for benchmarks alone. See
+	// journal/playing-on-many-hosts.md.
 	NoFolders bool
 	Settings
 }

@@ -19,6 +19,11 @@ import (
 
 const budgetPeriod = time.Hour
 
+// The autopilot starts off. On, it cools a hot group with nobody watching: in one run of hot-group it moved 34 services, and
+// cleared the backlog 6 s after the overload began, though the p99 missed the target for relief (docs/performance.md). It is
+// off because it moves services that nobody asked to move, at times many for little gain (106 in one run). Turn it on, with
+// a budget and with the services pinned that must stay, if loads shift faster than an operator can follow. See
+// journal/choosing-moves.md.
 func newAutopilot() *record.Autopilot {
 	return &record.Autopilot{View: &apiv1.Autopilot{
 		Hot:          0.75,

@@ -39,6 +39,9 @@ type Config struct {
 	Replicas int    // in every group
 	// Repeats says that the network may deliver a frame twice, which TCP does not. The twin of a refused
 	// attempt might then still run, so a call that has been sent is never reported as refused.
+	// That keeps refusals true on such a network; its cost was not measured. It is off because over TCP it would only turn clean
+	// refusals into doubts. Turn it on for a network that repeats, as that of the ordinary seeds does. See
+	// journal/refusals-and-holes.md.
 	Repeats bool
 	// Lease, if set, is for how long calls are sent after the last word on which groups are retired: see lease.go.
 	// Routes are checked as often.

@@ -77,6 +77,8 @@ type Options struct {
 	// MaxPile is how many tables may pile up while compactions wait for space.
 	MaxPile int
 	// UnrankedCompactions leaves out what Pebble writes on its own goroutines, so that a simulation replays.
+	// That gain was not measured. It is off because a compaction could then take the space that a full disk keeps for its log.
+	// Turn it on only in a simulation. See journal/full-disks.md and journal/simulation.md.
 	UnrankedCompactions bool
 	Log                 *slog.Logger
 	// OnDamage is called once, on any goroutine, if the store fails after it has opened.

@@ -70,6 +70,9 @@ type Config struct {
 	Data  string `json:"data,omitempty"`  // a replica's log and state
 	Cache string `json:"cache,omitempty"` // compiled modules; the nodes of one machine may share it
 	// FaultSwitch makes the node heed CutFile, ClockFile and FlushFile, at its start and on SIGUSR1. Only local grids set it.
+	// It gains cuts, wrong clocks and slow flushes on real processes with no privilege; that was not measured. It is off because
+	// whoever can write those files could then harm a real grid. Turn it on for tests and benchmarks alone. No page is about it,
+	// but journal/checking-progress.md weighs it against proxies.
 	FaultSwitch bool   `json:"fault_switch,omitempty"`
 	Tuning      Tuning `json:"tuning"`
 

@@ -28,8 +28,10 @@ import (
 
 var (
 	replicas = flag.Int("replicas", 3, "replicas in each group")
-	more     = flag.Bool("more", false, "also run the cases that take long")
-	attack   = flag.Duration("attack", 3*time.Second, "how long each attack runs before its services are moved")
+	// Gains the cases of TestMore, with up to 2,000 offenders; the gain was not measured. Off, since they take long: one took
+	// over 40 s to move its offenders. Turn it on after a change to charges or limits. See journal/hostile-services.md.
+	more   = flag.Bool("more", false, "also run the cases that take long")
+	attack = flag.Duration("attack", 3*time.Second, "how long each attack runs before its services are moved")
 )
 
 const (

@@ -33,7 +33,11 @@ func main() {
 	flag.IntVar(&o.Groups, "groups", 3, "groups that run services")
 	flag.IntVar(&o.Replicas, "replicas", 7, "replicas in each group, and in the registry")
 	flag.IntVar(&o.Rate, "rate", 1000, "clients' calls a second; the services make about as many again")
+	// Gains a check of moves that the autopilot orders; the gain was not measured. Off, as it is on a new grid. Turn it on in at
+	// least one run of a whole check. See journal/choosing-moves.md.
 	flag.BoolVar(&o.Autopilot, "autopilot", false, "turn the autopilot on for the middle third of the run")
+	// Gains trends of size and time, which show a leak; the gain was not measured. Off, since a short run has no trend. Turn it
+	// on for runs of a quarter of an hour or more. See journal/outside-check.md.
 	flag.BoolVar(&o.Steady, "steady", false, "keep the services' data level, and report sizes and times by thirds of the run")
 	flag.StringVar(&o.Binary, "binary", "", "the meridian program to check (default: build it)")
 	largest := flag.Int("largest", 50, "MiB in the largest service")
