@@ -35,3 +35,5 @@ The tests are `TestAFloodOfPingsDoesNotHoldUpANewConnection` and `TestAStrangerI
 That cost broke an honest call. A client of HTTP/1 may put its token and 16 KiB of its body in one record of TLS, which can't be opened before all of it is read. That took two turns or more, and with 1,000 flooders a turn comes every 4 s.
 Such a client may now send one record more, and nobody is read beyond what is left of its helping (`TestALargeFirstRequestNeedsNoTurn`, in which no turn ever comes). So a stranger can have 21 KiB of requests over HTTP/1 answered for each handshake.
 A client of HTTP/2 that puts its headers and a large body in one record still takes turns.
+
+**Found by** the independent reviews of `f65167d`.

@@ -15,3 +15,5 @@ what the registry's entries do (`entryFormat`).
 **Attacked.** By reading only: deploys that race are checked again when they are carried out, and a repeated import adds no address. Nothing was found.
 Then it held on real processes. Eight deploys of 15,000 at once, by two tokens of one subject through two gateways, made 60,000 services, and deleting some gave none back. Of 20 modules of 15 MiB, two at a time, 17 were taken.
 An upgrade could swap one and not add one, and another subject could still deploy.
+
+**Found by** the independent reviews of `f65167d`.

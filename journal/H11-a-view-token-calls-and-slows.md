@@ -15,3 +15,5 @@ names that reach the leaders.
 
 **Attacked.** A `view` token with 1,000 large `Explain`s open took 1.3 GiB, and held up a neighbour's calls for 7 s. A gateway now works on 16 at a time, and that wait was 0.3 s:
 `TestOnlyAFewExplanationsAreWorkedOnAtOnce`. Such a token can still make others' explanations wait. The test of `Top` fails if addresses are repeated again.
+
+**Found by** the independent reviews of `f65167d`.

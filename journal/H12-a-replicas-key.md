@@ -19,3 +19,5 @@ And a node believed any peer about its own replacement.
 runs until it reaches its own or the registry.
 
 **Attacked.** A gateway takes a service's new route from any group's answer, so a stolen replica can draw other services' calls to its group. That is [H16](H16-a-replicas-key-draws-calls.md), and open.
+
+**Found by** the independent reviews of `f65167d`.

@@ -23,3 +23,5 @@ and a new one waits for the list (`TestAGatewayFromAnOldBackupLetsNoEndedTokenIn
 The registry must have been reached by one gateway with the new key. And a gateway that has no list yet still takes a pass that was signed with its key.
 
 **Ended keys, attacked.** It held on a local grid whose tokens were ended twice in a row. The new token worked at once, an old one didn't, and each old key was revoked once.
+
+**Found by** the independent reviews of `f65167d`.

@@ -13,3 +13,5 @@
 **What it costs.** Flags no longer take `0x10` or `1_000`, and the table has two more columns.
 
 **Attacked.** It held on a real grid. Negative, hexadecimal and too large numbers were refused, the largest were listed as given, and a token with a rate of 3 had its fourth call refused.
+
+**Found by** the independent reviews of `f65167d`.

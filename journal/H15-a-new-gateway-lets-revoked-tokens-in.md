@@ -18,3 +18,5 @@ Now a gateway with no list accepts a *pass*: the token that a command signs for 
 
 **`--pass`, attacked.** It broke twice. On a provisioned grid `--pass --dir FOLDER` said that there was no grid. It now takes the gateways and the authority from the plan. And with `MERIDIAN_ENDPOINT` set, it sent
 that endpoint an operator's token for whatever local grid was in the default folder. With an endpoint it now needs `--dir` (`TestAPassGoesToTheGridInItsFolderAlone`). Another grid refused the pass.
+
+**Found by** a developer, in the way that is told above.

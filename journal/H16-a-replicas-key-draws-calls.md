@@ -26,3 +26,5 @@ that call takes one more round trip and commit. A stream's entry does less (`ent
 
 **Attacked.** It broke, though no answer was wrong. In a grid of three, the last owner and a bystander were cut off from the registry, and agreed on the old route. Every lookup ended with that, so the registry was never asked, and calls
 timed out for as long as the cut lasted. Now a service of which two lookups have brought a newer route, that was not believed, is next looked up at the registry (`TestTwoGroupsThatAreBehindDoNotHideAMove`).
+
+**Found by** a developer, in the way that is told above.

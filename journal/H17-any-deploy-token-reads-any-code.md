@@ -12,3 +12,5 @@ Anyone else is told to send the code.
 **What it costs.** Each subject sends a shared module once. A module's record has one more field, and a command may now be refused (the registry's `stateFormat`, and `entryFormat`).
 
 **Attacked.** It held against other code sent with the hash, a part of the hash, a deploy of no service, and commands that fail after the module has been looked at. The second test has those now. By reading, an import writes only data keys, and so can't name a module.
+
+**Found by** a developer, in the way that is told above.

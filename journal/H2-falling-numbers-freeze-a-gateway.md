@@ -17,3 +17,5 @@ for a call to 6.8, 6.8 and 9.1, on a busy machine and with all of the gateway's 
 **Attacked.** On real processes, with 500,000 resends of one call that have different timeouts, as many invented addresses, and as many acknowledgements with falling numbers.
 A neighbour's longest waits were 0.07, 1.1 and 0.5 s. But 32 pipelines that went on sending invented addresses kept half a million calls on the lane. On a crowded machine the neighbour then waited
 for 12 s, and the revocation for 8. A token now has 32,768 calls there at most, and both took about 1 s: `TestOneTokenHasOnlySoManyCallsWaitingForTheRouter`.
+
+**Found by** the independent reviews of `f65167d`.

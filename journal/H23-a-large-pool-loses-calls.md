@@ -14,3 +14,5 @@ The bound stays, for those who don't listen. Idle connections of HTTP/2 reserve 
 
 **Attacked.** Broken, and mended. On real processes, plain calls over 2,000 and 3,000 connections, with bodies of 1.5 and 12 KB and random pauses, lost none of 46,000. But the API has a `Call` too, and its requests
 reserved nothing: 1,500 connections lost 993 of 7,500 calls. Now they do (`TestALargePoolOfTheAPIIsToldWhichOfItsConnectionsEnd`).
+
+**Found by** a developer, in the way that is told above.

@@ -34,3 +34,5 @@ the oldest. The tests are `TestTinyHeadersDoNotTakeAGatewaysMemory`, `TestMalfor
 never come, and against 500,000 calls to invented addresses.
 
 **Attacked again.** With honest clients: 250 connections of HTTP/2, and 1,000 of HTTP/1, lost no call. Larger pools did, which is [H23](H23-a-large-pool-loses-calls.md).
+
+**Found by** the independent reviews of `f65167d`.

@@ -14,3 +14,5 @@ before the receiver's table has the move. So calls between live groups would sto
 has signed, and that travels with the message. That is left to try.
 
 **The test.** `TestAnotherGroupCannotSpeakForAService`, which is expected to fail.
+
+**Found by** a developer, in the way that is told above.

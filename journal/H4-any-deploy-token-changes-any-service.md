@@ -18,3 +18,5 @@ another token of the creator's, and an operator's, still work.
 **Attacked.** One way round was found. An import goes on in a service that has its export's name, whoever had made that. So Mallory could prepare the address, with her own code,
 and an operator's `import` filled it and reported success. Now only the same subject goes on with an import: `TestAnImportDoesNotGoOnInAnotherSubjectsService`. By reading, a
 repeated key doesn't pass the check, and services can't call `$` methods. Code can still be read: [H17](H17-any-deploy-token-reads-any-code.md).
+
+**Found by** the independent reviews of `f65167d`.

@@ -13,3 +13,5 @@ grid at that endpoint went on working, also with `--endpoint`. Likewise `add-gro
 
 **Attacked.** It held on two real grids, for `token end-all`, `add-group`, `replace`, `restart` and `down`, with the other grid's endpoint in the environment, in the flag, beside `--dir`, and in a list with the right one.
 `--pass` had a slip of the same kind: see [H15](H15-a-new-gateway-lets-revoked-tokens-in.md).
+
+**Found by** a developer, in the way that is told above.

@@ -14,3 +14,5 @@
 until the registry has it (`TestAWordIsAuditedThoughItsGatewayDiesBeforeTheRegistryIsBack`). That costs an export or an import two flushes. A gateway that loses its disk, or has no space, still loses what waits.
 
 The files held on real processes too: with the registry paused, the gateway was stopped gracefully twice, and the word was then in the trail once.
+
+**Found by** a developer, in the way that is told above.

@@ -11,3 +11,5 @@
 **What it costs.** Nothing that can be measured.
 
 **Attacked.** `Host` and `Trailer` of 19,000 bytes were still let in, since the server takes them out of the headers. They count now, and the same test shows it.
+
+**Found by** a developer, in the way that is told above.

@@ -16,3 +16,5 @@ doesn't list, unless it came from a whole token, is the caller's own, or `--unli
 A gateway with an empty disk let a revoked token in: [H15](H15-a-new-gateway-lets-revoked-tokens-in.md).
 Then it held on real processes against eleven near misses: the subject, an id in capitals, cut short or padded, and a token that was cut, padded, prefixed, doubled or only its signature. Each was an error that didn't repeat the secret.
 A gateway that was paused during a revocation refused the token as soon as it ran again, and both did after a restart with the registry down. With the registry down the command failed.
+
+**Found by** the independent reviews of `f65167d`.

@@ -19,3 +19,5 @@ a tenth of the moves that one function may have, and 9 of the 24 million for all
 
 **Attacked.** Modules of up to 14 MB were built of loads, calls beside 64 globals, 4,000 locals, and returns. One with three million loads passed the count, and the child process refused it
 after 5 s for its memory. The others loaded in about 2 s or less. It held.
+
+**Found by** the independent reviews of `f65167d`.

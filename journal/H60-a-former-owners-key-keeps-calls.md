@@ -16,3 +16,5 @@ It is more than security.md granted such a key, which was its own group's traffi
 **What it costs.** Every 10 s, each gateway has the registry log an empty entry and read 1,024 rows, for each 1,024 services that it has called. No format changes.
 
 **Attacked.** A build that panics when it lowers an epoch ran 120 wide seeds from 20000000, with 1,239 moves, and their deletions and retirements. It never did, so no honest route was taken for a lie.
+
+**Found by** a developer, in the way that is told above.

@@ -12,3 +12,5 @@
 
 **Attacked.** On real processes, against a build without the fix. Nothing deadlocked, since a turn always comes. 90 streams of 1 MB on one connection were as fast as before, and bodies that came a byte at a time took twice as long.
 It broke for a client that is over a limit: [S175](S175-refused-bodies-hold-up-a-connection.md). Large downloads and TLS were not run.
+
+**Found by** a developer, in the way that is told above.

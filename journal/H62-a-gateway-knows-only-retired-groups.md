@@ -11,3 +11,5 @@
 **The test.** `TestAGatewayRestartsWithoutTheRegistryWhenTheFirstGroupsHaveGone`, in `internal/e2e`.
 
 **What it costs.** Nothing.
+
+**Found by** a developer, in the way that is told above.

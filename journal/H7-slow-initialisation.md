@@ -14,3 +14,5 @@ A replica that starts may still load a module that no service has, and that seco
 **What it costs.** Nothing beyond S2 and H6. An honest module with all of its fuel takes about a tenth of a second.
 
 **Attacked.** Both cases were run again on a busy machine, with the final prices. It held.
+
+**Found by** the independent reviews of `f65167d`.

@@ -15,3 +15,5 @@ than a module, and a leader drops one above half a frame. The state machine chec
 **What it costs.** Two more passes over each request. A move that is named twice changes what an entry does (`entryFormat`).
 
 **Attacked.** Messages that announce 25 MiB and never come took nothing. By reading, every string and list of every request passes `Vet`. It held.
+
+**Found by** the independent reviews of `f65167d`.

@@ -19,3 +19,5 @@ service's records (`savedFormat`), what an entry does (`entryFormat`), and the i
 
 **Attacked.** A subject over its share left 100,000 calls with long timeouts at the gateway, and was revoked. Another subject was refused as `overloaded` for 4 s, while its own first call
 made the gateway turn those away, and was then served. It held.
+
+**Found by** the independent reviews of `f65167d`.

@@ -39,3 +39,5 @@ Two iterators are opened again for each copy. No format changes.
 `workloads/late-copies.toml` with its own seed, on 4 busy cores: 7,500 moves, 417 pauses, every promise held, and no node logged a divergence or a dispute.
 
 **Attacked.** With the one line of `Adopt` taken out, its test and L30's stress both fail at once. The workload was run again with the fix of L42: 5,814 moves, 417 pauses, every promise held, and no divergence.
+
+**Found by** the independent reviews of `f65167d`.

@@ -22,3 +22,5 @@ entry does something else (`entryFormat`).
 dead one. So with one replica of three dead, or three of seven, none could be replaced, not even unchecked. A new machine that the gateway already reaches now counts
 (`TestAnUncheckedReplacementDoesNotStandInTheWayOfTheNext`). A refusal is also kept under its key: see [L20](L20-resent-command-is-done-again.md).
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

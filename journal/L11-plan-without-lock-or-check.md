@@ -26,3 +26,5 @@ The registry's entries do something else (`entryFormat`).
 has met that machine, and now says so, and the command takes the next generation (`TestABackupOfThePlanDoesNotRepeatAnUncheckedReplacement`; `SetReplicaRequest` has a new field).
 Of a folder that was written unchecked and has never run, only its own plan knows.
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

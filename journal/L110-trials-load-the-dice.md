@@ -13,3 +13,5 @@ work was thrown away up to three times, and one that led to little was kept. A l
 
 **Attacked.** It held. In 50 new seeds of the twins, with timers, kept outcomes, moves and restarts, about 1,600 seeds were carried over from a trial. The replicas agreed, and no seed served two decided runs of a service.
 The fairness of timers' draws was only read.
+
+**Found by** a developer, in the way that is told above.

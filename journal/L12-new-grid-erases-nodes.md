@@ -23,3 +23,5 @@ set its `ca.pem` aside, so that it didn't start again. That is refused now (`Tes
 
 **Attacked again.** Grids that were made in another's `authority/`, in its `nodes/`, and beneath a node's folder set nothing aside.
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

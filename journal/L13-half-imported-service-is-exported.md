@@ -14,3 +14,5 @@ being erased in steps, and so is partial in the same way: that is refused too.
 **What it costs.** Nothing. The protocol has a new field.
 
 **Attacked.** It held. Imports of 30 MiB were killed part of the way, and their services moved: each export was refused until the import had been run again. Five exports that raced a `delete` all failed.
+
+**Found by** the independent reviews of `f65167d`.

@@ -38,3 +38,5 @@ hold unwritten. A move is done that much later, plus any checkpoint that was bei
 **Attacked.** 1,400 stories had replicas miss or damage copies, and then destroyed a whole minority, those that had got furthest first, as a catch-up began or had its first page. Nothing was lost. The old state stays on disk until
 that page, and not until the last. So if the one peer dies then, all rests on the others that made the takeover stable, of which one outlives any minority. With *more* than a minority failing, copies that rot after their
 last reading included, a state can be lost that a rule asking for a majority of newer ones would have kept. No test held the rule to "a majority in touch": `TestNoStateIsGivenUpWithoutAMajorityInTouch` now does.
+
+**Found by** the independent reviews of `f65167d`.

@@ -21,3 +21,5 @@ puts all that waits on each stream, so senders don't take turns for that moment.
 
 **Attacked.** It held. The test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) retires empty groups while services move and outcomes overflow, and no caller was told
 `Lost`. No test showed that a flush waits for an overflow; now `TestAFlushWaitsForAnOverflowThatFollowsItsService` does.
+
+**Found by** the independent reviews of `f65167d`.

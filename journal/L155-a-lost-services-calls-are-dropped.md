@@ -13,3 +13,5 @@ a live group had has come. Only those that still wait are dropped. A callee that
 **What it costs.** Such calls keep their memory until every live group has answered, and `status` counts them, once for each pair of services, among the outcomes that may have been lost. It changes what an entry does (`entryFormat`).
 
 **Attacked.** It held. In 30 stories the callee moved up to four times during the flushes, and one of its groups lost power. Both calls ran in each, and nothing was left waiting.
+
+**Found by** a developer who was trying to break another's fix.

@@ -21,3 +21,5 @@ way to swallow an outcome.
 It also held on real processes. A callee's group, cut off from the registry, sent a reply to the paused group that its caller had left: the retirement was refused until the cut was healed, and the caller got the real reply.
 In another run the dead group held 30 calls, and came back after its retirement while the registry was paused. Those, and 30 later calls that waited behind them, were all rejected, and none ran. The runbook's table now says
 that a call which waits behind a lost one counts as not run.
+
+**Found by** the independent reviews of `f65167d`.

@@ -35,3 +35,5 @@ Outcomes whose caller or callee the group had never heard of stayed in memory wh
 
 The delete that frees its space late was read against the promises. It takes effect at once, the group goes back to normal by itself, and the guarantees give the 5 minutes. Freeing sooner would
 take back a reply that was given, so it stays.
+
+**Found by** the independent reviews of `f65167d`.

@@ -78,3 +78,5 @@ recalled with calls unanswered, and no outcome was lost.
 With pulses at random points, word of an outage went up a chain of nine. On real processes a forgotten reply ended after 2 min 0.06 s. In 220 new seeds of the twins every forgotten reply ended, and none other did.
 
 **The hitches, attacked.** They held. In 500 seeds of the twins, which then also compared the hitches, no replica differed, and no frozen service changed. In circles of one to four groups, with restarts and links of 0 to 1.5 s drawn anew all the time, a forgotten reply ended within 2 min 4 s of the last hitch.
+
+**Found by** the independent reviews of `f65167d`.

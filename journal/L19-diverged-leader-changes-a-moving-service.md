@@ -32,3 +32,5 @@ and a new field in a standing.
 
 **Attacked.** The seeds' ambush for "frozen" waits for the seal, so none is laid between the freeze and the seal. 90 stories struck there, with changes of leader, a minority down, power cuts, cancels, pauses and full disks, and 120 more had
 a replica of the source diverge during the move, with its leader often cut off at the freeze. All held. `TestFaultsBetweenTheFreezeAndTheSeal` keeps six such faults.
+
+**Found by** the independent reviews of `f65167d`.

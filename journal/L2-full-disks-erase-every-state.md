@@ -35,3 +35,5 @@ A standing has two new fields, which changes the protocol.
 **Attacked.** It held, in 200 seeds of 40 s that were changed to have mostly full disks, with cuts, power cuts and bad disks, a third of which last to the end. The state that is replaced at
 one peer's first page is no loss: the log has been given a new base by then, so nothing could continue that state. Two of the stories catch the mutant. The ordinary seeds 1 to 455 don't; [wide ones](wide-seeds.md) do.
 Another 99 stories filled disks at random in groups of 3, 5 and 7, among restarts, cuts, pauses and slow replays, and wiped a disk right after each erasure. No step left a state that a minority could have lost.
+
+**Found by** the independent reviews of `f65167d`.

@@ -24,3 +24,5 @@ unless it has one (`TestWhatAGatewayHasRefusedIsNotDoneByAnotherCopy`; a new fie
 
 **Attacked again.** A check that was cut short was kept as a refusal too. That is [P17](P17-a-check-cut-short-refuses.md).
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

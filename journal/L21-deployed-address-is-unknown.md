@@ -19,3 +19,5 @@ new service. The formats are those of [L20](L20-resent-command-is-done-again.md)
 
 **Attacked.** The runbook was followed with two groups of four dead: import, `delete --dead`, `retire --dead`, and a deploy. That works, but the longer wait brought
 [P13](P13-an-import-that-denied-its-digest.md). The story `a-group-is-down` had lost its check that other changes wait a second for the other groups, and has it again.
+
+**Found by** the independent reviews of `f65167d`.

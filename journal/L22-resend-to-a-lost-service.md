@@ -13,3 +13,5 @@
 **Attacked.** It held against a reading: the gateway never answers for a deleted service by itself, and the stand-in keeps what it has forgotten through a move. Its test fails without the fix.
 On real processes, calls were resent to three services of a retired group: one that had moved in, one deleted before the group died, whose call was stamped 55 s ahead, and one that had always been there. All were told `expired`, at two
 gateways: while the dead group ran again, after the stand-ins' groups had been killed, and after a drain. A service that had left in time gave its saved reply.
+
+**Found by** the independent reviews of `f65167d`.

@@ -12,3 +12,5 @@
 
 **Attacked.** It held against a reading: an import of an import draws anew, and the count stays below 2⁶³. Its test fails without the fix.
 On real processes one export was imported twice, and one of those moved, restarted, exported, imported and upgraded. No older ticket answered a call in any of them, and each waiting caller got its own reply.
+
+**Found by** the independent reviews of `f65167d`.

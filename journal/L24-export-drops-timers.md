@@ -15,3 +15,5 @@ others hold the old one.
 protocol have new fields. Older files are read as before.
 
 **Attacked.** It held for the outcomes and timers that [L8](L8-failed-handlers-lose-timers-and-outcomes.md) keeps, which had no test: `TestAnExportCountsTheOutcomesAndTimersThatAreKept`.
+
+**Found by** the independent reviews of `f65167d`.

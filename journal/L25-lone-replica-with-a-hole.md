@@ -12,3 +12,5 @@ confirmed as 20 was answered as 9.
 **What it costs.** Such a group stays down, like any in which fewer than a majority have their data. Its services are restored from exports. No format changes.
 
 **Attacked.** Only by reading, and by running its tests again. An operator's word doesn't lift the rule, since a disk that is known to be bad is never counted as vouched for.
+
+**Found by** the independent reviews of `f65167d`.

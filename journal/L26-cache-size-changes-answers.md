@@ -27,3 +27,5 @@ small chunks now always come from Go's heap.
 One of the store's eight parts caches at most 98,304 large records, which is 6 GiB or more. No format changes.
 
 **Attacked.** Without the check for a sweep, the test of the prefetched page fails. 72,000 random steps with large values, late prefetches and restarts, in caches of 32 KiB to 8 MiB, gave the answers of a map.
+
+**Found by** the independent reviews of `f65167d`.

@@ -12,3 +12,5 @@ answers `internal` and not `invalid_argument`.
 **What it costs.** A machine that may not run compiled code can no longer run services at all. No format changes.
 
 **Attacked.** Its test fails if the system's error is blamed on the module. The threads that it starts first only keep Go itself within the limit. It held.
+
+**Found by** the independent reviews of `f65167d`.

@@ -12,3 +12,5 @@
 
 **Attacked.** It held. A connection was closed, and reset, after each of the first 500 bytes that a gateway sends. All 1,000 requests ended with their answer or with UNAVAILABLE.
 The command line did take a gateway's INTERNAL for a resend as the last word, and now says that an earlier copy may have been carried out.
+
+**Found by** the independent reviews of `f65167d`.

@@ -15,3 +15,5 @@ later calls to that address wait behind it, and time out, for longer than the 6 
 
 **Attacked.** `TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal` plays gateways and a service to the real client, with stray attempts, broken connections, refusals, expiries and leaps of its clock,
 in random orders. It held for 100,000 seeds.
+
+**Found by** the independent reviews of `f65167d`.

@@ -25,3 +25,5 @@ that limit was raised from 96 to 128 MiB. It changes what an entry does (`entryF
 
 **Attacked.** With the count made wrong again the tests still passed, since the second line hid it. `TestRecursionThroughManyBranchesToALoopIsOnlyTooDeep` now demands that the meter
 stops the run. Runs that were too deep, trapped or ran out of fuel left nothing for the next, with any budget. It held.
+
+**Found by** the independent reviews of `f65167d`.

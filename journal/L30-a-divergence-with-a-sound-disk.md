@@ -26,3 +26,5 @@ It has no transfer, verifier or scribe in it, so a rarer second cause there is n
 Nothing.
 
 **Attacked.** The stress fails within 0.1 s without L1's fix, and passes with it.
+
+**Found by** the independent reviews of `f65167d`.

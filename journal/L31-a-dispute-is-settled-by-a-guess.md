@@ -15,3 +15,5 @@ If they differ again, a third replica is given the last witnessed state, runs th
 **What it costs.** A group in a tie used to serve on, rightly or not. Now its calls wait: for 2 s and a replay, or if the fault repeats until another replica is started.
 
 **Attacked.** With [L32](L32-a-diverged-replica-is-believed.md), whose stories ran the log again during moves and exports. No way was found to lose the sound state.
+
+**Found by** the independent reviews of `f65167d`.

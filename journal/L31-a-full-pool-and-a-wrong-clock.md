@@ -36,3 +36,5 @@ The marks held under random resends ([P11](P11-where-the-documents-promised-less
 
 **The spans, attacked.** They held. A stamp is noted before anything can come of its call, every step saves the head, and a head is only ever copied through its encoding. What is forgotten is always part of what the watermark would have been.
 No call ran twice in 400 seeds of random resends, nor in 200 with at most three spans. No replica differed in 220 new seeds of the twins, which move, delete and cut trials short.
+
+**Found by** the independent reviews of `f65167d`.

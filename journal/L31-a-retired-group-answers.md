@@ -71,3 +71,5 @@ It costs this. While the registry *and* a group are down, a gateway that restart
 and its retirement waited for the dead gateway, said so, and ended when it was run again. Beside it, a gateway whose first groups had all gone needed the registry to start: [H62](H62-a-gateway-knows-only-retired-groups.md).
 
 **The first lease, attacked.** It held on real processes. With one group added, a first one drained and retired, and the registry paused, a gateway was restarted twice, and each time answered 2 s later.
+
+**Found by** the independent reviews of `f65167d`.

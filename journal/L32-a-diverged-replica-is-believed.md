@@ -60,3 +60,5 @@ Small disks broke it twice, each time with a group that stopped until it was giv
 
 **Attacked again,** with divergence. In 500 random stories of 3, 5 and 7, replicas diverged 1,074 times, often the leader with up to a whole minority, and alike. In 300 of those another fault followed within 10 ms. The faults were one-way cuts, splits, power cuts, old and wiped disks,
 slow machines, hand-overs, losses for good and an operator who vouches. Logs were run again 241 times, and states copied 4,856 times. No wrong answer or state got out, and every group went on.
+
+**Found by** the independent reviews of `f65167d`.

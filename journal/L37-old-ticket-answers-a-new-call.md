@@ -17,3 +17,5 @@ acknowledgement drops that.
 That second mend held in runs where the reply was given by the handler that put it off, where the service was deleted under a ticket an hour old, and where the record had expired first.
 It also held on real processes, with tickets kept for 12 minutes by a group that was down, across two moves and a restart. Three sessions began again under their old names, and none got the old reply: not a deferred call,
 a plain one that was resent, or an acknowledged one. A fourth, which had acknowledged nothing, got its own.
+
+**Found by** a developer, in the way that is told above.

@@ -21,3 +21,5 @@ The protocol went from 6 to 7, the store's format from 4 to 5, and the log's fro
 **Attacked.** With a real build of f65167d: each build refused the other's disks and left every byte as it was, `restart --binary` refused both ways, and an export of the old
 grid ran in the new. An unmarked log of that build, copied alone into a marked folder, passed the marks. The replica then exited at its first entry,
 and its peers kept their data. The log's own format was raised for that, so it is now refused as it is opened.
+
+**Found by** the independent reviews of `f65167d`.

@@ -31,3 +31,5 @@ sources down and no holder lost. Replicas that wait at one entry for different c
 **Attacked.** In 72 stories, with groups of 3, 5 and 7, replicas restarted all through the exchange of states, and in half of them the holder diverged. No wrong value was copied. But a holder that restarts can leave
 its group waiting for a source: [S37](S37-a-restarted-holder-confirms-no-state.md).
 In 56 more stories, with groups of 3 and 5, a waiting replica was wiped or cut off, or the holder paused or wiped: all caught up once the links were mended, and in the 24 with a diverged holder its value was gone.
+
+**Found by** a developer who was trying to break another's fix.

@@ -19,3 +19,5 @@ A peer's data is refused as well: it has that peer's votes.
 
 **Attacked.** Another group's log alone and its state alone were refused, also from a replica that had filled an empty disk from its peers. The tests fail without the check.
 [L4](L4-builds-with-other-formats.md) has the one thing that passed the marks.
+
+**Found by** the independent reviews of `f65167d`.

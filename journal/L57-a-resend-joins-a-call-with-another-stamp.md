@@ -16,3 +16,5 @@ Since the fix of [P11](P11-where-the-documents-promised-less.md)'s W5, a service
 Now calls join only if their stamps are equal, or one is an acknowledgement. The same test shows it.
 
 **Equal stamps, attacked.** It held on real processes. A plain client that hung up on an early call, and sent it again with fresh stamps, was refused only while that attempt waited, and then got its outcome. A refused resend doesn't prolong the attempt.
+
+**Found by** whoever ran the check from outside, who had written none of the code.

@@ -25,3 +25,5 @@ restart also takes as long as the slowest replica needs to read its log. No form
 
 **Attacked.** It held in the seeds of L2's attack. The stories with one old disk run as all stories did before, and `tolerates` only allows more faults than it did.
 A replica with a full log that is needed for a commit still writes a vote at each change of leader, so days of that could use up its last space. That was not run, and would lose nothing.
+
+**Found by** the independent reviews of `f65167d`.

@@ -21,3 +21,5 @@ The envelope of consensus has one more flag, and the question another form, whic
 
 **Attacked.** It held in the seeds of L2's attack, in which an operator often vouches among power cuts and rewound disks. The story with a late copy and the test of `consensus` catch the mutant.
 The ordinary seeds 1 to 379 don't; [wide ones](wide-seeds.md) do.
+
+**Found by** the independent reviews of `f65167d`.

@@ -30,3 +30,5 @@ side by side and restarts every ten entries. They are compared after each entry,
 retirements. In over 1,000 seeds none differed, and each outcome and timer was handled once.
 
 **The older SDK's `unknown method`, attacked** only by reading. It errs toward keeping: a module from that SDK whose outcome handler has the name of the callee's method, and returns the callee's `unknown method` as its own error, is tried again until it is upgraded.
+
+**Found by** the independent reviews of `f65167d`.

@@ -30,3 +30,5 @@ that can't commit can't be exported, and a registry that can't commit lists noth
 
 **Attacked.** It held. 294 exports were made under load, while the service kept moving and the leaders of both groups and of the registry were killed and paused. None failed, and the 147 that
 were imported again had every confirmed call. `drain` now has a test, which fails without the entry: `TestAGroupIsSafeToRetireOnlyIfItsLogConfirmsThat`.
+
+**Found by** the independent reviews of `f65167d`.

@@ -13,3 +13,5 @@ Until then a replica that had either wrong counted as [witnessed](L32-a-diverged
 **What it costs.** One hash of each context, and a second one of each message that waits. It changes the trace (`entryFormat`).
 
 **Attacked.** It held. The twins, of which one reads transcripts and two restart all the time, ran 50 new seeds with streams that count as long from 16 to 256 bytes. About 40,000 messages waited, and the traces never differed.
+
+**Found by** a developer who was trying to break another's fix.

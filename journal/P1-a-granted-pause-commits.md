@@ -22,3 +22,5 @@ only this one leaves the service where the operator was told that it would stay.
 Such a move loses its copy, and has to be ordered again. What an entry of the registry does has changed.
 
 **Attacked.** Pauses and resumptions were crossed with freezes in stories. No move was committed while its pause stood.
+
+**Found by** the independent reviews of `f65167d`.

@@ -14,3 +14,5 @@ and meanwhile they served the whole call. Every fault test that pauses a node ha
 **What it costs.** Nothing in the product.
 
 **Attacked.** Its test fails without the wait.
+
+**Found by** the independent reviews of `f65167d`.

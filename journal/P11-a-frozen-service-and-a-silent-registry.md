@@ -32,3 +32,5 @@ The host's saved state has one more field, and what an entry does has changed.
 
 **Attacked.** In 80 stories the registry was down or cut off from just before the freeze until about the moment of the thaw, while clients and two other groups kept calling. Either end's leader was killed, paused or cut off, or its group lost power.
 Held calls had been copied in all of them. 22 thawed by themselves and 58 were committed, each service then moved twice more, and no promise was broken.
+
+**Found by** the independent reviews of `f65167d`.

@@ -86,3 +86,5 @@ One subject can still push the outcomes of others off a service's shelf, once th
 
 **Attacked again.** The rule for distant stamps held in 300 seeds of the random resends. By reading, the Go client and the gateway give a number a new stamp only when no earlier attempt can run. The record of a caller whose calls were skipped
 was read, and ran in 70 new seeds of the twins. Nothing was found.
+
+**Found by** the independent reviews of `f65167d`.

@@ -14,3 +14,5 @@ group had never had a leader. It happened in a few of 90 starts on a busy machin
 **Attacked.** Its test fails without the fix. Groups of the topology that have been retired are not shown again, also after a restart of the grid.
 On a provisioned grid, the gateways, the registry and the groups' replicas were started one after another, and one was restarted before its group had formed. `status --check` failed until the last had come.
 A group that is added later could join before it ran: [P46](P46-a-group-joined-before-it-ran.md).
+
+**Found by** a developer, in the way that is told above.

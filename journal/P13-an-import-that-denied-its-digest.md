@@ -15,3 +15,5 @@ for a success if it has filled the service itself, and the answer is to a resend
 **What it costs.** Nothing. One rejection has a new text (`entryFormat`).
 
 **Attacked.** It was only read, and nothing was found.
+
+**Found by** a developer, in the way that is told above.

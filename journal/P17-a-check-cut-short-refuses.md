@@ -13,3 +13,5 @@ Since [L20](L20-resent-command-is-done-again.md) such a refusal is kept under th
 
 **Attacked.** It held on real processes. Requests with one key and deadlines of 0.1, 2 and 4.9 s were answered `unavailable`, and one more was broken off. The next, with that key and through another gateway, retired the group.
 The check of a drained group, cut short, was `unavailable` too.
+
+**Found by** whoever ran the check from outside, who had written none of the code.

@@ -14,3 +14,5 @@ second time with "the key was used for a different request".
 **What it costs.** An order or a deploy that was refused needs a new key. The formats are those of L20.
 
 **Attacked.** It held for `move`, `swap`, `--back`, `rebalance` and `drain`, each given again with its key. An order that was refused for an unknown address stayed refused once that was deployed.
+
+**Found by** the independent reviews of `f65167d`.

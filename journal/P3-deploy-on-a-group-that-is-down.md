@@ -14,3 +14,5 @@ of group open, the gateway asks every group for its leader, and the registry avo
 **What it costs.** A question to each group for such a deploy, and 2 s if one is down. The formats are those of [L20](L20-resent-command-is-done-again.md).
 
 **Attacked.** It held. With two groups of four dead, two imports and a deploy were placed on the live ones, and none exited with 0 before the dead were retired.
+
+**Found by** the independent reviews of `f65167d`.

@@ -15,3 +15,5 @@ was too short, and the service could do more than the 300 calls a second that it
 **Margins of fuel.** On a processor 1.8 times as fast, that handler would have run out of fuel. It now has 6 million steps at most, or 64% of its fuel, and the rate rises as much as the calls are shortened. So the
 service is offered 1.6 times what it can do on any machine. Two other tests used 96% for 3 million steps, and now do the same steps unrolled, for 32%. The outside check's `hoard` used 94%, most of it to make
 a payload to compare with. It still does: a lighter one made the check easier, and [was taken back](checking-changed-tests.md#the-check-from-outside-once-more).
+
+**Found by** a developer, in the way that is told above.

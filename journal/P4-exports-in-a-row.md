@@ -16,3 +16,5 @@ the digest all the same, and succeeds if the service holds exactly the file's st
 **What it costs.** Nothing. The protocol has two new fields.
 
 **Attacked.** 24 exports of one service at once all succeeded, and so did imports that were killed, moved and run again. A resent digest broke: [P13](P13-an-import-that-denied-its-digest.md).
+
+**Found by** the independent reviews of `f65167d`.

@@ -13,3 +13,5 @@ and one that had given notice to a load balancer 8 s.
 **The test.** `TestANodeWhoseDiskHangsEndsWhenItIsToldTo`, in `internal/e2e`.
 
 **What it costs.** Nothing. A thread that the kernel holds in a write can still outlast its process's exit.
+
+**Found by** a developer, in the way that is told above.

@@ -9,3 +9,5 @@
 **The test.** `TestAGroupThatIsNotRunningDoesNotJoin`, in `internal/e2e`. `TestAGroupsNumberIsNotTakenTwice` now starts the groups that it lets in.
 
 **What it costs.** Nothing. No format changes.
+
+**Found by** a developer, in the way that is told above.

@@ -9,3 +9,5 @@
 **The test.** `TestRetiredNodesAreNotReportedAsRestarted`, in `internal/e2e`.
 
 **What it costs.** Nothing.
+
+**Found by** a developer, in the way that is told above.

@@ -10,3 +10,5 @@ A program that only closes a port and listens again shows it: none of 3,276 trie
 **The test.** `TestAPlayWaitsForAPortThatIsAboutToBeFree`.
 
 **What it costs.** If another play really has the port, the error comes 3 s later.
+
+**Found by** a developer, in the way that is told above.

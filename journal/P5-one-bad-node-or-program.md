@@ -16,3 +16,5 @@ running, and says which: with `--detach` it then exits with 1. A node whose fold
 **What it costs.** An `up` that fails may leave processes running, until `down`. It waits up to 15 s for the other nodes after one has failed.
 
 **Attacked.** A program that names the right formats and then hangs was taken back, both at the timeout and at Ctrl-C, and left no process behind.
+
+**Found by** the independent reviews of `f65167d`.

@@ -23,3 +23,5 @@ A page from a new checkpoint may wait for a tick of 50 ms, and a sender that its
 each tick, until 10 s after its last page. The protocol changes: one more field in a fetch.
 
 **Attacked.** In the stories of L19 a diverged follower, unheard by its peers, was often one of only two senders that could be reached. A receiver that all have refused can still be misled, as the documents say, but no wrong value was ever taken over.
+
+**Found by** the independent reviews of `f65167d`.

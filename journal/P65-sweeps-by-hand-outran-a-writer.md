@@ -12,3 +12,5 @@ counts as the answer and clears `owed`. The test was polling for that flag, and 
 **The test** demands all that it did. It passed 4,800 runs in the same crowd, and 20 of 20 with that sleep. It still fails every time if no pong is sent, if an unused connection is never closed, or if closing it is reported as a loss.
 
 **What it costs.** Nothing.
+
+**Found by** CI.

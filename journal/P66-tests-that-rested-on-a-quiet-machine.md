@@ -14,3 +14,5 @@ In none was the product at fault.
 | `TestDamageClosesOnlyItsConnection` | Read, not seen: the first frame's writer could send the damage by itself, as in [P65](P65-sweeps-by-hand-outran-a-writer.md), and the next frame then took a new connection. | It waits for that writer. | as before |
 
 **What it costs.** Nothing.
+
+**Found by** a developer, in the way that is told above.

@@ -13,3 +13,5 @@ supplies the files. So it can use its other packages and its dependencies, none 
 
 **Attacked.** It held for a module of Go 1.16, one with a relative `replace`, a `vendor` folder or a workspace, and one behind a link. A module that is itself called `meridian`, or that
 replaces `meridian` with a folder that doesn't exist, fails with the go command's error.
+
+**Found by** the independent reviews of `f65167d`.

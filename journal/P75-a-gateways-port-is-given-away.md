@@ -10,3 +10,5 @@ minutes in all, while other tests start hundreds of grids, so about one run of C
 **The test.** `TestANewGatewayIsNotGivenThePortOfAnEarlierOne`.
 
 **What it costs.** One machine starts at most 20 new local gateways a second.
+
+**Found by** a developer, in the way that is told above.

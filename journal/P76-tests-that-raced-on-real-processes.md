@@ -21,3 +21,5 @@
 **What it costs.** `flip-late` takes 4 s longer.
 
 **One test showed nothing.** Since a hash is not enough to deploy, the attacker of `TestOneTokenCannotUseUpTheGridsAddresses` had made no service. It now sends the code, makes 65,535, and must make some.
+
+**Found by** a developer, in the way that is told above.

@@ -15,3 +15,5 @@ compiled modules. CI runs at most twelve slow tests of a package at once, where 
 **The tests.** Those four. What they demand is as it was.
 
 **What it costs.** Nothing.
+
+**Found by** a developer, in the way that is told above.

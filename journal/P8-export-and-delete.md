@@ -17,3 +17,5 @@ saved; `--dead` says that the group is gone.
 **What they cost.** The runbook's deletion of a dead group's services needs `--dead`. The registry's rows have a new field.
 
 **Attacked.** A dangling link, a folder and `/dev/stdout` were refused, and a failed export left its file alone. An import that began with `--group` went on without, after its service had moved.
+
+**Found by** the independent reviews of `f65167d`.

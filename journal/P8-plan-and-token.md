@@ -13,3 +13,5 @@ names `meridian console`. `up --json` still prints all of `grid.json`, for the p
 **What it costs.** Nothing.
 
 **Attacked.** `up` put no token into a pipe. A backup of `authority/` could repeat an unchecked replacement: see [L11](L11-plan-without-lock-or-check.md).
+
+**Found by** the independent reviews of `f65167d`.

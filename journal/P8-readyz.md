@@ -11,3 +11,5 @@
 **What it costs.** Such a gateway takes 8 s longer to stop. A load balancer that needs longer than that to act still loses requests.
 
 **Attacked.** It held through a `restart` of the gateway: 503 within 20 ms, and every call was served for the 8 s that followed.
+
+**Found by** the independent reviews of `f65167d`.

@@ -9,3 +9,5 @@
 **The test.** `TestRefusalsCanBeShownAsJSON`, in `internal/cli`.
 
 **What it costs.** Nothing.
+
+**Found by** whoever ran the check from outside, who had written none of the code.

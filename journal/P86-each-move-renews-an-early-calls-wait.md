@@ -13,3 +13,5 @@ So while a service moves at least every 5 s, the call waits until its own timeou
 **The test.** `TestAnEarlyCallIsRefusedThoughItsServiceKeepsMoving`, in `internal/sim`.
 
 **Attacked.** It held. The Go client concludes nothing from how long a call has waited: while an earlier call is open it sends the later one again. Its model answers every early call with `gap` at once, and its 5,000 seeds also pass with `unknown_session`.
+
+**Found by** whoever ran the check from outside, who had written none of the code.

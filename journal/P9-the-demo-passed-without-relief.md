@@ -28,3 +28,5 @@ Any other reject still spoils it (`TestTheDemoCountsEveryRejectAndExcusesOnlyTho
 | 1 | 13.1 s | 8.6 s | 23,368, from 6 to 33 s | not smooth |
 
 So two cores are just enough at times, and the README promises no fall.
+
+**Found by** the independent reviews of `f65167d`.

@@ -27,3 +27,5 @@ It changes what an entry does (`entryFormat`).
 
 **Attacked.** The cases on real processes were run again on a busy machine, and the test of an election's entry fails without its line. What a resting service and its crew remember is restored
 with them. It held.
+
+**Found by** the independent reviews of `f65167d`.

@@ -20,3 +20,5 @@ state (`stateFormat`), what entries do (`entryFormat`), and the protocol.
 
 **Attacked.** It held in 200 seeds that were changed so that over a third of the operator's commands are upgrades, each to a new module, among moves, deletes and all faults.
 No replica, late or replaying, missed a module: the modules are part of the state that it replays from.
+
+**Found by** the independent reviews of `f65167d`.

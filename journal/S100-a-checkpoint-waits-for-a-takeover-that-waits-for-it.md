@@ -13,3 +13,5 @@ By reading, a cache that is too full to apply that entry closes the same circle.
 **What it costs.** Such a group stands still for 15 s. A peer that comes for the copy later needs the source, unless the takeover has become stable. No format changes.
 
 **Attacked.** The story fails without the fix, and passes with 20 other seeds. Beyond that the fix was only read, and nothing was found.
+
+**Found by** a developer, in the way that is told above.

@@ -44,3 +44,5 @@ In 40 drawn stories with 3, 5 and 7 replicas, no group took an entry back more t
 Roomy groups of 3 and 7, with or without one nearly full follower, refused no call of 900 KiB. A group of one still stops if it has logged a call as large as all that it has left before it has measured its disk. For that the story must take the reserve itself, which no program can.
 
 **A group of one, attacked.** It held. In 40 stories its disk filled twice under large calls, and in half of them the power failed just after. It stepped down 22 times, never twice for one burst, and always served a small call afterwards.
+
+**Found by** a developer, in the way that is told above.

@@ -13,3 +13,5 @@ in its place, could never use the reserve. A state may use half of it.
 **What it costs.** Such a replica may be left with half of its reserve. No format changes.
 
 **Attacked.** The story fails without the fix, and passes with 20 other seeds. Beyond that the fix was only read, and nothing was found.
+
+**Found by** a developer, in the way that is told above.

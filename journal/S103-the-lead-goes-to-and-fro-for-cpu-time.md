@@ -12,3 +12,5 @@ the lead back, and it all began again.
 **What it costs.** A leader may stay on a slow machine for a minute longer. No format changes.
 
 **Attacked.** The story fails without the fix, and passes with 20 other seeds. Beyond that the fix was only read, and nothing was found.
+
+**Found by** a developer, in the way that is told above.

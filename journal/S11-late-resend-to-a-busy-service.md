@@ -13,3 +13,5 @@
 **Attacked.** By reading only: a late call is never dropped from the queue, and one that is sent without its body can't run. Nothing was found.
 Then it held on real processes. While 200 clients kept a service refusing four calls in five, 20 calls that had run were resent after their deadline through two gateways, again after a move, and again after the whole group
 had been killed. Each got its saved reply by the second try, none ran twice, and a new late call was rejected.
+
+**Found by** the independent reviews of `f65167d`.

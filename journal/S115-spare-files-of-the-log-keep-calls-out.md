@@ -12,3 +12,5 @@ and the group then answered no call, for the minute that it was watched.
 **What it costs.** On such a disk the log makes new files more often. No format changes.
 
 **Attacked.** It held in 90 stories like S90's, with from 18 to 32 32nds of the reserve left, and calls of 4 to 31 KiB.
+
+**Found by** a developer, in the way that is told above.

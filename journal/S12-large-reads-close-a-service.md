@@ -14,3 +14,5 @@ pipeline's version doesn't: an older gateway calls the record malformed, and the
 
 **Attacked.** The random test of [L29](L29-a-step-of-the-clients-clock.md) has acknowledgements too, and checks that no call takes a number that one has had. It fails if one number too many is acknowledged.
 Half a million acknowledgements from a hostile client stalled nobody. It held.
+
+**Found by** the independent reviews of `f65167d`.

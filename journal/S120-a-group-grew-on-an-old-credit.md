@@ -20,3 +20,5 @@ That alone uses up such a reserve in 250 checkpoints. Three of the 100 still sto
 **Attacked.** It held. Groups of 3 and 7 that overwrote six reserves' worth in a second were no slower beside a nearly full follower (17 ms at most for a call), and rejected nothing.
 That the simulated disk is what stops a group under many checkpoints was checked on real processes, with disks of 512 MiB. One replica was killed, and the other follower had only its reserve. For 100 s, two callers wrote 1 MiB without pause and two read.
 None of 29,047 calls waited 10 s for its reply or refusal, and the group then answered a read and deleted a service.
+
+**Found by** a developer, in the way that is told above.

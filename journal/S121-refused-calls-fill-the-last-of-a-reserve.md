@@ -16,3 +16,5 @@ is always let in, so resends still get their answers. Of 16 stories with 6 to 16
 **What it costs.** A group that is about to refuse all calls refuses a flood a little sooner. No format changes.
 
 **Attacked.** It held. Roomy groups of 3 and 7 answered no call `busy`, though calls of nearly a whole reserve were mixed with heavy writes: the limit is a majority's free space, not a part of the reserve.
+
+**Found by** a developer, in the way that is told above.

@@ -14,3 +14,5 @@
 then left no room for any large reply. Such replies are tried again, and their tickets wait for that, so nothing ever made room. Promises now count for 128 MiB at most
 (`TestRepliesThatArePutOffDoNotKeepEachOtherFromBeingGiven`). With that many, large replies can take the total to 512 MiB.
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

@@ -11,3 +11,5 @@
 **What it costs.** Their bodies are written though the disks are full, and are charged to the credit. [L17](L17-replies-that-were-changed.md) says what keeps them few.
 
 **Attacked.** It held, in the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)) and on real processes with full disks and 400 kept outcomes.
+
+**Found by** the independent reviews of `f65167d`.

@@ -13,3 +13,5 @@ Only two replicas have cut links, and four have the copy. Yet each move to that 
 
 **Attacked.** With the registry out of reach nobody aborts the move, so the lead goes round for as long as that lasts: up to 17 times in 2 minutes, in groups of 5 and 7. The group's calls waited 12 ms at most,
 and 0.6 s where the other copier was cut off from the rest. That is left as it is.
+
+**Found by** a developer, in the way that is told above.

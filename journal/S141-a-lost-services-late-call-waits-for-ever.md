@@ -15,3 +15,5 @@ A group that was added after the retirement wasn't told, though a callee could b
 **What it costs.** A byte in each row of a group's table (`savedFormat`), and an entry may do otherwise (`entryFormat`).
 
 **Attacked.** Broken, and mended: it dropped calls that were only out of order ([L155](L155-a-lost-services-calls-are-dropped.md)). They are now dropped once the grid has been flushed.
+
+**Found by** a developer, in the way that is told above.

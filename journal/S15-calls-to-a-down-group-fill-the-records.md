@@ -13,3 +13,5 @@ when any other record is judged.
 
 **Attacked.** It held, and replicas agreed on the stranded calls in the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)). Its test passed even if they were left in the
 pool, and now checks that too.
+
+**Found by** the independent reviews of `f65167d`.

@@ -32,3 +32,5 @@ and the simulation has lost its excuse for calls that were shed for memory.
 
 **The stubs, attacked.** They held. In 300 seeds of the twins, with bodies long enough to be stowed, no call ran before an earlier one of its caller, and the stubs matched the store at each restart. The package passed under the race detector, with crews
 side by side. A stub that follows by the overflow can be overtaken, but the later call names it, and waits.
+
+**Found by** the independent reviews of `f65167d`.

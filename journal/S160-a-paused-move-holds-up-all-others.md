@@ -12,3 +12,5 @@ then stayed committed, and was never done. Their services ran, and nothing was l
 **What it costs.** While a holder is away, a minority may copy during a pause, and another move may take 20 s longer to end. A paused move whose late copy can't be had in that time is aborted. No format changes.
 
 **Attacked.** It held, with [S161](S161-a-dead-replica-counted-as-a-holder.md). In 40 stories the leader or another holder died at a random time, the late replica got its link back at another, and in half of them the next leader was cut off. The other move always ended, and the paused one was done or aborted.
+
+**Found by** a developer who was trying to break another's fix.

@@ -12,3 +12,5 @@ The group logged a reserve's worth meanwhile, and the move was aborted. Moves ar
 **What it costs.** Nothing. No format changes.
 
 **Attacked.** It held in the stories of [S160](S160-a-paused-move-holds-up-all-others.md).
+
+**Found by** a developer who was trying to break another's fix.

@@ -13,3 +13,5 @@ may be older than it is.
 **What it costs.** Nothing. The session waits for one or two gaps, of 5 s each.
 
 **Attacked.** The random test of [L29](L29-a-step-of-the-clients-clock.md) held. It finds a call that runs twice if any gap ends a doubt, and a stuck session if none does. The router's part was only read.
+
+**Found by** the independent reviews of `f65167d`.

@@ -12,3 +12,5 @@ To forgive its declared length instead would let pings in under that name. The s
 
 **What it costs.** Over HTTP/2 such a refusal comes when the body has, or at the request's deadline. Other bodies that no handler reads still take turns: those of malformed or forbidden requests, of a token with too many open,
 and the rest of a request to the API that runs out of room, which would keep its memory while it waited. No format changes.
+
+**Found by** a developer who was trying to break another's fix.

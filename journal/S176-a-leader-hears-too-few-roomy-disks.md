@@ -20,3 +20,5 @@ A replica that it doesn't hear would have to be elected by way of such a followe
 **Tried.** In 120 drawn stories of 90 s, with 3, 5 and 7 replicas and often a third fault, the lead was handed over 5 times at most. 150 wide seeds from 22002000 passed.
 So did 297 of 300 from 22001000 that were changed to have only the trial with cut links, and 11 times the weight on full disks. The rule fired in 90 of the last 220.
 The other three fail with the same trace if the rule is off in the trial that fails: see [S180](S180-moves-stall-while-links-stay-cut.md).
+
+**Found by** a developer, in the way that is told above.

@@ -16,3 +16,5 @@ refuses a deploy or a move that would give a group over 131,072 living services.
 no longer on 16 KiB of each kind. It changes what an entry does (`entryFormat`).
 
 **Attacked.** Every way into a mailbox was read: each copies its message, or is copied at the end of an entry. The cases on real processes were run again.
+
+**Found by** the independent reviews of `f65167d`.

@@ -15,3 +15,5 @@ and one of the others couldn't reach the source. The move was aborted after 30 s
 
 - A move had been committed, and had not ended a minute later. One replica of its destination had a full disk, and was chasing the group. The seed passes if no such replica is waited for. `ChaseGrace` bounds that wait, at 3 minutes.
 - A move was aborted after 30 s of copying, in a group of five with two impaired replicas, whose lead was handed over twice meanwhile. The cause was not found.
+
+**Found by** a developer, in the way that is told above.

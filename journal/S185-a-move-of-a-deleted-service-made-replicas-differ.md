@@ -11,3 +11,5 @@ A step marks it, and a move finishes a burial outside any step. So a replica tha
 **The test.** `TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind`, in `host`.
 
 **What it costs.** Nothing.
+
+**Found by** a developer who was trying to break another's fix.

@@ -11,3 +11,5 @@ With seven crews, one `meridian delete` of several services could write seven ti
 **The tests.** `TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace` and `TestDeletedServicesWithLargeRepliesDoNotCountOnTheSameSpace`, in `host`.
 
 **What it costs.** On full disks, the later of such services waits for its space, or leaves its copies behind. The same entries may leave another state (`entryFormat`).
+
+**Found by** a developer who was trying to break another's fix.

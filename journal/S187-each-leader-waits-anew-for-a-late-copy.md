@@ -10,3 +10,5 @@ One replica could not fetch its copy, and machines that were denied CPU time han
 **What it costs.** After a change of leader a late replica may get less than its 10 s, so more moves rest on a bare majority of [holders](checking-the-holders.md). No format changes.
 
 **The test.** `TestAMoveGoesOnWithoutALateReplicaThoughLeadersKeepChanging`, in `internal/sim`, fails without the fix.
+
+**Found by** a developer, in the way that is told above.

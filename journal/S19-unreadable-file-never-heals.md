@@ -27,3 +27,5 @@ removed its tables; and an unreadable manifest of the new store overwrote the on
 
 That second mend held on real processes, whose reads were made to fail by `strace`. All three replicas of a group lost their manifests and a table, one of them while it was still healing from an earlier loss of all its tables. For 90 s the group gave no
 answer. With the files put back as the runbook says, it had every call, and the replica whose folders now mixed two states took a peer's.
+
+**Found by** the independent reviews of `f65167d`.

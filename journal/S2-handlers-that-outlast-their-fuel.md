@@ -77,3 +77,5 @@ core. Its handler now takes the same time for a third of the fuel. [P30](P30-a-f
 **The trials, attacked.** Broken once, and mended: a run that was cut short drew a new seed ([L110](L110-trials-load-the-dice.md)). Each caller of a handler was read for what it changes beforehand, and nothing else was left undone.
 300 seeds of the twins passed with handlers that make all of their writes, calls, timers and tickets before they are cut short, and that check the order of each caller's calls.
 A suspect was not starved: beside 20 to 1,000 neighbours that never rest, with handlers of up to 2.9 ms and four budgets, it ran within 900 entries in each of 51 runs.
+
+**Found by** the independent reviews of `f65167d`.

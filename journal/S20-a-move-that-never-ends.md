@@ -32,3 +32,5 @@ figures that it heard for progress. Only a change that one leader has seen now c
 A resumed move may have to wait, and the copy of a service that has more than doubled since its move began may exceed its rate. What an entry of the registry does has changed.
 
 **Attacked.** Without the doubling of the rate, its test fails. Pauses and resumptions were crossed with freezes and with waits for room, in stories, and every move ended.
+
+**Found by** the independent reviews of `f65167d`.

@@ -14,3 +14,5 @@ loads as many modules as take an eighth of the memory, so those that came too la
 **What is left.** A module that really comes last, to a group with hundreds that don't fit, still waits for its turn: about 3 s among 400 small ones, and longer among large ones. Nothing refuses such a deploy.
 
 **Attacked.** The case on real processes was run again on a busy machine, and the unit test fails if modules are ordered as before. It held.
+
+**Found by** the independent reviews of `f65167d`.

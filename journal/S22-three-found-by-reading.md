@@ -32,3 +32,5 @@ That ends when the replica has caught up, or 5 s after its last page. A try that
 **The test.** `TestACatchUpOnANearlyFullDiskEndsUnderAFloodOfLargeCalls` (`e2e/fulldisk`). With a small reserve the log itself could run out of space: [S60](S60-an-append-larger-than-the-disk-has-left.md).
 
 **Attacked.** The registry's disks were among those that the seeds of L2's attack filled, and nothing broke. The other two parts were not attacked.
+
+**Found by** the independent reviews of `f65167d`.

@@ -16,3 +16,5 @@ the service refused clients, and went on doing so after all of those were past t
 That second mend held in a run with a restart: the resend was told `expired` before and after the late reply, and no saved byte or ticket was left.
 On real processes, a service that one session had filled behind a waiting call was moved and restarted. It was `busy` until the outcomes were 5 minutes old and then served, and the resend was told `expired`. In a service that
 another session had filled, the waiting call got its reply after 12 minutes.
+
+**Found by** a developer, in the way that is told above.

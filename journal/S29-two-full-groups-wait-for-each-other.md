@@ -38,3 +38,5 @@ Of 16 other floods, 7 shut clients out before, and 1 does now.
 **Open: a flood can still do that,** most of all to a group with over half of its reserve, which has always weighed outcomes by their bytes (`TestSmallOutcomesLeaveThatSpaceToAGroupWithMostOfItsReserve`: from 704 KiB to 96).
 Giving them the weight there too was built and run, and not kept: 10 of 40 floods still shut clients out, that one among them. A weight of five left one more pair of groups waiting for each other. Some of the cost may be that of
 the simulation's disks, which never get a table's space back. It was not tried on real ones.
+
+**Found by** a developer, in the way that is told above.

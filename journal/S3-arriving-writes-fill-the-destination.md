@@ -17,3 +17,5 @@ the seal, and from then on it applies and fetches nothing.
 within a second's writes of refusing growth may be aborted though it would just have fitted. It changes what an entry does (`entryFormat`).
 
 **Attacked.** It held. The test on real processes, with the larger source, still fails without the fix: the destination answers no read.
+
+**Found by** the independent reviews of `f65167d`.

@@ -13,3 +13,5 @@ acknowledgement is overdue repeats its unacknowledged `Ready`s in each poll, and
 **What it costs.** A byte in each frame of slices, and one reading of the slices that are overdue. Each step of such a move waits for a poll. It changes the protocol's version and `entryFormat`.
 
 **Attacked.** It held. In 150 seeds of `TestStepsThatWentAheadOfCancelledMovesDoNoHarm` (`sim`) moves were cancelled and begun again among power cuts, and every `Ready` came again in its place. Without the fix both of its stories fail.
+
+**Found by** a developer, in the way that is told above.

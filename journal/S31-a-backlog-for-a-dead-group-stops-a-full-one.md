@@ -42,3 +42,5 @@ For the claim: `TestAFullGroupWithMoreThanAReserveForADeadGroupGoesOn` (`sim`) a
 **Attacked.** The pieces held: 150 seeds of `TestPiecesSurviveCrashesRewindsAndCatchUps` (`machine`) cut the power within checkpoints, drop ones that are cut, restore from an image whose pieces go meanwhile, and close streams,
 on a real store. They don't run out of space, or change peers within a catch-up. Without pieces both stories of a backlog fail. But what waited in a sender's queue was in no trace: [L95](L95-a-waiting-call-was-not-in-the-trace.md).
 The claim held: all four cases of its story fail without it, and every other story with a small reserve also passes when claims succeed.
+
+**Found by** a developer, in the way that is told above.

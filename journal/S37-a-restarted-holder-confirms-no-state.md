@@ -16,3 +16,5 @@ A holder that has diverged since the takeover can't pass that on, so L42 stays m
 **What it costs.** See S8.
 
 **Attacked.** It held in the stories of [S8](S8-waiting-replicas-stop-their-group.md), which cut the holder's power at random moments.
+
+**Found by** a developer who was trying to break another's fix.

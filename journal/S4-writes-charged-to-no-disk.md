@@ -43,3 +43,5 @@ It changes what entries do (`entryFormat`), and adds two control messages (the p
 **Attacked.** Broken in three ways. [S29](S29-two-full-groups-wait-for-each-other.md) and [S30](S30-a-reply-holds-up-a-full-groups-move.md) are mended, and [S31](S31-a-backlog-for-a-dead-group-stops-a-full-one.md)
 nearly. On real processes a group with no free byte, and a third of its reserve waiting behind a cut link, answered 4,700 reads in 40 s, took a delete, and restarted. The simulation's disks get nothing
 back from compactions, so it can't say how long a full group lasts.
+
+**Found by** the independent reviews of `f65167d`.

@@ -15,3 +15,5 @@ on another disk, and isn't there while the replica is closed.
 predecessors until the registry or a peer has told it again. No existing format changes.
 
 **Attacked.** Only by reading, and by running its tests again. The change that fills all three folders where no replica of the group is replaced makes its test stricter.
+
+**Found by** the independent reviews of `f65167d`.

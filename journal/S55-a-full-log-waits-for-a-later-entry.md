@@ -14,3 +14,5 @@ so it answered no read and deleted nothing, until it was given space.
 **Attacked.** Broken by a takeover in that last entry, and mended: [S100](S100-a-checkpoint-waits-for-a-takeover-that-waits-for-it.md).
 
 **Attacked again.** In 90 random stories, groups of 3, 5 and 7 with little over half of their reserves took up to three large calls. After each the leader was stopped, killed, cut off or slowed, or the power was cut, and in some a minority was lost. All could then delete a service.
+
+**Found by** a developer, in the way that is told above.

@@ -15,3 +15,5 @@ Since [L32](L32-a-diverged-replica-is-believed.md) the checkpoint waits for a ma
 It now shares the one task too (`replica`: `TestWishesForCheckpointsShareOneTask`).
 
 **Attacked again,** with [S95](S95-a-catch-up-left-the-peer-that-was-about-to-serve.md). It held in those 90 stories, in which half of the replicas that had a state were slow.
+
+**Found by** a developer, in the way that is told above.

@@ -11,3 +11,5 @@
 **What it costs.** Up to 128 more small folders in the cache. 128 modules of over 256 KiB still push one out, and its next load then takes a second or two.
 
 **Attacked.** It held: a module of 2.5 MB outlasted 450 small ones that three loaders compiled side by side. A neighbour whose own module is small is still pushed out, and is quick to compile.
+
+**Found by** a developer, in the way that is told above.

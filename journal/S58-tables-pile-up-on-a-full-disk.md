@@ -31,3 +31,5 @@ for up to 30 s after space is back. A store of over 990 tables keeps a file open
 
 **Attacked.** It held. In 60 drawn runs under the race detector, space came and went beside values too large to compact, while another goroutine retried compactions. In 55 a checkpoint was refused.
 Each was written within a second of space coming back, and no store was left piled or with its slot kept.
+
+**Found by** whoever ran the check from outside, who had written none of the code.

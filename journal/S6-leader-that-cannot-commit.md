@@ -21,3 +21,5 @@ replicas are simply dead without a leader from which a restarted one could catch
 every election, so a group that had served slowly served nothing. A leader whose answering voters are a majority now waits 20 s (`SlowCommit`), and not 3
 (`TestALeaderWhoseCommitsAreOnlySlowStays`). So the case of the follower with a full log takes 20 s.
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

@@ -14,3 +14,5 @@ turns away an input that its own log can't take, since that would keep out the d
 **What it costs.** Smaller entries on a disk of under 256 MiB. No format changes.
 
 **Attacked.** Broken by several large calls at once, and by a leader with more space than its followers: [S101](S101-large-calls-stop-a-full-group.md). Modules and slices were not tried.
+
+**Found by** a developer, in the way that is told above.

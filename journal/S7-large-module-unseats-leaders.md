@@ -19,3 +19,5 @@ At 1 Gbit/s a deploy and a move of 15 MiB now cause no election. At 200 Mbit/s b
 when nothing has been committed for 20 s (`TestPulsesDoNotKeepALeaderWhoseEntriesNeverArrive`), so an entry that takes longer than that to reach a majority causes elections again. The seeds
 reorder pulses and appends, with any `PulseBytes`, and found no harm in that.
 A later reading of the last mend, with no run, found nothing.
+
+**Found by** the independent reviews of `f65167d`.

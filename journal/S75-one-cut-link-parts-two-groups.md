@@ -24,3 +24,5 @@ In each of them such leaders existed. Where none do, the lead goes round by desi
 
 Broken by wide seed 7100009, and mended. If neither leader reaches *any* replica of the other group, no follower is answered by a leader, so nobody gave way. Now an answer from any replica counts, as it did before, but only while the leader itself gets
 none. The test is `TestLeadersGiveWayThoughNoFollowerReachesTheOtherLeader`. A standing has one more field, which changes the protocol.
+
+**Found by** a developer, in the way that is told above.

@@ -75,3 +75,5 @@ was left. Broken twice on full disks, and mended: [S100](S100-a-checkpoint-waits
 Every group went on, and cut its log again. In 56 more a sealed copy was lent under writes, in 37 of them across the takeover, and in some across a restart of the leader: none was torn.
 Broken twice, and mended: [S160](S160-a-paused-move-holds-up-all-others.md) and [S161](S161-a-dead-replica-counted-as-a-holder.md).
 Read, and not run: a replica whose sealed copy is wrong fetches it again only at the takeover, so with the registry and a holder down the log is kept until the disks are low.
+
+**Found by** the independent reviews of `f65167d`.

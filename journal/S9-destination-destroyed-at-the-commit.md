@@ -22,3 +22,5 @@ A committed move has no timeout, and ends without its destination only when that
 Nothing, but what an entry of the registry does has changed. The source's old copy is whole until the retirement, and there is still no command that exports it.
 
 **Attacked.** A service was deleted at its commit while the destination was alive, and cut off, restarted or short of copies. It was taken over and buried, and the move ended.
+
+**Found by** the independent reviews of `f65167d`.

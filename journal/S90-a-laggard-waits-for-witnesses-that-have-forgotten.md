@@ -13,3 +13,5 @@ the checkpoint from which they restarted. The next entries would say so, and tho
 **What it costs.** Such a log can be longer by one window of appends, and each of its checkpoints can wait for a few ticks. No format changes.
 
 **Attacked.** The story fails without the fix. With 20 other seeds, 4 still got no answer in one of its cases. In the two that were looked into the laggard had caught up: that is [S115](S115-spare-files-of-the-log-keep-calls-out.md).
+
+**Found by** a developer who was trying to break another's fix.

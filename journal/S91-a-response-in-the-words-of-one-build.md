@@ -12,3 +12,5 @@ a replica of the other build that ran the entry would take itself to have diverg
 **What it costs.** Nothing.
 
 **Attacked.** It held. 20,000 random commands, a tenth of them damaged, drew 129 different reasons. Two builds in which protobuf does use other words gave the same responses, byte for byte.
+
+**Found by** a developer, in the way that is told above.

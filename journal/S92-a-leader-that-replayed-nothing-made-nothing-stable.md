@@ -13,3 +13,5 @@ of its last entry runs none. Its followers had run them, so [they waited](S55-a-
 
 **Attacked.** It held. By reading, the stable index is never below the log's base, so nothing before that is read, and only applied entries are. The story fails without the fix. Of 20 other seeds it passed with 15; the rest
 missed its premise, that the leader has nothing to replay.
+
+**Found by** a developer, in the way that is told above.

@@ -14,3 +14,5 @@ the last entry that has them. For the 20 ms in which it had no machine it answer
 **Attacked.** Without the fix 6 of the story's 30 seeds fail, the first among them. Beyond that it was only read, and nothing was found.
 
 **Attacked again.** In 90 random stories of 3, 5 and 7, a whole minority came back behind the log, and up to a minority of the rest was lost within 0.2 s. Others were slow, or opened again. Every group answered: the longest wait was 5.8 s.
+
+**Found by** a developer, in the way that is told above.
