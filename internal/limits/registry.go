@@ -43,7 +43,7 @@ type Registry struct {
 	MaxPending Count `default:"4096" draw:"1.."`
 	// MaxAskers is how many requests for one of those are answered.
 	MaxAskers Count `default:"4" draw:"1.."`
-	// MaxMemos is how many responses are kept for commands that are sent again. A command whose response has been
+	// MaxMemos is how many responses are kept for requests that are sent again, and how many for keys. A command whose response has been
 	// forgotten would run twice, so they must outlast any resend.
 	MaxMemos Entries `default:"100000" draw:"64.."`
 	// MaxMemoBytes is the same in bytes.

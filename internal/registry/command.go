@@ -119,24 +119,27 @@ func (r *Registry) conclude(to *record.Asker, response *request.Response) {
 	r.respond(to, response)
 }
 
-// remember keeps a memo, and forgets the oldest beyond the bounds. They are not forgotten by age, because a
-// clock that jumped would then let a repeat run twice.
+// remember keeps a memo, and forgets the oldest of its kind beyond the bounds. They are not forgotten by age, because a
+// clock that jumped would then let a repeat run twice. Only other keys push a key out: every copy of any command has a memo for its request.
 func (r *Registry) remember(name []byte, memo *record.Memo) {
-	s := r.state
-	s.LastMemo++
-	s.Memos++
-	s.MemoBytes += int64(proto.Size(memo))
+	kind, q := uint64(name[0]), r.state.RequestMemos
+	if kind == commandKeys {
+		q = r.state.KeyMemos
+	}
+	q.Last++
+	q.Memos++
+	q.Bytes += int64(proto.Size(memo))
 	r.shelf.put(name, memo)
-	r.shelf.putBytes(key(memoQueueKeys, s.LastMemo), name)
-	for r.limits.MaxMemos.Exceeded(uint64(s.Memos)) || r.limits.MaxMemoBytes.Exceeded(s.MemoBytes) {
-		place := key(memoQueueKeys, s.LastMemo-s.Memos+1)
+	r.shelf.putBytes(key(memoQueueKeys, kind, q.Last), name)
+	for r.limits.MaxMemos.Exceeded(q.Memos) || r.limits.MaxMemoBytes.Exceeded(q.Bytes) {
+		place := key(memoQueueKeys, kind, q.Last-q.Memos+1)
 		oldest, ok := r.shelf.getBytes(place)
 		if !ok {
 			return // the store has failed, and says so itself
 		}
 		encoded, _ := r.shelf.getBytes(oldest)
-		s.Memos--
-		s.MemoBytes -= int64(len(encoded))
+		q.Memos--
+		q.Bytes -= int64(len(encoded))
 		r.shelf.delete(oldest)
 		r.shelf.delete(place)
 	}

@@ -62,7 +62,7 @@ type Registry struct {
 // Load is a machine.Loader.
 func Load(env *machine.Env, saved []byte) (machine.Logic, error) {
 	r := &Registry{env: env, limits: &env.Limits.Registry, moving: make(map[uint32]*record.Move)}
-	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot()}
+	r.state = &record.State{Format: stateFormat, Autopilot: newAutopilot(), RequestMemos: new(record.MemoQueue), KeyMemos: new(record.MemoQueue)}
 	r.shelf = shelf{env, &r.state.Written}
 	if len(saved) > 0 {
 		if err := proto.Unmarshal(saved, r.state); err != nil {

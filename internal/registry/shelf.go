@@ -28,7 +28,7 @@ const (
 	pendingKeys                // number: record.Pending
 	memoKeys                   // a request's id: record.Memo
 	commandKeys                // a command's key, and whose it is: record.Memo
-	memoQueueKeys              // number: the key of a memo
+	memoQueueKeys              // memoKeys or commandKeys, number: the key of such a memo
 	auditKeys                  // number: apiv1.AuditRecord
 	tokenKeys                  // id: apiv1.Token
 	revokedKeys                // id: the same

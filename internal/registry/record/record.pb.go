@@ -38,15 +38,14 @@ type State struct {
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
 	LastPending      uint64                 `protobuf:"varint,12,opt,name=last_pending,json=lastPending,proto3" json:"last_pending,omitempty"`
-	LastMemo         uint64                 `protobuf:"varint,13,opt,name=last_memo,json=lastMemo,proto3" json:"last_memo,omitempty"`
 	// What the store holds, for its bounds.
-	EndedMoves  uint64 `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
-	Memos       uint64 `protobuf:"varint,15,opt,name=memos,proto3" json:"memos,omitempty"`
-	MemoBytes   int64  `protobuf:"varint,16,opt,name=memo_bytes,json=memoBytes,proto3" json:"memo_bytes,omitempty"`
-	ModuleBytes int64  `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
-	Tokens      uint32 `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	LastFiled   uint64 `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
-	LastModule  uint64 `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	EndedMoves   uint64     `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
+	RequestMemos *MemoQueue `protobuf:"bytes,45,opt,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
+	KeyMemos     *MemoQueue `protobuf:"bytes,46,opt,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
+	ModuleBytes  int64      `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
+	Tokens       uint32     `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	LastFiled    uint64     `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
+	LastModule   uint64     `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
 	// The credit of the registry's own disks: see control.DiskCredit.
 	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
 	DiskLimit      int64 `protobuf:"zigzag64,42,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
@@ -170,13 +169,6 @@ func (x *State) GetLastPending() uint64 {
 	return 0
 }
 
-func (x *State) GetLastMemo() uint64 {
-	if x != nil {
-		return x.LastMemo
-	}
-	return 0
-}
-
 func (x *State) GetEndedMoves() uint64 {
 	if x != nil {
 		return x.EndedMoves
@@ -184,18 +176,18 @@ func (x *State) GetEndedMoves() uint64 {
 	return 0
 }
 
-func (x *State) GetMemos() uint64 {
+func (x *State) GetRequestMemos() *MemoQueue {
 	if x != nil {
-		return x.Memos
+		return x.RequestMemos
 	}
-	return 0
+	return nil
 }
 
-func (x *State) GetMemoBytes() int64 {
+func (x *State) GetKeyMemos() *MemoQueue {
 	if x != nil {
-		return x.MemoBytes
+		return x.KeyMemos
 	}
-	return 0
+	return nil
 }
 
 func (x *State) GetModuleBytes() int64 {
@@ -1112,6 +1104,67 @@ func (x *Mark) GetWithheld() bool {
 	return false
 }
 
+// A MemoQueue counts the memos of one kind.
+type MemoQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Memos         uint64                 `protobuf:"varint,2,opt,name=memos,proto3" json:"memos,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemoQueue) Reset() {
+	*x = MemoQueue{}
+	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemoQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemoQueue) ProtoMessage() {}
+
+func (x *MemoQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemoQueue.ProtoReflect.Descriptor instead.
+func (*MemoQueue) Descriptor() ([]byte, []int) {
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MemoQueue) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *MemoQueue) GetMemos() uint64 {
+	if x != nil {
+		return x.Memos
+	}
+	return 0
+}
+
+func (x *MemoQueue) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // A Memo is a response that is kept for a repeat of its command.
 type Memo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1124,7 +1177,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_registry_record_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1189,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_registry_record_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1202,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Memo) GetResponse() *request.Response {
@@ -1185,7 +1238,7 @@ type Autopilot struct {
 
 func (x *Autopilot) Reset() {
 	*x = Autopilot{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_registry_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1250,7 @@ func (x *Autopilot) String() string {
 func (*Autopilot) ProtoMessage() {}
 
 func (x *Autopilot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_registry_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1263,7 @@ func (x *Autopilot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Autopilot.ProtoReflect.Descriptor instead.
 func (*Autopilot) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Autopilot) GetView() *v1.Autopilot {
@@ -1252,7 +1305,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[12]
+	mi := &file_internal_registry_record_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1317,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[12]
+	mi := &file_internal_registry_record_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1330,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Spending) GetAt() int64 {
@@ -1305,7 +1358,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\x9f\x06\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\xc7\x06\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1321,13 +1374,11 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	" \x01(\x04R\tlastOrder\x12\x1d\n" +
 	"\n" +
 	"last_audit\x18\v \x01(\x04R\tlastAudit\x12!\n" +
-	"\flast_pending\x18\f \x01(\x04R\vlastPending\x12\x1b\n" +
-	"\tlast_memo\x18\r \x01(\x04R\blastMemo\x12\x1f\n" +
+	"\flast_pending\x18\f \x01(\x04R\vlastPending\x12\x1f\n" +
 	"\vended_moves\x18\x0e \x01(\x04R\n" +
-	"endedMoves\x12\x14\n" +
-	"\x05memos\x18\x0f \x01(\x04R\x05memos\x12\x1d\n" +
-	"\n" +
-	"memo_bytes\x18\x10 \x01(\x03R\tmemoBytes\x12!\n" +
+	"endedMoves\x12?\n" +
+	"\rrequest_memos\x18- \x01(\v2\x1a.meridian.record.MemoQueueR\frequestMemos\x127\n" +
+	"\tkey_memos\x18. \x01(\v2\x1a.meridian.record.MemoQueueR\bkeyMemos\x12!\n" +
 	"\fmodule_bytes\x18\x11 \x01(\x03R\vmoduleBytes\x12\x16\n" +
 	"\x06tokens\x18\x12 \x01(\rR\x06tokens\x12\x1d\n" +
 	"\n" +
@@ -1423,7 +1474,11 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05slice\x18\x02 \x01(\x04R\x05slice\x12\x1a\n" +
-	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"\x9c\x01\n" +
+	"\bwithheld\x18\x03 \x01(\bR\bwithheld\"K\n" +
+	"\tMemoQueue\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05memos\x18\x02 \x01(\x04R\x05memos\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x9c\x01\n" +
 	"\x04Memo\x126\n" +
 	"\bresponse\x18\x01 \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12:\n" +
@@ -1450,7 +1505,7 @@ func file_internal_registry_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_registry_record_record_proto_rawDescData
 }
 
-var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_registry_record_record_proto_goTypes = []any{
 	(*State)(nil),            // 0: meridian.record.State
 	(*Group)(nil),            // 1: meridian.record.Group
@@ -1462,38 +1517,41 @@ var file_internal_registry_record_record_proto_goTypes = []any{
 	(*Pending)(nil),          // 7: meridian.record.Pending
 	(*Asker)(nil),            // 8: meridian.record.Asker
 	(*Mark)(nil),             // 9: meridian.record.Mark
-	(*Memo)(nil),             // 10: meridian.record.Memo
-	(*Autopilot)(nil),        // 11: meridian.record.Autopilot
-	(*Spending)(nil),         // 12: meridian.record.Spending
-	(*v1.Replica)(nil),       // 13: meridian.v1.Replica
-	(*v1.Move)(nil),          // 14: meridian.v1.Move
-	(*v1.Explanation)(nil),   // 15: meridian.v1.Explanation
-	(*v1.Refusal)(nil),       // 16: meridian.v1.Refusal
-	(*request.Command)(nil),  // 17: meridian.request.Command
-	(*request.Response)(nil), // 18: meridian.request.Response
-	(*v1.Autopilot)(nil),     // 19: meridian.v1.Autopilot
+	(*MemoQueue)(nil),        // 10: meridian.record.MemoQueue
+	(*Memo)(nil),             // 11: meridian.record.Memo
+	(*Autopilot)(nil),        // 12: meridian.record.Autopilot
+	(*Spending)(nil),         // 13: meridian.record.Spending
+	(*v1.Replica)(nil),       // 14: meridian.v1.Replica
+	(*v1.Move)(nil),          // 15: meridian.v1.Move
+	(*v1.Explanation)(nil),   // 16: meridian.v1.Explanation
+	(*v1.Refusal)(nil),       // 17: meridian.v1.Refusal
+	(*request.Command)(nil),  // 18: meridian.request.Command
+	(*request.Response)(nil), // 19: meridian.request.Response
+	(*v1.Autopilot)(nil),     // 20: meridian.v1.Autopilot
 }
 var file_internal_registry_record_record_proto_depIdxs = []int32{
 	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
-	13, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
-	11, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
-	2,  // 3: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	14, // 4: meridian.record.Move.view:type_name -> meridian.v1.Move
-	15, // 5: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	16, // 6: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	8,  // 7: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	17, // 8: meridian.record.Pending.command:type_name -> meridian.request.Command
-	18, // 9: meridian.record.Pending.response:type_name -> meridian.request.Response
-	9,  // 10: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	18, // 11: meridian.record.Memo.response:type_name -> meridian.request.Response
-	7,  // 12: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	19, // 13: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	12, // 14: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
+	12, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
+	10, // 3: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
+	10, // 4: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
+	2,  // 5: meridian.record.Group.modules:type_name -> meridian.record.Delivery
+	15, // 6: meridian.record.Move.view:type_name -> meridian.v1.Move
+	16, // 7: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	17, // 8: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	8,  // 9: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	18, // 10: meridian.record.Pending.command:type_name -> meridian.request.Command
+	19, // 11: meridian.record.Pending.response:type_name -> meridian.request.Response
+	9,  // 12: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	19, // 13: meridian.record.Memo.response:type_name -> meridian.request.Response
+	7,  // 14: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	20, // 15: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	13, // 16: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_record_record_proto_init() }
@@ -1507,7 +1565,7 @@ func file_internal_registry_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_registry_record_record_proto_rawDesc), len(file_internal_registry_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
