@@ -45,7 +45,8 @@ type Config struct {
 	// Connections is how many are used for calls. The default is one for each gateway.
 	Connections int
 	// MaxInFlight and MaxInFlightBytes bound the calls that have no outcome yet. Beyond them a call is
-	// refused. The defaults are 2^19 calls and 512 MiB.
+	// refused. The defaults are 2^19 calls and 512 MiB. Beyond half of either, a session sends no more calls to a service
+	// for which 16 of its calls have outlasted Timeout.
 	MaxInFlight      int
 	MaxInFlightBytes int
 }
@@ -182,6 +183,10 @@ func (c *Client) reserve(bytes int) bool {
 		return false
 	}
 	return true
+}
+
+func (c *Client) halfFull() bool {
+	return 2*c.inFlight.Load() >= int64(c.cfg.MaxInFlight) || 2*c.inFlightBytes.Load() >= int64(c.cfg.MaxInFlightBytes)
 }
 
 func (c *Client) release(bytes int) {

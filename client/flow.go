@@ -88,8 +88,8 @@ const (
 	// flowLife is how long an idle flow is kept: well inside the time that a service remembers it.
 	flowLife = grid.SessionLife / 4
 
-	// maxOverdue is where a flow stops sending, so that a dead group can't fill the client with calls that may
-	// not be dropped.
+	// maxOverdue is where a flow stops sending once the client is half full, so that a dead group can't fill it with calls
+	// that may not be dropped. Calls whose replies are put off look the same, and a later call may be the one to bring those.
 	maxOverdue = 16
 
 	shortestPause = 20 * time.Millisecond
@@ -160,10 +160,13 @@ func (l *link) forgetAttempt(c *call) {
 	}
 }
 
+// heldBack reports whether a flow must send no new calls: see maxOverdue.
+func (l *link) heldBack(f *flow) bool { return f.overdue >= maxOverdue && l.client.halfFull() }
+
 // advance numbers and sends the held calls, if it may.
 func (l *link) advance(f *flow) {
 	l.takeBack(f)
-	if f.held == nil || f.hole != nil || l.conn == nil || f.overdue >= maxOverdue {
+	if f.held == nil || f.hole != nil || l.conn == nil || l.heldBack(f) {
 		return
 	}
 	if f.closed {
@@ -354,7 +357,9 @@ func (l *link) abandon(c *call, cause error) {
 		return
 	}
 	code := c.refusal
-	if code == 0 || !code.Retryable() {
+	if c.number == 0 && l.conn != nil && l.heldBack(c.flow) {
+		code = outcome.Busy
+	} else if code == 0 || !code.Retryable() {
 		code = outcome.Unavailable
 	}
 	l.fail(c, l.explain(c, code, cause))
