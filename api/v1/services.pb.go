@@ -1365,7 +1365,7 @@ func (x *ExportEnd) GetLeftOut() *Unfinished {
 	return nil
 }
 
-// An ImportRequest may be repeated. Send each page of an export, and then its digest.
+// An ImportRequest may be repeated. Send each page of an export, and then its digest, in a request of its own.
 type ImportRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`

@@ -164,6 +164,8 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		return nil, invalid("an address has from 1 to %d bytes", grid.MaxAddressBytes)
 	case len(in.Page) > maxImportPageBytes:
 		return nil, invalid("a page has at most %d bytes", maxImportPageBytes)
+	case len(in.Page) > 0 && in.Digest != nil: // no one error would be true of both
+		return nil, invalid("send the digest in a request of its own, after the pages")
 	}
 	if err := s.mayChange(ctx, in.Address); err != nil {
 		return nil, err
@@ -174,10 +176,9 @@ func (s *Server) Import(ctx context.Context, r *connect.Request[apiv1.ImportRequ
 		}
 	}
 	if in.Digest != nil {
+		s.note(ctx, "import", in.Address) // first, since the service may open though nobody is left to hear of it
 		opening := s.call(ctx, in.Address, grid.MethodOpen, binary.LittleEndian.AppendUint64(nil, in.GetDigest()))
-		if opening == nil {
-			s.note(ctx, "import", in.Address)
-		} else if connect.CodeOf(opening) != connect.CodeAlreadyExists { // which a resend may hear, and that waits like the first
+		if opening != nil && connect.CodeOf(opening) != connect.CodeAlreadyExists { // which a resend may hear, and that waits like the first
 			return nil, opening
 		}
 		everywhere := &request.Command{Kind: &request.Command_AwaitTable{AwaitTable: true}}
@@ -201,8 +202,10 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 		s.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) { done(o, nil) })
 	})
 	switch {
-	case err != nil || o.Code == outcome.Replied:
-		return err
+	case err != nil:
+		return unavailable("the service has not answered, and may or may not have acted")
+	case o.Code == outcome.Replied:
+		return nil
 	case o.Code == outcome.Rejected && string(o.Body) == grid.OpenAlready:
 		return errorf(connect.CodeAlreadyExists, "%s", o.Body)
 	case o.Code == outcome.Rejected:

@@ -78,14 +78,14 @@ var compressLarge = connect.WithCompressMinBytes(64 << 10)
 
 // Call is POST /v1/call for those who speak gRPC or Connect.
 func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*connect.Response[apiv1.CallResponse], error) {
-	e := a.call(ctx, r.Msg)
+	e := a.call(ctx, r.Msg, r.Header())
 	if a.gateway.metrics.count(e.Code); e.Code != outcome.Replied {
 		return nil, apiError(e)
 	}
 	return connect.NewResponse(&apiv1.CallResponse{Body: e.Body, Group: uint32(e.Route.Owner), Epoch: uint32(e.Route.Epoch)}), nil
 }
 
-func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
+func (a api) call(ctx context.Context, r *apiv1.CallRequest, header http.Header) ending {
 	b, id := apiRequestOf(ctx).bearer, r.Identity
 	c := pipeline.Call{
 		Address: []byte(r.Address), Method: []byte(r.Method), Body: r.Body, Deadline: r.DeadlineUnixMs,
@@ -96,7 +96,7 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
 	}
 	room := roomFor(len(c.Body))
 	r.Body = nil // only one copy is charged
-	d := check(b, &c, id != nil)
+	d := cmp.Or(strayHeader(header, id != nil), check(b, &c, id != nil))
 	if d == nil {
 		d = a.gateway.reserveAlone(b, room)
 	}
@@ -106,10 +106,20 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest) ending {
 	return a.gateway.call(ctx, b, &c, room)
 }
 
-// apiCodes keeps UNAVAILABLE, DEADLINE_EXCEEDED and UNKNOWN for calls that may have run.
+// strayHeader refuses the headers of POST /v1/call, for which the API has fields: their sender relies on them.
+func strayHeader(header http.Header, identified bool) *denial {
+	if header["Meridian-Call"] != nil || header["Meridian-Deadline"] != nil {
+		return &denial{outcome.Malformed, "here a call has the fields identity and deadline_unix_ms, and not the headers Meridian-Call and Meridian-Deadline"}
+	}
+	return keyWithoutIdentity(header, identified)
+}
+
+// apiCodes keeps UNAVAILABLE and DEADLINE_EXCEEDED for calls that may have run.
 var apiCodes = map[outcome.Code]connect.Code{
 	outcome.Rejected:        connect.CodeAborted,
 	outcome.Timeout:         connect.CodeDeadlineExceeded,
+	outcome.NoReply:         connect.CodeDeadlineExceeded,
+	outcome.Expired:         connect.CodeDeadlineExceeded,
 	outcome.Unavailable:     connect.CodeResourceExhausted,
 	outcome.Busy:            connect.CodeResourceExhausted,
 	outcome.Overloaded:      connect.CodeResourceExhausted,

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
@@ -199,7 +200,15 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 	if !parseNumber(header.Get("Meridian-Deadline"), &c.Deadline) {
 		return c, identified, &denial{outcome.Malformed, "Meridian-Deadline is a time in milliseconds since 1970"}
 	}
-	return c, identified, nil
+	return c, identified, keyWithoutIdentity(header, identified)
+}
+
+// keyWithoutIdentity refuses a call whose sender believes that it may resend. Go's own HTTP client does so by itself, if it sees this header.
+func keyWithoutIdentity(header http.Header, identified bool) *denial {
+	if !identified && header[apiv1.KeyHeader] != nil {
+		return &denial{outcome.Malformed, apiv1.KeyHeader + " doesn't make a call safe to resend: give it a session, a number and a time"}
+	}
+	return nil
 }
 
 func parseIdentity(text string, c *pipeline.Call) bool {
