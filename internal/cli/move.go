@@ -86,7 +86,7 @@ that service stays where it was.`,
 				}
 				return o.conclude(ctx, r, answer)
 			case planFile != "":
-				request, err := loadPlan(ctx, r, planFile)
+				request, err := o.loadPlan(ctx, r, planFile)
 				if err != nil {
 					return err
 				}

@@ -55,7 +55,7 @@ func parsePlan(text []byte) (p plan, err error) {
 
 // loadPlan returns the moves of a plan that remain to be made, so a plan that
 // was interrupted can be applied again.
-func loadPlan(ctx context.Context, r *remote, path string) (*apiv1.OrderRequest, error) {
+func (o *ordering) loadPlan(ctx context.Context, r *remote, path string) (*apiv1.OrderRequest, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -65,46 +65,88 @@ func loadPlan(ctx context.Context, r *remote, path string) (*apiv1.OrderRequest,
 		return nil, advise(fmt.Errorf("%s is not a plan: %w", path, err),
 			`A plan reads: moves = [{address = "visits", source = 0, destination = 2}]. --save writes one.`)
 	}
-	owners, err := ownersOf(ctx, r, p)
-	if err != nil {
-		return nil, err
-	}
-	var moves []*apiv1.Placement
-	var stale []string
 	whole := new(apiv1.OrderRequest)
 	for _, m := range p.Moves {
 		whole.Moves = append(whole.Moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
-		switch owner, known := owners[m.Address]; {
-		case known && owner == *m.Destination:
-		case known && m.Source != nil && owner != *m.Source:
-			stale = append(stale, fmt.Sprintf("the plan has %s on group %d, but it is on group %d", m.Address, *m.Source, owner))
-		default:
-			moves = append(moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
+	}
+	for {
+		left, err := p.remainder(ctx, r)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(left.stale) > 0:
+			return nil, advise(errorOf(left.stale), "Nothing was moved. Make a new plan, or correct %s.", path)
+		case len(left.underWay) > 0:
+			r.note("Already under way: %s.", counted(len(left.underWay), "move"))
+		}
+		if len(left.underWay) == 0 || o.noWait || o.forecasts() {
+			if there := len(p.Moves) - len(left.moves) - len(left.underWay); there > 0 {
+				r.note("Already in place: %s.", counted(there, "service"))
+			}
+			return &apiv1.OrderRequest{Moves: left.moves, Goal: goalName(whole)}, nil
+		}
+		if _, err := follow(ctx, r, &apiv1.ListMovesRequest{Ids: left.underWay}); err != nil { // one that is aborted is then ordered again
+			return nil, err
 		}
 	}
-	if len(stale) > 0 {
-		return nil, advise(errorOf(stale), "Nothing was moved. Make a new plan, or correct %s.", path)
-	}
-	if there := len(p.Moves) - len(moves); there > 0 {
-		r.note("Already in place: %s.", counted(there, "service"))
-	}
-	return &apiv1.OrderRequest{Moves: moves, Goal: goalName(whole)}, nil
 }
 
-func ownersOf(ctx context.Context, r *remote, p plan) (map[string]uint32, error) {
+// A remainder is what the grid lacks of a plan.
+type remainder struct {
+	moves    []*apiv1.Placement
+	underWay []uint64 // moves that are as planned
+	stale    []string // why the plan is out of date
+}
+
+func (p plan) remainder(ctx context.Context, r *remote) (left remainder, err error) {
+	services, moves, err := p.lookUp(ctx, r)
+	if err != nil {
+		return left, err
+	}
+	for _, m := range p.Moves {
+		s := services[m.Address]
+		switch move := moves[s.GetMove()]; {
+		case s == nil:
+			left.stale = append(left.stale, fmt.Sprintf("the plan has %s, but there is no such service", m.Address))
+		case move != nil && move.Destination != *m.Destination:
+			left.stale = append(left.stale, fmt.Sprintf("the plan has %s go to group %d, but it is in move %d to group %d", m.Address, *m.Destination, move.Id, move.Destination))
+		case move != nil:
+			left.underWay = append(left.underWay, move.Id)
+		case s.Group == *m.Destination:
+		case m.Source != nil && s.Group != *m.Source:
+			left.stale = append(left.stale, fmt.Sprintf("the plan has %s on group %d, but it is on group %d", m.Address, *m.Source, s.Group))
+		default:
+			left.moves = append(left.moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
+		}
+	}
+	return left, nil
+}
+
+// lookUp returns a plan's services, and the moves that they are in.
+func (p plan) lookUp(ctx context.Context, r *remote) (map[string]*apiv1.Service, map[uint64]*apiv1.Move, error) {
 	if len(p.Moves) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	request := &apiv1.ListServicesRequest{Limit: uint32(len(p.Moves))}
 	for _, m := range p.Moves {
 		request.Addresses = append(request.Addresses, m.Address)
 	}
 	list, err := ask(ctx, r, r.api.ListServices, request)
-	owners := map[string]uint32{}
+	services, moves := map[string]*apiv1.Service{}, map[uint64]*apiv1.Move{}
+	var ids []uint64
 	for _, s := range list.GetServices() {
-		owners[s.Address] = s.Group
+		if services[s.Address] = s; s.Move != 0 {
+			ids = append(ids, s.Move)
+		}
 	}
-	return owners, err
+	if len(ids) == 0 {
+		return services, nil, err
+	}
+	listed, err := ask(ctx, r, r.api.ListMoves, &apiv1.ListMovesRequest{Ids: ids})
+	for _, m := range listed.GetMoves() {
+		moves[m.Id] = m
+	}
+	return services, moves, err
 }
 
 // planText is a dry run as a plan, with its forecast in comments.

@@ -147,7 +147,8 @@ func (r *Registry) remember(name []byte, memo *record.Memo) {
 
 // A command that changes rows is answered only when its services can be called. It may first have to wait
 // for their groups to compile a module. Meanwhile it holds nothing: it is checked again afterwards, so of
-// two commands that race, the later one to be carried out is refused.
+// two commands that race, the later one to be carried out is refused. Two upgrades don't exclude each other, but an
+// earlier one must not undo a later.
 
 // uncompiled is the error of a command that has to wait for groups to compile a module.
 type uncompiled struct {
@@ -189,10 +190,23 @@ func (r *Registry) attempt(p *record.Pending) {
 	p.Since = r.state.Clock
 	if wait, ok := errors.AsType[*uncompiled](err); ok {
 		p.Module, p.Compiling = wait.module, wait.groups
-	} else {
-		p.Command, p.Module, p.Compiling = nil, nil, nil
-		p.Response, p.Owners = request.NewResponse(body, err), owners
+		r.shelf.put(key(pendingKeys, p.Number), p)
+		return
 	}
+	if upgrade := p.Command.GetUpgrade(); upgrade != nil && err == nil {
+		for _, earlier := range r.pending {
+			if u := earlier.Command.GetUpgrade(); u != nil && u.Address == upgrade.Address && earlier.Number < p.Number {
+				r.decide(earlier, request.NewResponse(nil, conflict("a later upgrade of %q has been made first, so this one changed nothing", u.Address)), nil)
+			}
+		}
+	}
+	r.decide(p, request.NewResponse(body, err), owners)
+}
+
+// decide gives a pending command its response, which may yet wait for the groups.
+func (r *Registry) decide(p *record.Pending, response *request.Response, owners []uint32) {
+	p.Command, p.Module, p.Compiling = nil, nil, nil
+	p.Response, p.Owners = response, owners
 	r.shelf.put(key(pendingKeys, p.Number), p)
 }
 

@@ -1,0 +1,38 @@
+//go:build slow
+
+package e2e
+
+import (
+	"testing"
+
+	"meridian/internal/grid"
+	"meridian/internal/localgrid"
+	"meridian/internal/localgrid/gridtest"
+)
+
+func TestAPlanIsCarriedOutWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	g := gridtest.Start(t, localgrid.Options{Dir: u.gridDir(), Groups: 3, Replicas: 1})
+	u.run("deploy examples/counter --address a,b,c,d --group 0")
+	for _, second := range []string{"b", "c", "d"} {
+		u.run("move a %s --to 1 --save %[1]s.toml", second)
+	}
+	u.run("delete b")
+	u.fails("move --plan b.toml", "no such service", "Nothing was moved")
+	u.isOn("a", 0)
+
+	// A move to a group that is paused stays under way.
+	under := func(group grid.GroupID, line string, meanwhile func()) {
+		u.toEach(g.Group(group), (*localgrid.Node).Pause)
+		defer u.toEach(g.Group(group), (*localgrid.Node).Resume)
+		u.run("%s --no-wait", line)
+		meanwhile()
+	}
+	under(2, "move c --to 2", func() { u.fails("move --plan c.toml", "group 2", "Nothing was moved") })
+	u.isOn("a", 0)
+	under(1, "move --plan d.toml", func() { u.run("move --plan d.toml --no-wait") })
+	u.run("move --plan d.toml")
+	u.isOn("a", 1)
+	u.isOn("d", 1)
+}
