@@ -201,6 +201,42 @@ func TestAGatewayRestartsWithoutTheRegistryWhenTheFirstGroupsHaveGone(t *testing
 	u.waitUntil("a call is answered", func() bool { reply, _, _ := u.try(nil, "call visits get"); return strings.TrimSpace(reply) == "5" })
 }
 
+// Gateway 1 knows only groups whose tables lack the address: a retired one, or one that has yet to hear of a deploy on a later group.
+func TestAGatewayThatKnowsOnlyOldGroupsDeniesNoAddress(t *testing.T) {
+	t.Parallel()
+	for name, retired := range map[string]bool{"retired": true, "behind": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newUser(t)
+			u.run("up --detach --groups 1 --replicas 1 --gateways 2 --port 0")
+			cutOff, other := u.through(1), u.through(0)
+			u.fails("call visits get"+cutOff, "meridian services")
+			u.must(u.gateway(1).Cut(1, grid.Registry, grid.Gateways))
+			u.run("add-group%s", other)
+			if retired {
+				u.run("drain 0%s", other)
+				u.waitUntil("group 0 is retired", func() bool { _, _, err := u.try(nil, "retire 0"+other); return err == nil })
+			}
+			u.onEachReplica(0, func(n *localgrid.Node) error {
+				if err := n.Cut(1, grid.Registry); !retired { // a retired one may have heard, and stopped
+					return err
+				}
+				return nil
+			})
+			u.waitUntil("visits answers", func() bool {
+				u.try(nil, "deploy examples/counter --address visits --group 1 --timeout 5s"+other) // it fails while it waits for group 0
+				_, _, err := u.try(nil, "call visits get"+other)
+				return err == nil
+			})
+			if _, stderr, _ := u.try(nil, "call visits get --timeout 5s"+cutOff); strings.Contains(stderr, "meridian services") {
+				u.Fatalf("a service that has answered is unknown: %s", stderr)
+			}
+			u.must(u.gateway(1).Heal())
+			u.waitUntil("it answers through both gateways", func() bool { _, _, err := u.try(nil, "call visits get"+cutOff); return err == nil })
+		})
+	}
+}
+
 // A gateway with an old disk knows only group 0. With that one back, it would see just what it does when only the registry is down.
 func TestTheLastOfTheFirstGroupsIsRetiredOnlyIfItIsErased(t *testing.T) {
 	t.Parallel()

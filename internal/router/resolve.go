@@ -13,8 +13,8 @@ import (
 // ErrUnknownAddress means that no service has the address.
 var ErrUnknownAddress = errors.New("no service has this address")
 
-// Resolve gives done an address's row, or ErrUnknownAddress, or ErrTimeout. Like a call, it works while
-// the registry is down, and so the row may be a little old.
+// Resolve gives done an address's row, or ErrUnknownAddress, or ErrTimeout. Like a call, it finds a row while
+// the registry is down, and so that may be a little old.
 func (r *Router) Resolve(address string, timeout time.Duration, done func(*control.Row, error)) {
 	r.do(func() { r.resolve(address, r.now+timeout, done) })
 }
@@ -148,9 +148,11 @@ func (r *Router) forgetIfUnknown(s *service) {
 
 // A search looks for rows, widening as it fails. Every group has the table, so three of them are asked first,
 // which keeps the registry off the path of calls. A row is believed from the registry, or from two groups that agree: on one
-// group's word, a stolen key could draw any address's calls. But a group may be behind, so an address is certain to
-// be unknown only if the registry says so or, while that is down, every group does. Those answers are confirmed
-// by their logs, or a leader that has been deposed could deny an address that its successor has created.
+// group's word, a stolen key could draw any address's calls. If the registry is silent, all groups are asked.
+//
+// Only the registry can say that an address is unknown. All the groups that a router knows may be behind, or retired without
+// knowing, and the owner may be one that it has never met. The registry's answer is confirmed by its log, or a leader that
+// has been deposed could deny an address that its successor has created.
 type search struct {
 	missing []string
 	found   func(*control.Row)
@@ -171,9 +173,7 @@ func (r *Router) search(addresses []string, first []*group, found func(*control.
 				done(s.missing, true)
 				return
 			}
-			r.consult(s, r.hosts(), true, func(all bool) {
-				done(s.missing, all && !slices.ContainsFunc(s.missing, func(address string) bool { return s.claims[address] != nil }))
-			})
+			r.consult(s, r.hosts(), true, func(bool) { done(s.missing, false) })
 		})
 	})
 }
@@ -201,17 +201,19 @@ func (r *Router) believedAlone(g *group) bool {
 }
 
 // consult asks groups for what is missing. It calls done as soon as nothing is, or else says whether all of them answered.
-func (r *Router) consult(s *search, groups []*group, confirmed bool, done func(all bool)) {
+// The first groups that a search asks get no patience, since there are others.
+func (r *Router) consult(s *search, groups []*group, patient bool, done func(all bool)) {
 	if len(s.missing) == 0 || len(groups) == 0 {
 		done(len(s.missing) == 0)
 		return
 	}
-	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}, Confirmed: confirmed}
+	missing := &control.Question_Resolve{Resolve: &control.Addresses{Addresses: s.missing}}
 	left, all := len(groups), true
 	for _, g := range groups {
+		q := &control.Question{Kind: missing, Confirmed: g.id == grid.Registry}
 		timeout := r.limits.LookupTimeout.Get()
-		if confirmed && g.usable() {
-			timeout *= 4 // for a commit as well
+		if patient && g.usable() {
+			timeout *= 4 // which allows for the registry's commit
 		}
 		r.ask(&exchange{leaderOf: g}, q, timeout, func(report *control.Report, err error) {
 			if errors.Is(err, ErrTimeout) {

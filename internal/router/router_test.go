@@ -292,16 +292,39 @@ func TestAnUnknownAddressIsConfirmedWithTheRegistry(t *testing.T) {
 	}
 }
 
-func TestWithoutTheRegistryEveryGroupConfirmsAnUnknownAddress(t *testing.T) {
+// Groups 0 and 1 may have been retired without knowing, or the address may have just been given to a group that the router has never met.
+func TestOnlyTheRegistryCanSayThatAnAddressIsUnknown(t *testing.T) {
+	for _, last := range []struct {
+		row                *control.Row // that the registry has, when it is back
+		err                error
+		attempts, outcomes string
+	}{{row("b", 2, 1), nil, "2/0@1[1]", ""}, {nil, ErrUnknownAddress, "", "1:unknown_address"}} {
+		s := newScript(t)
+		var got []error
+		s.Resolve("b", time.Minute, func(_ *control.Row, err error) { got = append(got, err) })
+		s.call("b", 1)
+		s.lookUpWith(map[grid.GroupID]*control.Row{0: nil, 1: nil})
+		if s.wantOutcomes(""); len(got) > 0 {
+			t.Fatalf("without the registry, the lookup has ended with %v", got)
+		}
+		s.lead(node(grid.Registry, 0), 0, 1)
+		s.lookUpWith(map[grid.GroupID]*control.Row{0: nil, 1: nil, grid.Registry: last.row})
+		s.lead(node(2, 0), 0, 1)
+		s.wantAttempts(last.attempts)
+		if s.wantOutcomes(last.outcomes); len(got) != 1 || !errors.Is(got[0], last.err) {
+			t.Errorf("the lookup has ended with %v, want %v", got, last.err)
+		}
+	}
+}
+
+func TestWithoutTheRegistryACallToAnUnknownAddressIsUnavailable(t *testing.T) {
 	s := newScript(t)
-	s.Lost(node(grid.Registry, 0))
-	var got error
-	s.Resolve("b", time.Minute, func(_ *control.Row, err error) { got = err })
-	s.pass(0)
-	s.resolved()
-	s.pass(defaults.Router.LookupTimeout.Get() + defaults.Router.TickEvery.Get())
-	if asked := s.resolved(); !slices.Equal(asked, []grid.GroupID{0, 1}) || !errors.Is(got, ErrUnknownAddress) {
-		t.Fatalf("asked %v, and got %v", asked, got)
+	s.call("b", 1)
+	for end := s.now + scriptTimeout + time.Second; s.now < end; {
+		s.lookUpWith(map[grid.GroupID]*control.Row{0: nil, 1: nil})
+	}
+	if s.wantOutcomes("1:unavailable"); s.byAddress["b"] != nil {
+		t.Error("the address is remembered")
 	}
 }
 
