@@ -141,6 +141,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L95](L95-a-waiting-call-was-not-in-the-trace.md): a call that waited, and a call's context, were not in the trace.
 - [L110](L110-trials-load-the-dice.md): trials loaded a handler's dice.
 - [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
+- [L210](L210-groups-deny-a-deployed-address.md): a gateway denied a deployed address on the word of old groups.
+- [L211](L211-a-drained-group-renews-an-old-gateways-lease.md): a drained group renewed a replaced gateway's lease.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.

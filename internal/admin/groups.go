@@ -280,8 +280,8 @@ func (s *Server) checkWarned(q *apiv1.RetireGroupRequest, listed *apiv1.Director
 	for _, g := range listed.Groups {
 		if knows := slices.Contains(informed, g.Group); knows && slices.Contains(s.cfg.Groups, grid.GroupID(g.Group)) {
 			first++
-		} else if !knows && !g.Retired {
-			ignorant++
+		} else if !knows {
+			ignorant++ // also a retired one: if it was drained, it may still run, and nobody made sure that gateways heard of that
 		}
 	}
 	replaced := slices.ContainsFunc(listed.Replicas, func(r *apiv1.Replica) bool { return r.Group == grid.Gateways.String() && r.Generation > 1 })

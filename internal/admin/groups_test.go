@@ -19,7 +19,9 @@ func TestARetirementIsRefusedIfAGatewayMightNeverHearOfIt(t *testing.T) {
 		"the other first groups are retired":              {[]uint32{3}, 0b110, 1, true},
 		"an old gateway may be cut off with most of them": {[]uint32{2, 3}, 0, 2, true},
 		"or with half of them":                            {[]uint32{1, 2}, 0, 2, false},
-		"it has heard of earlier retirements, or stopped": {[]uint32{2}, 0b1010, 2, false},
+		"or with a retired one, which may still run":      {[]uint32{2, 3}, 0b0010, 2, true},
+		"or with two that are retired":                    {[]uint32{2}, 0b1010, 2, true},
+		"retired ones are too few to mislead it":          {[]uint32{1, 2}, 0b1000, 2, false},
 	} {
 		listed := &apiv1.DirectoryResponse{Replicas: []*apiv1.Replica{{Group: grid.Gateways.String(), Generation: c.generation}}}
 		for id := range uint32(4) {
