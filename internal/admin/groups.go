@@ -189,9 +189,13 @@ func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainReques
 	if response.Plan, err = s.planDrain(ctx, r.Msg.Group); err != nil {
 		return nil, err
 	}
-	response.Services, response.WaitingFor, err = s.keepsGroup(ctx, r.Msg.Group)
+	survey, err := s.survey(ctx, true, queryTimeout)
+	if err != nil {
+		return nil, err
+	}
+	response.Services, response.WaitingFor = s.keepsGroup(ctx, survey, r.Msg.Group)
 	response.Safe = len(response.WaitingFor) == 0
-	return respond(response, err)
+	return connect.NewResponse(response), nil
 }
 
 // RetireGroup refuses unless Drain would call it safe or, for a dead group, unless that is down.
@@ -199,8 +203,9 @@ func (s *Server) RetireGroup(ctx context.Context, r *connect.Request[apiv1.Retir
 	if r.Msg.Dead {
 		return respond(new(apiv1.RetireGroupResponse), s.retireDead(ctx, r.Msg))
 	}
-	c := &request.Command{Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
-	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, s.checkDrained(ctx, r.Msg.Group))
+	version, verdict := s.checkDrained(ctx, r.Msg.Group)
+	c := &request.Command{CheckedVersion: &version, Kind: &request.Command_RetireGroup{RetireGroup: r.Msg}}
+	response, err := checked[apiv1.RetireGroupResponse](ctx, s, c, verdict)
 	if err == nil {
 		s.shun(grid.GroupID(r.Msg.Group))
 	}
@@ -342,12 +347,17 @@ func (s *Server) shun(id grid.GroupID) {
 	s.cfg.Router.Retire(id)
 }
 
-func (s *Server) checkDrained(ctx context.Context, id uint32) error {
-	_, reasons, err := s.keepsGroup(ctx, id)
-	if err != nil || len(reasons) == 0 {
-		return err
+// checkDrained returns the version of the table for which its verdict holds.
+func (s *Server) checkDrained(ctx context.Context, id uint32) (version uint64, verdict error) {
+	survey, err := s.survey(ctx, true, queryTimeout)
+	if err != nil {
+		return 0, err
 	}
-	return errorf(connect.CodeFailedPrecondition, "group %d is still needed: it waits for %s; run meridian drain %[1]d", id, strings.Join(reasons, ", and for "))
+	_, reasons := s.keepsGroup(ctx, survey, id)
+	if len(reasons) == 0 {
+		return survey.Version, nil
+	}
+	return 0, errorf(connect.CodeFailedPrecondition, "group %d is still needed: it waits for %s; run meridian drain %[1]d", id, strings.Join(reasons, ", and for "))
 }
 
 // checkDead refuses a group that could be drained instead, which loses nothing. It also wants each live group
@@ -418,21 +428,17 @@ func (s *Server) staysDown(ctx context.Context, g *apiv1.Group) bool {
 // The three looks follow a call's path, so that none slips between two of them. Once every group has the
 // table in which this one owns nothing, none sends it anything new. Once their streams to it are then seen
 // empty, it has all that they ever sent. And once its own are then seen empty, it has passed all that on.
-func (s *Server) keepsGroup(ctx context.Context, id uint32) (services uint32, reasons []string, err error) {
-	survey, err := s.survey(ctx, true, queryTimeout)
-	if err != nil {
-		return 0, nil, err
-	}
+func (s *Server) keepsGroup(ctx context.Context, survey *request.Survey, id uint32) (services uint32, reasons []string) {
 	i := slices.IndexFunc(survey.Groups, func(g *apiv1.Group) bool { return g.Group == id })
 	if i < 0 {
-		return 0, nil, nil // the registry says why
+		return 0, nil // the registry says why
 	}
 	group := survey.Groups[i]
 	if group.Services == 0 && !s.observe(ctx, group).HasQuorum() {
-		return 0, []string{fmt.Sprintf("it to answer (if it is gone for good: meridian retire %d --dead)", id)}, nil
+		return 0, []string{fmt.Sprintf("it to answer (if it is gone for good: meridian retire %d --dead)", id)}
 	}
 	if reasons = registryNeeds(survey, group); len(reasons) > 0 {
-		return group.Services, reasons, nil
+		return group.Services, reasons
 	}
 	others := slices.Delete(slices.Clone(survey.Groups), i, i+1)
 	for _, other := range inParallel(others, func(g *apiv1.Group) *apiv1.GroupStatus { return s.groupStatus(ctx, g) }) {
@@ -442,7 +448,7 @@ func (s *Server) keepsGroup(ctx context.Context, id uint32) (services uint32, re
 			reasons = append(reasons, fmt.Sprintf("the calls that group %s has sent it", other.Name))
 		}
 	}
-	return 0, append(reasons, stillHolds(s.groupStatus(ctx, group))...), nil
+	return 0, append(reasons, stillHolds(s.groupStatus(ctx, group))...)
 }
 
 func registryNeeds(survey *request.Survey, group *apiv1.Group) (reasons []string) {

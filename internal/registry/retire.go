@@ -66,7 +66,7 @@ func (r *Registry) retire(c *request.Command, q *apiv1.RetireGroupRequest) error
 	if q.Dead {
 		notice.LostServices, err = r.abandon(g)
 	} else {
-		err = r.checkDrained(g)
+		err = r.checkDrained(c, g)
 	}
 	if err != nil {
 		return err
@@ -104,12 +104,15 @@ func (r *Registry) flush(asker uint32) {
 	r.tell(asker, &control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Asker: asker, Groups: asked}}})
 }
 
-func (r *Registry) checkDrained(g *record.Group) error {
+func (r *Registry) checkDrained(c *request.Command, g *record.Group) error {
 	if !g.Draining || g.Services > 0 || len(r.deletedOn(g.Id)) > 0 {
 		return conflict("group %d has not been drained: run meridian drain %[1]d", g.Id)
 	}
 	if moves := r.movesOfGroup(g.Id); len(moves) > 0 {
 		return conflict("group %d is part of move %d", g.Id, moves[0].View.Id)
+	}
+	if c.CheckedVersion != nil && g.OwnedUntil > *c.CheckedVersion { // other groups may still send it calls
+		return conflict("group %d has had a service since it was checked: run this again", g.Id)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func rowOf(s *record.Service) *control.Row {
 
 // publish makes a changed service part of the current version, and returns the row that will be sent.
 func (r *Registry) publish(s *record.Service, former uint32) *control.Row {
-	s.Version = r.state.Version
+	s.Version, r.group(former).OwnedUntil = r.state.Version, r.state.Version
 	r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
 	r.shelf.put(historyKey(s.Id, s.Version), s)
 	row := rowOf(s)

@@ -259,6 +259,7 @@ type Group struct {
 	MissedFrom    uint64                 `protobuf:"varint,9,opt,name=missed_from,json=missedFrom,proto3" json:"missed_from,omitempty"`               // the first version whose rows were kept from it, if any
 	Condemned     bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                                  // it is being retired as dead, or has been
 	LostServices  []uint32               `protobuf:"varint,11,rep,packed,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"` // those that it had when it was retired as dead
+	OwnedUntil    uint64                 `protobuf:"varint,12,opt,name=owned_until,json=ownedUntil,proto3" json:"owned_until,omitempty"`              // the latest version that has changed a row which it owned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +369,13 @@ func (x *Group) GetLostServices() []uint32 {
 		return x.LostServices
 	}
 	return nil
+}
+
+func (x *Group) GetOwnedUntil() uint64 {
+	if x != nil {
+		return x.OwnedUntil
+	}
+	return 0
 }
 
 // A Delivery is a module that has been sent to a group.
@@ -1389,7 +1397,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xcf\x02\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xf0\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -1404,7 +1412,9 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"missedFrom\x12\x1c\n" +
 	"\tcondemned\x18\n" +
 	" \x01(\bR\tcondemned\x12#\n" +
-	"\rlost_services\x18\v \x03(\rR\flostServices\"P\n" +
+	"\rlost_services\x18\v \x03(\rR\flostServices\x12\x1f\n" +
+	"\vowned_until\x18\f \x01(\x04R\n" +
+	"ownedUntil\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +

@@ -96,9 +96,10 @@ type Command struct {
 	Operator bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                 // that token has the role operate, so it may change any subject's service
 	ToChange bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"` // with where: refuse it unless the subject may change the service
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
-	Key     string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
-	Down    []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"` // groups that the gateway can't reach, and that a Deploy shouldn't choose
-	Refusal string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`   // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
+	Key            string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
+	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
+	Refusal        string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`                                            // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
+	CheckedVersion *uint64  `protobuf:"varint,32,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"` // with retire_group: of the table that the gateway's checks rest on
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -202,6 +203,13 @@ func (x *Command) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Command) GetCheckedVersion() uint64 {
+	if x != nil && x.CheckedVersion != nil {
+		return *x.CheckedVersion
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1430,7 +1438,8 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xd7\t\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x99\n" +
+	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -1438,7 +1447,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
-	"\arefusal\x18\x17 \x01(\tR\arefusal\x121\n" +
+	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
+	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1462,7 +1472,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\vawait_table\x18\x16 \x01(\bH\x00R\n" +
 	"awaitTable\x12%\n" +
 	"\rcondemn_group\x18\x18 \x01(\rH\x00R\fcondemnGroupB\x06\n" +
-	"\x04kind\"\xc5\x01\n" +
+	"\x04kindB\x12\n" +
+	"\x10_checked_version\"\xc5\x01\n" +
 	"\x05Order\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.meridian.v1.OrderRequestR\arequest\x12\x17\n" +
 	"\aback_of\x18\x02 \x01(\x04R\x06backOf\x12,\n" +
