@@ -15,7 +15,7 @@ vouches for instead (L7).
 **The tests.** `TestACommandThatWasResentIsNotDoneAgainWhenItsFirstGatewayWakes` and `TestATokenThatIsAskedForTwiceIsMadeOnce` in
 `e2e`, `TestARefusalAtTheDoorDoesNotSpeakForAnEarlierCopy` in `cli`, and the registry's story `keys`.
 
-**What it costs.** A second memo for each command, so the last 50,000 are remembered. A copy that is later than that is still done again. What the
+**What it costs.** A second memo for each command, and at least the last 50,000 keys are remembered ([L230](L230-a-key-is-forgotten-early.md)). A copy that is later than that is still done again. What the
 registry does with an entry, and its state, have changed (`entryFormat`, the registry's `stateFormat`).
 
 **Attacked.** It broke where a gateway refuses by itself. `retire` and `SetReplica` are checked against the groups before they reach the registry, and such a refusal

@@ -143,6 +143,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
 - [L210](L210-groups-deny-a-deployed-address.md): a gateway denied a deployed address on the word of old groups.
 - [L211](L211-a-drained-group-renews-an-old-gateways-lease.md): a drained group renewed a replaced gateway's lease.
+- [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
+- [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
+- [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
+- [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -197,6 +201,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md): a move of a service that had just been deleted could make replicas differ.
 - [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
 - [S187](S187-each-leader-waits-anew-for-a-late-copy.md): each new leader waits anew for a late copy.
+- [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -252,3 +257,6 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P85](P85-json-of-a-refused-service.md): `--json` panicked while a service was being refused.
 - [P86](P86-each-move-renews-an-early-calls-wait.md): each move of a service begins an early call's 5 s again.
 - [P100](P100-a-backlog-on-few-cores-outlasts-ten-seconds.md): on few cores, an outage's backlog outlasts the 10 s.
+- [P110](P110-errors-that-denied-a-change.md): errors of `Import` and `Call` said that nothing had changed, when something had.
+- [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
+- [P112](P112-a-stale-plan-was-carried-out-in-part.md): a plan that was out of date was carried out in part, and an interrupted one was refused.

@@ -1,0 +1,14 @@
+# L230: a command's key was forgotten far too early, and its resend ran again
+
+**How it showed.** A service was upgraded with a key, and then upgraded again. One other order, with an answer of several MiB, was sent 12 times. A late copy of the first upgrade then put the older code back.
+So it did after 34,000 keys that were each sent twice, and after 100,000 refused commands with no key. The API promises the last 50,000 keys.
+
+**The cause.** Every copy of every command leaves a memo under its gateway's request. Those shared one queue, and one bound, with the memos of [keys](L20-resent-command-is-done-again.md).
+
+**The fix.** Each kind has a queue of its own, so only other keys push a key out.
+
+**The tests.** `TestOnlyOtherKeysPushAKeyOut` and `TestOldKeysAreForgotten`, in `internal/registry`.
+
+**What it costs.** The registry's memos can take 128 MiB of disk, where they took 64. Its `stateFormat` changes.
+
+**Found by** an independent tester, on real processes.

@@ -1,0 +1,13 @@
+# L232: an interrupted upgrade undid a later one that had been confirmed
+
+**How it showed.** With no fault. An `upgrade` was interrupted while its group compiled the module. An `upgrade` back to the old code succeeded. Six seconds later the service switched to the first one's code.
+
+**The cause.** A command that waits for its module holds nothing, and is checked again afterwards. But two upgrades don't exclude each other, and the second had nothing to wait for.
+
+**The fix.** An upgrade that is carried out refuses the earlier ones of that service which still wait. Of two deploys, or an upgrade and a delete, the one that is overtaken was refused already.
+
+**The test.** `TestAnUpgradeThatWasOvertakenDoesNotUndoTheLaterOne`, in `internal/registry`.
+
+**What it costs.** Of two upgrades of one service at once, the first may be refused. The registry's entries do something else (`entryFormat`).
+
+**Found by** an independent tester, on real processes.
