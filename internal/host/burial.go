@@ -17,10 +17,19 @@ import (
 // the service does nothing else meanwhile.
 //
 // The copy must fit on the disk. If its large outcomes don't, the service keeps its old space until they do, or have expired.
-// Its copies of outcomes (given.go) never expire, so if those don't fit they are left behind: a delete is how full disks get space back.
+// Its copies of outcomes (given.go) never expire, and a delete is how full disks get space back. So if those don't fit, the service is
+// stripped first: what it keeps is only added up, and the rest is dropped from around it. It is buried when the copies fit, or have gone.
 type burial struct {
-	from []byte    // the next key to copy
-	sum  store.Sum // of the new space
+	from   []byte    // the next key to copy
+	sum    store.Sum // of the new space
+	strips bool      // nothing is copied
+}
+
+// unkept is all that scanKept leaves out, but for the head. A deleted service runs no handler and shelves nothing, so it never uses these keys.
+var unkept = []store.Range{
+	{From: []byte{tagBody}, To: []byte{tagBody + 1}},
+	{From: []byte{tagOverdue}, To: []byte{tagData + 1}},
+	{From: []byte{tagTimer}, To: []byte{tagKept + 1}},
 }
 
 // bury begins to free a deleted service's data. Thousands may be deleted in one entry, so even the first page waits for a turn.
@@ -40,18 +49,25 @@ func (h *Host) beginBurial(s *service) {
 		s.sweepAt = s.clock
 		return
 	}
-	if s.givenBytes > 0 && h.disk.usage().Spare(diskspace.SmallOutcome) < s.savedBytes+s.givenBytes {
-		s.crew.abandonGiven(s)
+	s.burial = &burial{from: []byte{tagGiven}, strips: !s.crew.givenFit(s)}
+	if !s.burial.strips {
+		h.disk.written += s.largeBytes + s.givenBytes
 	}
-	h.disk.written += s.largeBytes + s.givenBytes
-	s.burial = &burial{from: []byte{tagGiven}}
 	s.save()         // the records are copied from the store
 	s.unsaved = true // the entry at hand may yet change the head
 }
 
-// mayBury reports whether the copy fits. The small outcomes always do.
+// mayBury reports whether the copy fits, or there is something to strip. The small outcomes always fit.
 func (w *crew) mayBury(s *service) bool {
+	return w.largeFit(s) && (!s.stripped || w.givenFit(s))
+}
+
+func (w *crew) largeFit(s *service) bool {
 	return s.largeBytes == 0 || w.host.disk.usage().Spare(diskspace.LargeReply)-w.written >= s.savedBytes
+}
+
+func (w *crew) givenFit(s *service) bool {
+	return s.givenBytes == 0 || w.host.disk.usage().Spare(diskspace.SmallOutcome)-w.written >= s.savedBytes+s.givenBytes
 }
 
 // retryBurial is part of a sweep, and returns when it wants the next.
@@ -69,7 +85,7 @@ func (w *crew) retryBurial(s *service) grid.Time {
 func (h *Host) describeUnburied() []string {
 	n := 0
 	for s := range h.services {
-		if s.deleted && !s.buried && !s.crew.mayBury(s) {
+		if s.deleted && !s.buried && !s.crew.largeFit(s) {
 			n++
 		}
 	}
@@ -89,6 +105,7 @@ func (h *Host) buryPage(s *service) {
 func (w *crew) buryPage(s *service) {
 	b := s.burial
 	var page, next []byte
+	var claimed int64
 	w.scanKept(s, b.from, func(key, value []byte) bool {
 		if len(page) > 0 && w.choresDone() {
 			next = slices.Clone(key)
@@ -96,29 +113,38 @@ func (w *crew) buryPage(s *service) {
 		}
 		w.charge(recordWork, len(value)*writeByteWork)
 		if key[0] == tagOutcome {
-			w.written -= s.ifLarge(value)
+			claimed += s.ifLarge(value)
 		} else if key[0] == tagGiven {
-			w.written -= int64(len(key) + len(value))
+			claimed += int64(len(key) + len(value))
 		}
 		page = wire.Bytes(wire.Bytes(page, key), value)
 		return true
 	})
 	for r := wire.Read(page); r.More(); {
 		key, value := r.Bytes(), r.Bytes()
-		w.store.Insert(deletedSpace(s), key, value)
-		b.sum = b.sum.Plus(store.SumOf(key, value))
+		if b.sum = b.sum.Plus(store.SumOf(key, value)); !b.strips {
+			w.store.Insert(deletedSpace(s), key, value)
+		}
 	}
-	w.written += int64(len(page))
+	if !b.strips {
+		w.written += int64(len(page)) - claimed
+	}
 	if b.from = next; next != nil {
 		w.env.Note("deleted in pages")
 		return
 	}
-	w.freed = append(w.freed, s.space)
-	s.space, s.sum, s.data, s.storedHead, s.burial = deletedSpace(s), b.sum, store.Sum{}, store.Sum{}, nil
+	if b.strips {
+		w.env.Note("deleted service stripped")
+		w.stripped, s.stripped = append(w.stripped, s.space), true
+	} else {
+		w.freed = append(w.freed, s.space)
+		s.space, s.storedHead, s.buried = deletedSpace(s), store.Sum{}, true
+	}
+	s.sum, s.data, s.burial = b.sum.Plus(s.storedHead), store.Sum{}, nil
 	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
 	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
 	s.chargeRecords(s.recordBytes())
-	s.buried, s.sweepAt, s.unsaved = true, s.clock, true // which ends its deferred replies
+	s.sweepAt, s.unsaved = s.clock, true // which ends its deferred replies
 }
 
 // scanKept visits the records that a deleted service keeps, in order from a key on. A scan would step over all the
@@ -143,17 +169,6 @@ func (w *crew) scanKept(s *service, from []byte, visit func(key, value []byte) b
 			})
 		}
 	}
-}
-
-// abandonGiven leaves the copies of outcomes to go with the old space.
-func (w *crew) abandonGiven(s *service) {
-	w.env.Note("copies of outcomes left behind")
-	for _, id := range w.callersWithCopies(s) {
-		c, _ := s.callers.get(id)
-		c.first = c.next
-		s.callers.put(s, id, c)
-	}
-	s.givenBytes = 0
 }
 
 func (w *crew) callersWithCopies(s *service) (ids []callerID) {
@@ -232,12 +247,12 @@ func (b *burial) append(to []byte) []byte {
 	if to = wire.Bool(to, b != nil); b == nil {
 		return to
 	}
-	return appendSum(wire.Bytes(to, b.from), b.sum)
+	return wire.Bool(appendSum(wire.Bytes(to, b.from), b.sum), b.strips)
 }
 
 func readBurial(r *wire.Reader) *burial {
 	if !r.Bool() {
 		return nil
 	}
-	return &burial{slices.Clone(r.Bytes()), readSum(r)}
+	return &burial{slices.Clone(r.Bytes()), readSum(r), r.Bool()}
 }

@@ -42,7 +42,7 @@ func (g *bench) giveCopies(to grid.ServiceID, copies uint64) {
 }
 
 // A move finishes a burial outside the service's turns. Only one of the two replicas has made a checkpoint since the delete.
-func TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind(t *testing.T) {
+func TestReplicasAgreeWhenAMoveStripsADeletedService(t *testing.T) {
 	replica := func(checkpoints bool) string {
 		g := newBench(t)
 		g.giveCopies(a, 200)
@@ -52,7 +52,8 @@ func TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind(t *testing.T) 
 			g.checkpoint()
 		}
 		g.stream(grid.Registry, (&control.Message{Kind: &control.Message_Begin{Begin: &control.Begin{Move: 1, Service: 1, Destination: 1}}}).Encode())
-		g.expectGiven(0)
+		g.expectGiven(200)
+		g.expectShelvesCounted()
 		return fmt.Sprint(g.host.disk, g.host.rows[a].service.sum)
 	}
 	if one, other := replica(false), replica(true); one != other {
@@ -69,7 +70,8 @@ func TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace(t *testing.T) {
 	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 1, Deleted: true}, &control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
 	g.drain(nil)
 	g.expect(g.host.disk.usage().Allows(diskspace.SmallOutcome), "true")
-	g.expect(g.host.rows[a].service.buried && g.host.rows[b].service.buried, "true")
+	second := g.host.rows[b].service
+	g.expect(fmt.Sprint(g.host.rows[a].service.buried, second.buried, second.stripped, second.givenBytes > 2e6), "true false true true")
 	g.expectGiven(2000)
 }
 

@@ -48,6 +48,7 @@ type crew struct {
 	holding  bool      // some service holds its clients
 	booked   []*notice // once for each call to book
 	freed    []store.SpaceID
+	stripped []store.SpaceID
 	burials  []*service // that were put off, and may fit now
 	unstowed []unstowed
 	doubts   []doubt
@@ -136,13 +137,16 @@ func (h *Host) merge(w *crew) {
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)
 	}
+	for _, space := range w.stripped {
+		h.env.Store.DropRanges(space, unkept)
+	}
 	for _, u := range w.unstowed {
 		h.env.Store.Remove(u.key.Space, u.key.Name, u.bytes)
 	}
 	w.unstowed = nil
 	h.doubts.all, w.doubts = append(h.doubts.all, w.doubts...), nil
 	h.disk.written += w.written
-	w.booked, w.freed, w.written, w.holding = nil, nil, 0, false
+	w.booked, w.freed, w.stripped, w.written, w.holding = nil, nil, nil, 0, false
 	for _, s := range w.burials {
 		if s.burial == nil { // its turn may have had two sweeps
 			h.beginBurial(s)

@@ -135,7 +135,7 @@ func (id keptID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagKept
 
 // bodyKey is shorter than the key of a client's outcome.
 func (id keptID) bodyKey() []byte {
-	return binary.BigEndian.AppendUint64([]byte{tagOutcome}, uint64(id))
+	return binary.BigEndian.AppendUint64([]byte{tagBody}, uint64(id))
 }
 
 func (k keptOutcome) appendValue(b []byte) []byte {

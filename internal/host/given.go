@@ -15,7 +15,7 @@ import (
 //
 // One call that stays unanswered holds that number back. So a callee with many copies asks their caller which outcomes it lacks, and drops
 // the rest. No copy is dropped for its room: what is left is a few small ones for each caller, and about as many as were lately on their
-// way, which the streams and mailboxes bound. Only a delete on full disks drops them unasked (burial.go).
+// way, which the streams and mailboxes bound. They outlast a delete (burial.go).
 
 // given is the places of the copies for one caller, in the order in which the outcomes were sent. The caller has been asked about those before the third.
 type given struct{ first, next, asked uint64 }

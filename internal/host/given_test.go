@@ -3,13 +3,13 @@ package host
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/knownbug"
 	"meridian/internal/sandbox"
 	"meridian/internal/store"
 	"meridian/internal/wire"
@@ -205,25 +205,77 @@ func TestAnOutcomeOutlivesItsCalleesDelete(t *testing.T) {
 	g.expectShelvesCounted()
 }
 
+// fillSpace gives a all that a delete is to free: data, a timer, a kept outcome, a shelved outcome and a mark.
+func (g *bench) fillSpace() {
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		if m.Kind != sandbox.KindCall {
+			return sandbox.ErrTrap
+		}
+		return errors.Join(h.Put([]byte("k"), make([]byte, 100<<10)), h.SetTimer([]byte("t"), m.Now+int64(24*time.Hour), []byte("fire"), nil),
+			h.Call([]byte("far"), []byte("get"), nil, []byte("heard"), nil, 0))
+	}
+	g.client(1, g.now, "fill")
+	g.acknowledgeAll(1)
+	g.stream(1, outcomeFromFar(1, grid.Replied, make([]byte, 100<<10)))
+	g.passSeconds(defaults.Client.SessionLife.Get() + 2*defaults.Client.OutcomeLife.Get())
+	g.expect(g.tags(), "_abcdhtu")
+}
+
+// tags returns those of a's keys, as a move would read them from the disk. It leaves out the records of its callees.
+func (g *bench) tags() (tags string) {
+	g.restart()
+	page, err := g.store.ReadPage(g.host.rows[a].service.space, nil, 1<<30)
+	g.expect(errors.Join(err, store.EachPair(page.Pairs, func(key, _ []byte) error {
+		if key[0] != tagCallee && !strings.HasSuffix(tags, string(key[:1])) {
+			tags += string(key[:1])
+		}
+		return nil
+	})), "<nil>")
+	return tags
+}
+
 // The callers are silent.
 func TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace(t *testing.T) {
-	g := newBench(t)
-	g.expect(g.deleteWithCopies(1<<20) != g.host.rows[a].service.space, "true")
-	g.expectGiven(0)
-	g.expectShelvesCounted()
-	g.stream(1, callHaving(1001, 2), inquiry(3, 1001))
-	g.expect(g.outcomes(), "[1001:rejected 1001:rejected 3:lost]")
-	g.expectGiven(1)
+	for _, spare := range []int64{1 << 20, -testReserve} {
+		g := newBench(t)
+		g.fillSpace()
+		old := g.deleteWithCopies(spare)
+		g.passSeconds(time.Minute)
+		g.expect(g.tags(), "`hl")
+		g.expect(g.host.disk.usage().Spare(diskspace.SmallOutcome), fmt.Sprint(spare))
+		g.expectGiven(1998)
+		g.expectShelvesCounted()
+
+		g.grant(diskspace.SmallOutcome, 3<<20)
+		g.passSeconds(time.Minute)
+		g.expectGiven(1998)
+		g.expectShelvesCounted()
+		g.expect(len(g.store.ScanPage(old, nil, 100).Pairs), "0")
+	}
 }
 
 func TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks(t *testing.T) {
-	if knownbug.Open(t, "P11", `got \[3:lost\], want`) {
-		return
-	}
 	g := newBench(t)
 	g.deleteWithCopies(1 << 20)
 	g.stream(1, inquiry(3))
 	g.expect(g.outcomes(), "[3:replied]")
+}
+
+func TestAStrippedServiceIsBuriedWhenItsCopiesHaveGone(t *testing.T) {
+	g := newBench(t)
+	old := g.deleteWithCopies(-1)
+	g.stream(1, callHaving(1001, 2), inquiry(3, 1001))
+	g.drain(nil)
+	g.expect(g.outcomes(), "[1001:rejected 3:replied 1001:rejected]")
+	for from, last := range map[grid.ServiceID]uint64{far: 1001, 4: 1000} {
+		for range 1000 {
+			g.stream(1, (&grid.Message{Kind: grid.KindForget, To: a, Epoch: 1, From: from, Number: last}).Append(nil))
+		}
+	}
+	g.passSeconds(time.Minute)
+	g.expectGiven(0)
+	g.expectShelvesCounted()
+	g.expect(len(g.store.ScanPage(old, nil, 100).Pairs), "0")
 }
 
 // The outcomes come out of order, and calls to b lie between those to far.

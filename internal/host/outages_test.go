@@ -401,11 +401,13 @@ func (g *bench) strandOutcome(deleteCallee bool) string {
 	g.wait(time.Millisecond)
 	g.expect(g.outcomes(), "[1:replied]")
 	g.acknowledgeAll(2)
-	if deleteCallee { // on full disks, which drops its copies
-		g.grant(diskspace.SmallOutcome, -1)
+	if deleteCallee { // and take its copy: only the stand-in for a destroyed one has none
+		callee := g.host.rows[b].service
+		c, _ := callee.callers.get(callerID(a))
+		callee.crew.confirmGiven(callee, a, &c, 1)
+		callee.callers.put(callee, callerID(a), c)
 		g.rows(&control.Row{Service: 2, Address: "b", Epoch: 1, Deleted: true})
 		g.expect(g.host.rows[b].service.givenBytes, "0")
-		g.grant(diskspace.KeptLog, 1<<30)
 	}
 	g.host.rows[a].Route = grid.Route{Epoch: 2}
 	g.passSeconds(2 * grid.MaxReplyWait)

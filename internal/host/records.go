@@ -12,12 +12,13 @@ import (
 
 // The first byte of a key in a service's space. Those from tagCallee on are resident.
 const (
+	tagBody      = '_' // of a kept outcome: see failures.go
 	tagGiven     = '`' // the copy of an outcome that was sent to a service: see given.go
 	tagOverdue   = 'a' // an outcome on its shelf: see shelf.go
 	tagMark      = 'b'
 	tagMarkOrder = 'c'
 	tagData      = 'd' // the service's own keys
-	tagOutcome   = 'e' // of a client's call; or the body of a kept one
+	tagOutcome   = 'e' // of a client's call
 	tagCallee    = 'f'
 	tagHead      = 'h'
 	tagCaller    = 'l'

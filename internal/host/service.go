@@ -90,7 +90,8 @@ type head struct {
 	largest    int       // of the values that it has ever stored: a replaced one may still lie in a table
 	importing  bool
 	deleted    bool
-	buried     bool // it is deleted, and its data has been freed
+	buried     bool // it is deleted, and its old space has been freed
+	stripped   bool // it is deleted, and all but its records and copies of outcomes has been freed: see burial.go
 	standIn    bool // it is deleted, and its records were lost with a dead group
 
 	seen, forgotten        stamps // each stamp that a client has sent is in one, and no call with one of the second may run: see clients.go
@@ -112,7 +113,7 @@ func (d *head) appendValue(b []byte) []byte {
 	b = d.forgotten.append(d.seen.append(wire.Uint(wire.Uint(b, d.shift), d.calendar)))
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.handled), d.chances), d.lastCall), d.lastTicket)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
-	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(b, d.standIn))), d.givenBytes)
+	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.givenBytes)
 	b = d.drawn.append(b)
 	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
 }
@@ -123,7 +124,7 @@ func readHead(r *wire.Reader) head {
 		shift: time.Duration(r.Uint()), calendar: grid.Time(r.Uint()), seen: readStamps(r), forgotten: readStamps(r),
 		handled: r.Uint(), chances: r.Uint(), lastCall: r.Uint(), lastTicket: r.Uint(),
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
-		marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()), drawn: readSeeds(r),
+		stripped: r.Bool(), marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()), drawn: readSeeds(r),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
 	}
 }

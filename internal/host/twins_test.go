@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -45,6 +46,40 @@ func TestTwinsThatRestartAllTheTimeAgreeAndLoseNoOutcome(t *testing.T) {
 			}
 			p.conclude()
 		})
+	}
+}
+
+// Here services are deleted when their disks have no room for their copies of outcomes, and those stay full for a while.
+func TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks(t *testing.T) {
+	stripped := 0
+	for seed := range *twinSeeds {
+		t.Run(fmt.Sprint(*firstTwinSeed+seed), func(t *testing.T) {
+			p := newPlay(t, *firstTwinSeed+seed)
+			for step := range 1200 {
+				p.disturb()
+				row := p.rows[p.IntN(playServices)]
+				g := p.groups[row.Owner]
+				s := g.replicas[0].host.rows[row.Service].service
+				moving := slices.ContainsFunc(slices.Collect(maps.Values(p.moving)), func(m *playedMove) bool { return m.row == row })
+				if step > 300 && s != nil && s.givenBytes > 0 && !row.Deleted && !moving && p.IntN(40) == 0 {
+					g.grant(diskspace.SmallOutcome, -1)
+					row.Deleted = true
+					p.announce(row)
+				}
+				p.entry(p.groups[p.IntN(len(p.groups))])
+			}
+			p.conclude()
+			for _, g := range p.groups {
+				for s := range g.replicas[0].host.services {
+					if s.stripped {
+						stripped++
+					}
+				}
+			}
+		})
+	}
+	if t.Log(stripped, "services were stripped"); stripped == 0 {
+		t.Fail()
 	}
 }
 
@@ -395,7 +430,7 @@ func (p *play) checkSums(r *twin) {
 			return true
 		})
 		counted := [...]int64{s.givenBytes, s.overdueOutcomes.bytes, s.marks.bytes}
-		if stored := [...]int64{bytes[tagGiven], bytes[tagOverdue], bytes[tagMark] + bytes[tagMarkOrder]}; counted != stored && s.deleted == s.buried {
+		if stored := [...]int64{bytes[tagGiven], bytes[tagOverdue], bytes[tagMark] + bytes[tagMarkOrder]}; counted != stored && (s.deleted == s.buried || s.stripped) {
 			p.t.Fatalf("service %d counts %v bytes of copies, shelved outcomes and marks, and has %v", s.id, counted, stored)
 		}
 		if sum != s.sum {

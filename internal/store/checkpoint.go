@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -32,6 +34,8 @@ type Checkpoint struct {
 	piles   []Pile
 	written bool
 
+	rangeDrops map[SpaceID][]Range
+
 	items []sortItem // scratch
 	key   []byte
 }
@@ -53,7 +57,8 @@ func (s *Store) Cut(index uint64, state [][]byte) *Checkpoint {
 		s.running.parts = append(s.running.parts, frozenPart{in.cache.freeze(), chunkTable{slices.Clone(in.cache.chunks), in.cache.offsetBits}})
 		clear(in.misses)
 	}
-	s.drops, s.owns, s.started = nil, nil, nil
+	s.running.rangeDrops = s.rangeDrops
+	s.drops, s.rangeDrops, s.owns, s.started = nil, nil, nil, nil
 	return s.running
 }
 
@@ -90,17 +95,19 @@ func (c *Checkpoint) Write() error {
 		return s.fail(fmt.Errorf("checkpoint %d: %w", c.index, err))
 	}
 	s.compactions.postpone(s.mayPostponeCompactions(c.tracked))
-	s.compactions.retry(len(c.drops) > 0)
+	s.compactions.retry(c.frees())
 	c.written = true
 	return nil
 }
+
+func (c *Checkpoint) frees() bool { return len(c.drops)+len(c.rangeDrops) > 0 }
 
 func (c *Checkpoint) write() error {
 	s := c.store
 	if _, restoring := s.Restoring(); restoring {
 		return ErrRestoring
 	}
-	if err := s.reviewPile(len(c.drops) > 0); err != nil {
+	if err := s.reviewPile(c.frees()); err != nil {
 		return err
 	}
 	// The state gets a table of its own, which replaces the last one without ever being compacted.
@@ -155,12 +162,13 @@ func (c *Checkpoint) write() error {
 		return err
 	}
 	// A compaction must not come upon damage in a dropped copy, so that is erased whatever its size.
-	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(dropped), s.reclaimPieces(c.piles))
+	return errors.Join(s.keepIncrements(c.tracked, added), s.eraseCopies(c.drops), s.reclaim(c.freed(dropped)), s.reclaimPieces(c.piles))
 }
 
 // spaces returns, in order, the dropped spaces that are given and the others that have changed, or whose records have.
 func (c *Checkpoint) spaces(dropped []SpaceID) []SpaceID {
 	spaces := slices.AppendSeq(slices.Clone(c.owns), maps.Keys(c.started))
+	spaces = slices.AppendSeq(spaces, maps.Keys(c.rangeDrops))
 	for _, in := range c.parts {
 		spaces = slices.AppendSeq(spaces, maps.Keys(in.changes.latest))
 	}
@@ -215,10 +223,22 @@ func (c *Checkpoint) findDropped() (dropped []SpaceID, err error) {
 	return slices.Compact(dropped), it.Close()
 }
 
-// reclaim gives back the room of large dropped spaces. If a crash prevents it, compactions do.
-func (s *Store) reclaim(dropped []SpaceID) error {
+// freed returns the keys of some dropped spaces, and of the dropped ranges.
+func (c *Checkpoint) freed(dropped []SpaceID) (freed []pebble.KeyRange) {
 	for _, sp := range dropped {
-		r := spaceRange(sp)
+		freed = append(freed, spaceRange(sp))
+	}
+	for _, sp := range slices.Sorted(maps.Keys(c.rangeDrops)) {
+		for _, r := range c.rangeDrops[sp] {
+			freed = append(freed, r.in(sp))
+		}
+	}
+	return freed
+}
+
+// reclaim gives back the room of what is dropped and large. If a crash prevents it, compactions do.
+func (s *Store) reclaim(dropped []pebble.KeyRange) error {
+	for _, r := range dropped {
 		size, err := s.db.EstimateDiskUsage(r.Start, r.End)
 		if err == nil && size >= exciseBytes {
 			err = s.db.Excise(context.Background(), r)
@@ -242,14 +262,19 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
 	} else if index, started := c.started[sp]; started {
 		t.set(arrivalKey(sp), encodeProgress(ImageID{}, Progress{Since: index, Newest: index, Done: true}))
 	}
+	c.writeRangeDrops(t, sp)
 	i := slices.IndexFunc(c.parts, func(in frozenPart) bool { return in.changes.latest[sp].head != 0 })
 	if i < 0 {
 		return
 	}
 	in := &c.parts[i]
 	c.items = in.sortSpace(sp, c.items[:0])
+	dropped := c.rangeDrops[sp]
 	for _, item := range c.items {
 		r := in.memory.at(item.address)
+		if anyHas(dropped, r.key()) { // the deletion of a range spares the keys of its own table
+			continue
+		}
 		if c.key = appendDataKey(c.key[:0], sp, r.key()); r.absent {
 			t.delete(c.key)
 		} else {

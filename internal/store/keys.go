@@ -12,6 +12,7 @@ import (
 //	1                 the last checkpoint's index, and the length of its state
 //	1 piece:4         that state, in pieces
 //	2 space:8 0       the progress of the space's intake
+//	2 space:8 0 0     empty: ranges of the space have been dropped
 //	2 space:8 1 key   a value
 const (
 	tagRestore = iota
@@ -48,7 +49,9 @@ func appendDataKey(buf []byte, sp SpaceID, key []byte) []byte {
 
 func arrivalKey(sp SpaceID) []byte { return appendSpaceKey(nil, sp, inSpaceArrival) }
 
-// spaceRange covers a space's values and the record of its intake.
+func holesKey(sp SpaceID) []byte { return append(arrivalKey(sp), 0) }
+
+// spaceRange covers a space's values and its records.
 func spaceRange(sp SpaceID) pebble.KeyRange {
 	return pebble.KeyRange{Start: arrivalKey(sp), End: appendSpaceKey(nil, sp, inSpaceEnd)}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Parts is the number of parts that the spaces are divided into. Each has its own share of the cache, so
-// the machine lane may hand different parts to different goroutines, for all but Drop, Dirty, Trim, Cut and Finish.
+// the machine lane may hand different parts to different goroutines, for all but Drop, DropRanges, Dirty, Trim, Cut and Finish.
 const Parts = 8
 
 // In returns the space with this number, which must be below 1<<56, in a part.
@@ -21,10 +21,11 @@ type machine struct {
 	room         *room
 	parts        []*part // the common ones, and then the adopted ones: see warm.go
 	adopted      map[SpaceID]*part
-	sparedBefore int64              // by parts that have been released
-	drops        []SpaceID          // since the last cut
-	owns         []SpaceID          // since the last cut
-	started      map[SpaceID]uint64 // since the last cut: see StartCopy
+	sparedBefore int64               // by parts that have been released
+	drops        []SpaceID           // since the last cut
+	rangeDrops   map[SpaceID][]Range // since the last cut
+	owns         []SpaceID           // since the last cut
+	started      map[SpaceID]uint64  // since the last cut: see StartCopy
 	tracked      []Tracked
 	running      *Checkpoint
 }
@@ -149,7 +150,7 @@ func (s *Store) Drop(sp SpaceID) {
 
 // Dirty returns the memory taken by the writes since the last cut, in bytes, and what Remove has added.
 func (s *Store) Dirty() int {
-	bytes := len(s.drops) * changeBytes
+	bytes := (len(s.drops) + len(s.rangeDrops)) * changeBytes
 	for _, in := range s.parts {
 		bytes += in.cache.dirty.bytes + in.cache.dirty.hidden
 	}

@@ -42,6 +42,7 @@ type model struct {
 	running    *Checkpoint
 	written    bool
 	spaces     SpaceID
+	holes      map[SpaceID][]Range
 }
 
 func (m *model) open(t *rapid.T) {
@@ -96,6 +97,10 @@ func (m *model) work(t *rapid.T) {
 func (m *model) operate(t *rapid.T, r *rand.Rand, sp SpaceID, keys int) {
 	s, pairs := m.store, m.live[sp]
 	key, value := randomKey(r, keys), randomValue(r)
+	if anyHas(m.holes[sp], key) {
+		m.scan(t, sp, key, randomKey(r, keys), 1+r.IntN(50))
+		return
+	}
 	old, had := pairs[string(key)]
 	var before Sum
 	if had {
@@ -191,12 +196,28 @@ func (m *model) advance(t *rapid.T) {
 
 func (m *model) checkDisk(t *rapid.T) {
 	size := rapid.IntRange(1, 5000).Draw(t, "page")
-	for sp := range m.spaces {
+	for n := range m.spaces {
+		sp := n.In(int(n) / 2 % Parts)
 		got := readAll(t, func(from []byte) (Page, error) { return m.store.ReadPage(sp, from, size) })
 		if !maps.Equal(got, m.saved.pairs[sp]) {
 			t.Fatalf("the disk has %d keys in space %d, want %d", len(got), sp, len(m.saved.pairs[sp]))
 		}
 	}
+}
+
+func (m *model) dropRanges(t *rapid.T) {
+	sp := m.space(t)
+	if m.holes[sp] != nil {
+		return
+	}
+	ends := []string{"\x00", "1", "14", "2", "26", "6", "a", "a long shared prefix 2", "a long shared prefix 5", "b"}
+	for i := 1; i < len(ends); i++ {
+		if rapid.Bool().Draw(t, "dropped") {
+			m.holes[sp] = append(m.holes[sp], Range{[]byte(ends[i-1]), []byte(ends[i])})
+		}
+	}
+	m.store.DropRanges(sp, m.holes[sp])
+	maps.DeleteFunc(m.live[sp], func(key, _ string) bool { return anyHas(m.holes[sp], []byte(key)) })
 }
 
 func (m *model) crash(t *rapid.T) {
@@ -222,7 +243,7 @@ func (m *model) transplant(t *rapid.T) {
 
 func TestStoreMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fs: vfs.NewCrashableMem(), options: Options{
+		m := &model{fs: vfs.NewCrashableMem(), holes: map[SpaceID][]Range{}, options: Options{
 			CacheBytes:      rapid.SampledFrom([]int{1, 4 << 10, 32 << 10, 8 << 20}).Draw(t, "cache"),
 			BlockCacheBytes: 64 << 10,
 			IntakeBytes:     8 << 10,
@@ -230,7 +251,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		m.open(t)
 		defer func() { m.store.Close() }()
 		t.Repeat(map[string]func(*rapid.T){
-			"work": m.work, "work more": m.work, "advance": m.advance,
+			"work": m.work, "work more": m.work, "advance": m.advance, "drop ranges": m.dropRanges,
 			"advance and work": func(t *rapid.T) { m.advance(t); m.work(t) },
 			"checkpoint": func(t *rapid.T) {
 				for m.advance(t); m.running != nil; {

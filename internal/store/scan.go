@@ -94,15 +94,29 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 	if len(to) == 0 {
 		to = nil
 	}
+	for _, r := range s.hiddenRanges(sp) {
+		if !below(r.From, to) {
+			break
+		}
+		if !s.scanThrough(sp, from, r.From, visit) {
+			return
+		}
+		from = maxKey(from, r.To)
+	}
+	s.scanThrough(sp, from, to, visit)
+}
+
+// scanThrough is Scan for keys among which none is hidden. It reports whether it has visited them all.
+func (s *Store) scanThrough(sp SpaceID, from, to []byte, visit func(key, value []byte) bool) bool {
 	in := s.partOf(sp)
 	if !below(from, to) {
-		return
+		return true
 	}
 	m := merge{part: in, space: sp, to: to, gaps: in.cache.gaps.spaces[sp]}
 	m.seek(from)
 	key, value, ok := m.next()
 	if s.Err() != nil {
-		return
+		return false
 	}
 	if steps := m.steps(); steps >= worthwhileGap || m.jumps > 1 {
 		firstLive := to
@@ -115,6 +129,7 @@ func (s *Store) Scan(sp SpaceID, from, to []byte, visit func(key, value []byte) 
 		key, value, ok = m.next()
 	}
 	in.scanSteps += int64(m.steps())
+	return !ok
 }
 
 // ScanSteps counts the work that scans have done, in keys and in blocks of the disk's tables that they have passed.

@@ -179,9 +179,18 @@ func (p *Snapshot) readStripe(sp SpaceID, from, end []byte, maxBytes int) (Page,
 func (p *Snapshot) scan(sp SpaceID, from []byte, visit func(key, value []byte) bool) error {
 	s, keys := p.store, dataRange(sp, from)
 	return p.read(func(it *pebble.Iterator) {
-		// The merge ignores deletions of ranges. Only a drop makes one, and a dropped space is never written again; an
-		// intake that starts over cuts the tables instead. So if Pebble finds one pair here, no such deletion covers any.
+		// The merge ignores deletions of ranges, so a space with holes is left to Pebble. Otherwise only a drop makes one, and a dropped space
+		// is never written again; an intake that starts over cuts the tables instead. So if Pebble finds one pair here, none covers any.
+		holes := hasHoles(it, sp)
+		if it.Error() != nil {
+			return
+		}
 		if it.SetBounds(keys.Start, keys.End); !it.First() {
+			return
+		}
+		if holes {
+			for visit(it.Key()[dataPrefixBytes:], it.Value()) && it.Next() {
+			}
 			return
 		}
 		err := s.merge(fuse{s.pebbleFS, s}, p.runs, keys, func(key, value []byte, present bool) bool {

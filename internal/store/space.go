@@ -44,8 +44,8 @@ func (s *Store) rankOf(category vfs.DiskWriteCategory) diskspace.Rank {
 // SetCopiesUrgent says, from any lane, whether copies may take as much of the disk as a restore may.
 func (s *Store) SetCopiesUrgent(urgent bool) { s.copiesUrgent.Store(urgent) }
 
-// Dropping reports whether a space has been dropped since the last cut, so that a checkpoint would free it.
-func (s *Store) Dropping() bool { return len(s.drops) > 0 }
+// Dropping reports whether a space or a range has been dropped since the last cut, so that a checkpoint would free it.
+func (s *Store) Dropping() bool { return len(s.drops)+len(s.rangeDrops) > 0 }
 
 // ReleaseTables lets Pebble delete the tables that compactions have replaced, which the machine lane's
 // iterators would otherwise hold until the next checkpoint. It is for the machine lane, between two entries.

@@ -5,7 +5,7 @@
 // with that index. Bulk copies are ingested the same way. Nothing else writes to Pebble, so after a
 // crash the disk is at exactly one checkpoint, and each copy at exactly one page.
 //
-// Keys live in numbered spaces, one for each copy of a service, which are copied and dropped whole.
+// Keys live in numbered spaces, one for each copy of a service, which are copied whole, and dropped whole or in ranges.
 //
 // The package has no clock, and no goroutines but Pebble's, whose timing changes no answer.
 // Its caller runs it on serial lanes. The machine lane reads and writes through the cache, without

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A Range is the keys of a space from one up to but excluding another.
+type Range struct{ From, To []byte }
+
+func (r Range) has(key []byte) bool {
+	return bytes.Compare(r.From, key) <= 0 && bytes.Compare(key, r.To) < 0
+}
+
+func (r Range) in(sp SpaceID) pebble.KeyRange {
+	return pebble.KeyRange{Start: appendDataKey(nil, sp, r.From), End: appendDataKey(nil, sp, r.To)}
+}
+
+// DropRanges is Drop for parts of a space, and may be called once for each. The ranges must be in order, and none may
+// be empty, begin at the empty key or overlap another. Scans and bulk reads may cross them, but none of their keys may be used again: the cache
+// keeps what it has. Increments don't show the drop, so no copy of the space may be under way.
+func (s *Store) DropRanges(sp SpaceID, ranges []Range) {
+	if s.rangeDrops == nil {
+		s.rangeDrops = map[SpaceID][]Range{}
+	}
+	s.rangeDrops[sp] = ranges
+}
+
+// hiddenRanges returns those that have been dropped, and that the disk or the cache's lists of changes may still have.
+func (s *Store) hiddenRanges(sp SpaceID) []Range {
+	if ranges := s.rangeDrops[sp]; ranges != nil || s.running == nil {
+		return ranges
+	}
+	return s.running.rangeDrops[sp]
+}
+
+// writeRangeDrops comes before a space's pairs.
+func (c *Checkpoint) writeRangeDrops(t *table, sp SpaceID) {
+	if len(c.rangeDrops[sp]) > 0 {
+		t.set(holesKey(sp), nil)
+	}
+	for _, r := range c.rangeDrops[sp] {
+		t.deleteRange(r.in(sp))
+	}
+}
+
+func anyHas(ranges []Range, key []byte) bool {
+	return slices.ContainsFunc(ranges, func(r Range) bool { return r.has(key) })
+}
+
+// hasHoles reports whether ranges of a space have been dropped.
+func hasHoles(it *pebble.Iterator, sp SpaceID) bool {
+	it.SetBounds(holesKey(sp), appendDataKey(nil, sp, nil))
+	return it.First()
+}
