@@ -7,7 +7,7 @@ These are the rest. The tests that are called open are in `internal/sim/weakened
 |---|---|---|
 | W1 | a third outcome, "ran, gave no reply" | faults no longer cause it; for the rest no fix is possible |
 | W5 | an outcome is kept for 5 minutes | now until its room is needed; for the rest no fix is possible |
-| W6 | a fourth outcome, `Lost` | mended, unless the callee has been deleted |
+| W6 | a fourth outcome, `Lost` | mended; if the callee is destroyed too, no fix is possible |
 | W10 | a live majority can wait for an operator | no fix is possible |
 | W13 | `expired` for fresh calls after clocks were ahead | mended; if its marks overflow, no fix is possible for the time that the clocks showed |
 | W11 | a frozen service waits for the registry | narrowed; for the rest no fix is possible |
@@ -42,15 +42,26 @@ There are two new kinds of message (the protocol's version, `entryFormat`, `save
 Now a callee on full disks asks however few the copies are, once it has 16 KiB of them, and any callee asks about the rest when an answer has freed some (`TestSmallCopiesDoNotUseUpTheReserve`). On full disks that may be two small messages for each call.
 
 A deleted service kept no copies. Always carrying them into its new space was built and run first, and not kept: a service with 40 KB of copies that was deleted on full disks, while its caller was silent, still had
-all of its space an hour later. Now they are carried over if that leaves clients' calls their part of the reserve (five sixteenths), and are left behind otherwise ([`host/burial.go`](../internal/host/burial.go)). A deleted service also copies the
+all of its space an hour later. Next they were carried over if that left clients' calls their part of the reserve (five sixteenths), and were left behind otherwise ([`host/burial.go`](../internal/host/burial.go)). A deleted service also copies the
 outcomes that it gives from then on. Tests: `TestAnOutcomeOutlivesItsCalleesDelete` and `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace` in `host`, and `TestAnOutcomeThatARetiredGroupSwallowedIsSentAgainByADeletedService`.
-The four tests that need a callee with no copy now delete it on full disks. `TestRetiringItsCalleesGroupsLosesNoOutcomeOnItsWayToAServiceThatKeepsMoving` reaches the doubts with callees that are destroyed.
+`TestRetiringItsCalleesGroupsLosesNoOutcomeOnItsWayToAServiceThatKeepsMoving` reaches the doubts with callees that are destroyed.
 It costs a second write of the copies at a delete, and their room until the callers have their outcomes. The same entries now leave another state (`entryFormat`, `savedFormat`).
 
 *Attacked.* The sums held in 500 seeds of the twins with more deletes, shorter pages and fuller disks. But a move in a burial could make replicas differ ([S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md)), and deletes in one entry counted on the same space ([S186](S186-deletes-counted-on-the-same-space.md)). Both are fixed.
 
-Open: a delete on disks that full (`TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks` is expected to fail). The store frees only whole spaces, so there either the copies go or the data stays.
-One fix is left, and has not been tried: a store that can drop a part of a space, so that a delete copies nothing. That reaches into its caches, checkpoints and copies of states.
+That left a delete on disks that full. The store freed only whole spaces, so there either the copies went or the data stayed. Now it can drop ranges of a space ([`store/ranges.go`](../internal/store/ranges.go)), and no copy is left behind.
+A deleted service whose copies don't fit is *stripped*: what it keeps is added up where it lies, a page at a time, and its data, shelves, timers and kept outcomes are dropped from around that. The checkpoint writes three deletions of ranges and one
+empty key for it, and cuts large ranges out of the tables as it does a large space. The service is then buried as before, once its copies fit or have gone. A delete whose copies fit is as it was.
+
+- Deleting the data key by key was not built. It writes before it frees, and frees only through a compaction, for which such disks have no space. For the same reason the bodies of kept outcomes now have a tag, and so a range, of their own.
+- The cache is not searched for the dropped keys, since a deleted service never uses them. Scans jump over the ranges until the checkpoint is finished, and that leaves out their unwritten changes.
+- Bulk reads merge the tables themselves, and don't understand deleted ranges. The empty key marks the space, and only such a space is read through Pebble. Nothing is stripped during a move, so increments needn't show it.
+
+Tests: `TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks`, `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace`, `TestAStrippedServiceIsBuriedWhenItsCopiesHaveGone` and `TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks` in `host`;
+`TestADroppedRangeIsFreedOnAFullDisk` and `TestStoreMatchesModel` in `store`; and the story `TestALaterCallIsNotLeftWaitingByARetiredGroupThatComesBack`, which used to end in `Lost`. [Other tests had to change](checking-changed-tests.md#stripped-services).
+
+It costs space. The copies stay until their callers have their outcomes, so deleting a service that has little else frees little. Until the burial, a table that holds both kept and dropped keys is freed only by a compaction, and so are
+the outcomes and copies that have ended. Meanwhile the service is swept every 2 s, and a move of it reads through the block cache. It changes `entryFormat`, `savedFormat` and the store's format, which had all been raised since the last release.
 
 **W10.** Three that stayed up and two that restarted get exactly the same messages in two histories. In one, the other two are dead and all disks are current. In the other, the two that restarted have old disks, and
 confirmed a call with the two that are merely cut off. Going on loses that call, with only a minority of bad disks. [The full argument](limits-of-the-guarantees.md#recovery) covers any size.

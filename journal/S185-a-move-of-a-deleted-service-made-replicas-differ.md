@@ -8,6 +8,6 @@ A step marks it, and a move finishes a burial outside any step. So a replica tha
 
 **The fix.** The service is marked first. Since [S186](S186-deletes-counted-on-the-same-space.md), that is done in `beginBurial`.
 
-**The test.** `TestReplicasAgreeWhenAMoveLeavesADeletedServicesCopiesBehind`, in `host`.
+**The test.** `TestReplicasAgreeWhenAMoveStripsADeletedService`, in `host`. Copies are no longer left behind, so `abandonGiven` is gone, and the same plot now strips the service.
 
 **What it costs.** Nothing.

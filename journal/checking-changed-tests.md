@@ -321,3 +321,16 @@ Someone who wrote none of these checked them. None had to be put back.
 | `TestARetiredGroupIsNotHeardAfterARestart`, `TestALateCallOfALostServiceDoesNotWaitForEver` | Yes. Both fail if the calls are not dropped after the flushes. |
 | `TestAResendIsNotRefusedForTheNearbyStampOfAnother` went with the second fix of L57 | It wanted one thing that the fix which was kept doesn't give: a reply at once to a resend with another stamp, which is told `unavailable` and tries again. With that changed, it passes. The test that remains has nearby stamps too. |
 | the judge's two lists, the filler of the swapped disks, and the mends of P65 and P66 (read only) | Yes. No planted violation was dropped, and the rest wait for a premise or demand one. |
+
+## Stripped services
+
+A delete on full disks no longer leaves a callee without copies ([P11](P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. This is their author's account: a second person has yet to check it.
+
+| change | is it as strict as before? |
+|---|---|
+| `TestALaterCallIsNotLeftWaitingByARetiredGroupThatComesBack` wants the outcome in place of `Lost` | Stricter. It still fails without the second inquiry. |
+| `TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` wants the copies to be sent, in place of a doubt | Its plot no longer reaches the doubts. The next test fails without them, and so does `TestRetiringItsCalleesGroupsLosesNoOutcomeOnItsWayToAServiceThatKeepsMoving`. |
+| `TestADeferredReplyWaitsForAnOutcomeInAGroupThatItsCalleeHasLeft` destroys the callee, and `TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy` takes its copy by hand | Yes. Both fail if the time doesn't stand still for an outcome on its way. |
+| `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace` looks at the keys on the disk, in place of the space's number | Stricter. It also demands that nothing is charged, that the copies stay, and that the old space goes in the end. |
+| `TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace` and `TestReplicasAgreeWhenAMoveStripsADeletedService` want a stripped service with its copies | Yes. The demands on the disks and on the replicas are the same. |
+| `TestStoreMatchesModel` drops ranges too | Stricter. Its check of the disk also used to miss the spaces outside the first part. |

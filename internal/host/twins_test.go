@@ -61,8 +61,9 @@ func TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks(t *testing.T) {
 				g := p.groups[row.Owner]
 				s := g.replicas[0].host.rows[row.Service].service
 				moving := slices.ContainsFunc(slices.Collect(maps.Values(p.moving)), func(m *playedMove) bool { return m.row == row })
-				if step > 300 && s != nil && s.givenBytes > 0 && !row.Deleted && !moving && p.IntN(40) == 0 {
+				if step > 300 && s != nil && s.givenBytes > 0 && !row.Deleted && !moving {
 					g.grant(diskspace.SmallOutcome, -1)
+					p.entry(g)
 					row.Deleted = true
 					p.announce(row)
 				}
