@@ -60,6 +60,8 @@ empty key for it, and cuts large ranges out of the tables as it does a large spa
 Tests: `TestAnOutcomeOutlivesItsCalleesDeleteOnFullDisks`, `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace`, `TestAStrippedServiceIsBuriedWhenItsCopiesHaveGone` and `TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks` in `host`;
 `TestADroppedRangeIsFreedOnAFullDisk` and `TestStoreMatchesModel` in `store`; and the story `TestALaterCallIsNotLeftWaitingByARetiredGroupThatComesBack`, which used to end in `Lost`. [Other tests had to change](checking-changed-tests.md#stripped-services).
 
+Few seeds of the simulation strip a service: 1 of 600, plain and wide, which all passed. So did 460 with a build that strips every deleted service, in 156 of which it did.
+
 It costs space. The copies stay until their callers have their outcomes, so deleting a service that has little else frees little. Until the burial, a table that holds both kept and dropped keys is freed only by a compaction, and so are
 the outcomes and copies that have ended. Meanwhile the service is swept every 2 s, and a move of it reads through the block cache. It changes `entryFormat`, `savedFormat` and the store's format, which had all been raised since the last release.
 
