@@ -195,6 +195,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S185](S185-a-move-of-a-deleted-service-made-replicas-differ.md): a move of a service that had just been deleted could make replicas differ.
 - [S186](S186-deletes-counted-on-the-same-space.md): services that were deleted together all counted on the same space.
 - [S187](S187-each-leader-waits-anew-for-a-late-copy.md): each new leader waits anew for a late copy.
+- [S210](S210-one-bit-in-a-list-of-peers.md): one flipped bit in a replica's list of peers ended another replica for good.
+- [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
+- [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

@@ -35,16 +35,20 @@ const (
 // note records one at once if it can. But trust-disks is most needed when the registry is down too.
 func (s *Server) note(ctx context.Context, action, detail string) {
 	n := note{noteFormat, Caller(ctx), fmt.Sprintf("%s%d-%s.json", notePrefix, time.Now().UnixNano(), rand.Text()), action, detail}
-	if s.cfg.Dir != "" {
-		if err := topology.WriteJSON(filepath.Join(s.cfg.Dir, n.Key), n); err != nil {
-			s.cfg.Log.Warn("can't save a record for the audit trail", "error", err)
-		}
-	}
+	s.keep(n)
 	if s.record(ctx, n) {
 		return
 	}
 	s.cfg.Log.Warn("not yet in the audit trail, as the registry has not answered", "action", action, "detail", detail, "subject", n.Caller.Subject)
 	s.putOff(n)
+}
+
+func (s *Server) keep(n note) {
+	if s.cfg.Dir != "" {
+		if err := topology.WriteSealed(filepath.Join(s.cfg.Dir, n.Key), n); err != nil {
+			s.cfg.Log.Warn("can't save a record for the audit trail", "error", err)
+		}
+	}
 }
 
 func (s *Server) putOff(n note) {
@@ -70,7 +74,7 @@ func (s *Server) loadNotes() {
 			continue
 		}
 		var n note
-		if err := topology.ReadJSON(filepath.Join(s.cfg.Dir, file.Name()), &n); err != nil || n.Format != noteFormat || n.Key != file.Name() {
+		if err := topology.ReadSealed(filepath.Join(s.cfg.Dir, file.Name()), &n); err != nil || n.Format != noteFormat || n.Key != file.Name() {
 			s.cfg.Log.Warn("can't read a record for the audit trail", "file", file.Name(), "error", err)
 		} else {
 			s.putOff(n)

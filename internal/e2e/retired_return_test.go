@@ -179,7 +179,7 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 	u.fault("restart", "2")
 	list := filepath.Join(u.gridDir(), "nodes", "gateway-1", topology.RetiredGroupsFile)
 	var saved []grid.GroupID
-	if u.must(topology.ReadJSON(list, &saved)); !slices.Contains(saved, 1) {
+	if u.must(topology.ReadSealed(list, &saved)); !slices.Contains(saved, 1) {
 		t.Errorf("the group was retired, and the gateway has saved only %v", saved)
 	}
 	u.must(os.Remove(list)) // an old disk makes it forget

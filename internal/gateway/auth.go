@@ -77,6 +77,7 @@ type bearers struct {
 	revoked revocations
 }
 
+// newBearers returns usable bearers even with an error, which says why they have no list of revoked tokens.
 func newBearers(key token.Key, dir string) (*bearers, error) {
 	b := &bearers{key: key, keyID: key.ID(), known: map[string]*bearer{}}
 	return b, b.revoked.load(dir)

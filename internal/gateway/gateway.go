@@ -117,7 +117,7 @@ func New(cfg Config) (*Gateway, error) {
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {
-		return nil, err
+		cfg.Log.Warn("can't read the list of revoked tokens, and lets nobody in until the registry has given it again", "error", err)
 	}
 	if g.metrics, err = newMetrics(g); err != nil {
 		return nil, err

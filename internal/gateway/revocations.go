@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -60,6 +59,7 @@ type savedRevocations struct {
 	IDs    []string `json:"ids"`
 }
 
+// load leaves r with no list if it fails, as if the file had been lost.
 func (r *revocations) load(dir string) error {
 	r.ids, r.fetched = map[string]bool{}, make(chan struct{})
 	if dir == "" { // it keeps no list, and so has none to lose
@@ -67,18 +67,20 @@ func (r *revocations) load(dir string) error {
 		return nil
 	}
 	r.path = filepath.Join(dir, revocationsFile)
-	data, err := os.ReadFile(r.path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	var saved savedRevocations
-	if json.Unmarshal(data, &saved) != nil || saved.Format != revocationsFormat {
-		return fmt.Errorf("%s is damaged, or from a newer Meridian: remove it while the registry is up, and it is fetched again", r.path)
+	err := topology.ReadSealed(r.path, &saved)
+	// An operator may write one with no checksum. No damage makes the gateway's own look like that, as their keys differ.
+	byHand := err != nil && topology.ReadJSON(r.path, &saved) == nil
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil && !byHand:
+		return err
+	case saved.Format != revocationsFormat:
+		return fmt.Errorf("%s has format %d, and this program reads %d", r.path, saved.Format, revocationsFormat)
 	}
 	r.update(saved.Index, saved.IDs)
-	r.dirty = false
+	r.dirty = byHand
 	return nil
 }
 
@@ -103,7 +105,7 @@ func (r *revocations) save() error {
 	if !r.dirty || r.path == "" {
 		return nil
 	}
-	err := topology.WriteJSON(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids))})
+	err := topology.WriteSealed(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids))})
 	r.dirty = err != nil
 	return err
 }

@@ -89,7 +89,7 @@ func (g *Grid) Retired() map[grid.GroupID]bool {
 	retired := map[grid.GroupID]bool{}
 	for _, n := range g.Nodes() {
 		var groups []grid.GroupID
-		if topology.ReadJSON(n.folder.Path(topology.RetiredGroupsFile), &groups) != nil {
+		if topology.ReadSealed(n.folder.Path(topology.RetiredGroupsFile), &groups) != nil {
 			continue
 		}
 		for _, group := range groups {

@@ -29,6 +29,8 @@ var (
 //
 // That argument needs the disk only for the node's own group, so those members have space set aside. On a full disk the others
 // are kept in memory until they can be saved. After a restart the registry tells of them again.
+//
+// Peers take a node's word on its group, so it must never believe a damaged file. One counts as lost, and the own group is in both.
 type directory struct {
 	path     string
 	self     topology.Member
@@ -41,7 +43,7 @@ type directory struct {
 
 	mu      sync.Mutex
 	learned map[topology.Name]topology.Member // what the file holds,
-	unsaved bool                              // unless the disk was full
+	unsaved bool                              // unless the disk was full, or the file damaged
 	reserve peersReserve
 }
 
@@ -50,17 +52,21 @@ func openDirectory(folder topology.Folder, configured []topology.Member, self to
 		path: folder.Path(topology.PeersFile), self: self, log: log,
 		doubts: make(chan struct{}, 1), learned: map[topology.Name]topology.Member{},
 	}
-	if err := topology.ReadJSON(d.path, &d.learned); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	if err := topology.ReadSealed(d.path, &d.learned); err != nil && !errors.Is(err, os.ErrNotExist) {
+		log.Warn("can't read the list of peers, which they and the registry will give again", "error", err)
+		d.learned, d.unsaved = map[topology.Name]topology.Member{}, true
 	}
 	reserved, err := d.reserve.open(folder.Path(topology.PeersReserveFile))
 	if err != nil {
-		return nil, err
+		log.Warn("can't read the reserve's list of peers", "error", err)
 	}
 	for _, m := range reserved {
 		if m.Generation > d.learned[m.Node].Generation {
 			d.learned[m.Node], d.unsaved = m, true
 		}
+	}
+	if own := d.ownGroup(d.learned); slices.ContainsFunc(own, func(m topology.Member) bool { return !slices.Contains(reserved, m) }) {
+		_ = d.reserve.write(own) // the file has them
 	}
 	members := map[grid.NodeID]topology.Member{self.ID(): self}
 	for _, m := range slices.Concat(configured, slices.Collect(maps.Values(d.learned))) {
@@ -104,7 +110,7 @@ func (d *directory) Learn(heard ...topology.Member) error {
 	defer d.mu.Unlock()
 	old := *d.members.Load()
 	if !slices.ContainsFunc(heard, func(m topology.Member) bool { return m.Generation > old[m.ID()].Generation }) {
-		d.unsaved = d.unsaved && topology.WriteJSON(d.path, d.learned) != nil
+		d.unsaved = d.unsaved && topology.WriteSealed(d.path, d.learned) != nil
 		return nil
 	}
 	members, learned, ownGroup := maps.Clone(old), maps.Clone(d.learned), false
@@ -115,10 +121,9 @@ func (d *directory) Learn(heard ...topology.Member) error {
 			d.log.Info("learned of a node", "peer", m.ID().String(), "generation", m.Generation, "address", m.Address)
 		}
 	}
-	err := topology.WriteJSON(d.path, learned)
-	if err != nil && ownGroup {
-		own := slices.DeleteFunc(slices.Collect(maps.Values(learned)), func(m topology.Member) bool { return !d.sharesLog(m) })
-		if failure := d.reserve.write(own); failure != nil {
+	err := topology.WriteSealed(d.path, learned)
+	if ownGroup {
+		if failure := d.reserve.write(d.ownGroup(learned)); failure != nil && err != nil {
 			return errors.Join(err, failure)
 		}
 	}
@@ -131,6 +136,10 @@ func (d *directory) Learn(heard ...topology.Member) error {
 		d.replaced(err)
 	}
 	return nil
+}
+
+func (d *directory) ownGroup(learned map[topology.Name]topology.Member) []topology.Member {
+	return slices.DeleteFunc(slices.Collect(maps.Values(learned)), func(m topology.Member) bool { return !d.sharesLog(m) })
 }
 
 func (d *directory) sharesLog(m topology.Member) bool {

@@ -22,16 +22,16 @@ type peersReserve struct {
 
 const slotBytes = 4096
 
-// open returns the members that were last written. It makes the file if there is none.
+// open returns the members that were last written. It makes the file if there is none that it can read.
 func (r *peersReserve) open(path string) (members []topology.Member, err error) {
 	r.path = path
 	data, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
 	}
-	if len(data) != 2*slotBytes {
+	if err != nil || len(data) != 2*slotBytes {
 		_ = topology.WriteFile(path, make([]byte, 2*slotBytes)) // the node can run without it, and write then says that it is missing
-		return nil, nil
+		return nil, err
 	}
 	var newest []byte
 	for _, slot := range [][]byte{data[:slotBytes], data[slotBytes:]} {

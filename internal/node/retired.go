@@ -27,7 +27,7 @@ func openRetirees(folder topology.Folder, log *slog.Logger) *retirees {
 	if !exists(r.path) {
 		return r
 	}
-	if err := topology.ReadJSON(r.path, &r.groups); err != nil {
+	if err := topology.ReadSealed(r.path, &r.groups); err != nil {
 		log.Warn("can't read the list of retired groups, which the registry will give again", "error", err)
 		r.groups = nil
 	}
@@ -63,7 +63,7 @@ func (r *retirees) add(groups []grid.GroupID) bool {
 	all := r.groups
 	r.mu.Unlock()
 	if len(all) > r.saved {
-		if err := topology.WriteJSON(r.path, all); err != nil {
+		if err := topology.WriteSealed(r.path, all); err != nil {
 			r.log.Warn("can't save the list of retired groups", "error", err)
 		} else {
 			r.saved = len(all)

@@ -13,6 +13,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -164,17 +165,25 @@ func (k Key) Ended() (ids []string) {
 	return ids
 }
 
-// Encode returns the key as the contents of a file.
-func (k Key) Encode() []byte { return append(hex.AppendEncode(nil, k), '\n') }
+// Encode returns the key as the contents of a file: in hexadecimal, with a checksum after a colon.
+func (k Key) Encode() []byte { return fmt.Appendf(nil, "%x:%s\n", []byte(k), k.checksum()) }
 
-// ParseKey is the inverse of Key.Encode.
+// checksum has an even length, so that a colon which has turned into a digit leaves no key.
+func (k Key) checksum() string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(k)) }
+
+// ParseKey is the inverse of Key.Encode. A key that was made by hand needs no checksum.
 func ParseKey(text []byte) (Key, error) {
-	key, err := hex.DecodeString(strings.TrimSpace(string(text)))
-	if err != nil {
+	digits, sum, summed := strings.Cut(strings.TrimSpace(string(text)), ":")
+	key, err := hex.DecodeString(digits)
+	if summed && (err != nil || sum != Key(key).checksum()) {
+		return nil, errDamagedKey
+	} else if err != nil {
 		return nil, errWeakKey
 	}
 	return key, Key(key).Check()
 }
+
+var errDamagedKey = errors.New("token.key is damaged: copy it from a gateway, or from the grid's authority/")
 
 var errWeakKey = fmt.Errorf("a token key is at least %d bytes, written in hexadecimal", keyBytes)
 

@@ -27,7 +27,7 @@ const (
 	FounderFile = "founder"
 	// PeersFile holds the members that the node has learned of since it was provisioned.
 	PeersFile = "peers.json"
-	// PeersReserveFile is space that is set aside for those of its own group, for when the disk is too full for PeersFile.
+	// PeersReserveFile holds those of its own group once more, in space that is set aside: for when PeersFile is damaged, or the disk too full for it.
 	PeersReserveFile = "peers.reserve"
 	// RetiredGroupsFile lists the other groups that have left the grid, whose keys the node refuses.
 	RetiredGroupsFile = "retired-groups.json"
@@ -145,12 +145,16 @@ func ReadJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
+	if err := decode(data, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func decode(data []byte, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(v)
 }
 
 // WriteJSON is WriteFile of v's encoding.
