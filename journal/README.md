@@ -205,6 +205,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
 - [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
+- [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

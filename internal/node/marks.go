@@ -21,6 +21,11 @@ const ownerPrefix = "owner-"
 // errForeign is part of every refusal of a data folder.
 var errForeign = errors.New("the data is refused, and left untouched")
 
+// An unmarkedError is such a refusal that is only for want of a mark.
+type unmarkedError struct{ error }
+
+func (e unmarkedError) Unwrap() error { return e.error }
+
 // marks say whose a data folder is, and which builds can read it. Without them the newest log wins an election
 // wherever it came from, and another group's would replace this one's on every replica.
 //
@@ -84,9 +89,9 @@ func (m marks) check() error {
 	case len(folders) == 1:
 		return nil
 	case !named:
-		return m.compare(nil)
+		return unmarkedError{m.compare(nil)}
 	case !owned:
-		return fmt.Errorf("%w: nothing says whose %s is. Give this node its own data, or an empty folder", errForeign, m.data)
+		return unmarkedError{fmt.Errorf("%w: nothing says whose %s is. Give this node its own data, or an empty folder", errForeign, m.data)}
 	}
 	return nil
 }
@@ -118,6 +123,16 @@ func (m marks) claim() error {
 		return err
 	}
 	return m.write(m.data)
+}
+
+// claimAgain is claim for the very folder that this process has claimed. If that is emptied under a busy replica, the files that
+// it goes on to write have no marks.
+func (m marks) claimAgain() error {
+	err := m.claim()
+	if _, unmarked := errors.AsType[unmarkedError](err); unmarked {
+		return m.write(m.data)
+	}
+	return err
 }
 
 // isMark reports whether a name in a data folder is a mark's, or what a crash has left of the making of one.

@@ -12,6 +12,7 @@ import (
 	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/provision"
+	"meridian/internal/replica"
 )
 
 func foundedMarks(t *testing.T, ids ...grid.NodeID) (all []marks) {
@@ -88,5 +89,42 @@ func TestALostMarkOrAnEmptyDiskKeepsNoReplicaDown(t *testing.T) {
 	}
 	if !isEmpty(m.data) || !exists(filepath.Join(m.data, ownerPrefix+m.owner)) {
 		t.Error("an empty disk must be marked, and still count as empty")
+	}
+}
+
+func TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain(t *testing.T) {
+	all := foundedMarks(t, grid.NodeID{}, grid.NodeID{Index: 1})
+	k := &keeper{marks: all[0]}
+	data := k.marks.data
+	var err error
+	if k.data, err = lockData(data); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { k.data.Close() }()
+	writeTable := func() error {
+		dir := filepath.Join(data, replica.Folders[len(replica.Folders)-1])
+		return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "000007.sst"), []byte("table"), 0o600))
+	}
+
+	entries, _ := os.ReadDir(data)
+	for _, entry := range entries {
+		os.RemoveAll(filepath.Join(data, entry.Name()))
+	}
+	if err := errors.Join(writeTable(), k.reclaim(), k.marks.check()); err != nil {
+		t.Errorf("emptied while a table was being written: %v", err)
+	}
+	if err := errors.Join(os.RemoveAll(data), k.reclaim(), k.marks.check()); err != nil {
+		t.Errorf("removed: %v", err)
+	}
+	if second, err := lockData(data); err == nil {
+		second.Close()
+		t.Error("the new folder is not locked")
+	}
+
+	if err := all[1].write(data); err != nil || !errors.Is(k.reclaim(), errForeign) {
+		t.Errorf("another replica's mark is not heeded: %v", err)
+	}
+	if err := errors.Join(os.RemoveAll(data), writeTable()); err != nil || !errors.Is(k.reclaim(), errForeign) {
+		t.Errorf("another folder with no marks is taken: %v", err)
 	}
 }

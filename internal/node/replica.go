@@ -35,25 +35,25 @@ type keeper struct {
 	reopens atomic.Uint64
 	memory  replica.Memory
 	marks   marks
+	data    *os.File          // the folder that it has locked and claimed
 	ballast diskspace.Ballast // nil on a disk that a whole grid shares
 }
 
 func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 	k := &keeper{node: n}
 	k.waiting.Store(new("its disk to open"))
-	var data *os.File
-	err := n.whenSpace(ctx, func() (err error) { data, err = lockData(n.folder.Path(n.config.Data)); return err })
+	err := n.whenSpace(ctx, func() (err error) { k.data, err = lockData(n.folder.Path(n.config.Data)); return err })
 	if err != nil {
 		return err
 	}
-	defer data.Close()
+	defer func() { k.data.Close() }()
 	if k.marks, err = newMarks(n.folder, n.config); err != nil {
 		return err
 	}
 	if err := n.whenSpace(ctx, k.marks.claim); err != nil {
 		return err
 	}
-	if err := spendPermit(n.folder, data.Name()); err != nil {
+	if err := spendPermit(n.folder, k.data.Name()); err != nil {
 		return err
 	}
 	listener, err := listen("health and metrics", n.config.Admin)
@@ -64,19 +64,44 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 	go server.Serve(listener)
 	defer server.Close()
 
-	if !sharesDisk(n.config, data.Name()) {
-		err := n.whenSpace(ctx, func() (err error) {
-			k.ballast, err = process.OpenBallast(filepath.Join(data.Name(), reserveDir))
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("opening the disk's reserve: %w", err)
-		}
+	if err := n.whenSpace(ctx, k.openReserve); err != nil {
+		return err
 	}
 	if err := k.awaitAdmission(ctx); err != nil {
 		return err
 	}
 	return k.keep(ctx, engine)
+}
+
+func (k *keeper) openReserve() error {
+	if sharesDisk(k.config, k.data.Name()) {
+		return nil
+	}
+	ballast, err := process.OpenBallast(filepath.Join(k.data.Name(), reserveDir))
+	if err != nil {
+		return fmt.Errorf("opening the disk's reserve: %w", err)
+	}
+	k.ballast = ballast
+	return nil
+}
+
+// reclaim comes before each life. Since the last, the folder may have been emptied or removed, or a disk mounted in its place.
+func (k *keeper) reclaim() error {
+	held, _ := k.data.Stat()
+	if now, err := os.Stat(k.data.Name()); err == nil && os.SameFile(held, now) {
+		return k.marks.claimAgain()
+	}
+	data, err := lockData(k.data.Name())
+	if err != nil {
+		return err
+	}
+	if err := k.marks.claim(); err != nil {
+		data.Close()
+		return err
+	}
+	k.data.Close()
+	k.data = data
+	return nil
 }
 
 // awaitAdmission holds a replacement back until its predecessor can no longer be in any quorum.
@@ -107,15 +132,18 @@ func (k *keeper) awaitAdmission(ctx context.Context) error {
 func (k *keeper) keep(ctx context.Context, engine *sandbox.Engine) error {
 	for wait := minReopenWait; ctx.Err() == nil; wait = min(2*wait, maxReopenWait) {
 		began := time.Now()
-		// A disk may have been mounted in another's place since the last life.
-		if err := k.whenSpace(ctx, k.marks.claim); errors.Is(err, errForeign) || errors.Is(err, errStoppedWaiting) {
+		err := k.whenSpace(ctx, k.reclaim)
+		if err == nil {
+			err = k.whenSpace(ctx, k.openReserve)
+		}
+		if errors.Is(err, errForeign) || errors.Is(err, errStoppedWaiting) {
 			return err
 		} else if err != nil {
 			k.waiting.Store(new(fmt.Sprintf("its disk to open again, after: %v", err)))
 			process.Sleep(ctx, wait)
 			continue
 		}
-		err := k.live(ctx, engine)
+		err = k.live(ctx, engine)
 		if ctx.Err() != nil || errors.Is(err, replica.ErrFormat) {
 			return err
 		}

@@ -1,0 +1,14 @@
+# S231: a replica whose data was wiped while it ran didn't heal
+
+**How it showed.** A busy replica's folder was emptied. Its node ended, at every start, saying that the data was of an older build. With the folder itself removed, it waited until it was restarted. Nothing was lost.
+
+**The cause.** The replica went on writing tables, which so had none of [the marks](L5-foreign-data.md) beside them. And only a process's start made the folder.
+
+**The fix.** Before each life the node looks whether the folder is the very one that it has locked. If so it marks it again, unless it has someone else's mark. If not, it makes, locks and checks it as at a start.
+It also opens the disk's reserve anew, which it would have gone on counting. A node that is killed between such a wipe and its noticing still refuses what is left: it can't tell that from an old build's data.
+
+**The test.** `TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain`, in `internal/node`. The tester's 25 wipes under load now all heal.
+
+**What it costs.** Nothing that was measured.
+
+**Found by** an independent tester, on real processes.
