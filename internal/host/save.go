@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -112,6 +113,14 @@ func (h *Host) IdenticalSpaces() (spaces []store.SpaceID) {
 	return spaces
 }
 
+// Totals returns, just after Save, what the space of each service that runs here adds up to. A catch-up is checked by them.
+func (h *Host) Totals() (totals []store.Total) {
+	for s := range h.services {
+		totals = append(totals, store.Total{Space: s.space, Sum: s.sum})
+	}
+	return totals
+}
+
 // Load returns a host as it was saved, or for nil a new one. The function compiles a module.
 func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, error)) (*Host, error) {
 	h := &Host{
@@ -139,7 +148,10 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 	for id := grid.ServiceID(r.Uint()); id != 0 && h.mustKnow(id, &r); id = grid.ServiceID(r.Uint()) {
 		s := h.newService(id, store.SpaceID(r.Uint()))
 		s.readState(&r)
-		s.loadRecords()
+		// Save leaves every service with a head, and nothing erases one. If the store has failed, it reads as empty.
+		if s.loadRecords(); s.storedHead.Keys == 0 && r.Err() == nil {
+			return nil, cmp.Or(env.Store.Err(), fmt.Errorf("%w: the state of service %d is missing", store.ErrDamaged, id))
+		}
 		h.adopt(s)
 		h.countLiving(id, +1)
 	}

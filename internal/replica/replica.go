@@ -139,6 +139,9 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
 		NeedImage: r.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
+		Refused: func(peer int, why error) {
+			cfg.Log.Error("a peer's state is wrong, and another's will be fetched", "peer", peer, "error", why)
+		},
 	}
 	r.verifier = &transfer.Verifier{
 		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,

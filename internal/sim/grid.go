@@ -22,6 +22,8 @@ type group struct {
 	destroyed bool // with whatever it held
 	diverged  bool // what it sends has been forged, at any time
 
+	wrongState bool // a story has changed a replica's pairs behind its back
+
 	// For one that is retired as dead:
 	shunnedAt time.Duration // from when its services may have an heir, or 0
 	retired   bool          // the command has returned

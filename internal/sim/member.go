@@ -316,6 +316,9 @@ func (m *member) event(name string) {
 		if name == "damaged state set aside" && !m.everSpoiled {
 			m.s.fail("replica %v has given up its whole state, though at most a copy in it was damaged", m.id)
 		}
+		if name == "wrong state refused" && !m.group.wrongState {
+			m.s.fail("replica %v has refused a peer's state, though nothing has changed one behind its checksums", m.id)
+		}
 		m.s.loseAt(m.group, name)
 		m.s.offerEvent(m.group, m.s.reached["event: "+name])
 	}

@@ -32,6 +32,7 @@ type Checkpoint struct {
 	tracked []Tracked
 	parts   []frozenPart
 	piles   []Pile
+	totals  []Total
 	written bool
 
 	rangeDrops map[SpaceID][]Range
@@ -118,6 +119,7 @@ func (c *Checkpoint) write() error {
 		}
 	}()
 	c.writeState(tables[0])
+	c.writeTotals(tables[0])
 	slices.Sort(c.drops)
 	slices.Sort(c.owns)
 	dropped, err := c.findDropped()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,8 @@ const copyName = "%x.copy"
 //
 // The record may itself be what is damaged, so the list is kept on the disk as the names of empty files. A name is made
 // before its record, and removed before the checkpoint that owns its space. So a crash may leave a copy without a name,
-// which is then treated like an owned space, but never an owned space with one.
+// which is then treated like an owned space, but never an owned space with one. A backup that is unpacked over the folder
+// does leave that, so a name alone is never a reason to erase a pair.
 type copies struct {
 	mu     sync.Mutex
 	spaces []SpaceID // in order
@@ -122,18 +124,36 @@ func (s *Store) erase(sp SpaceID) error {
 	return s.unlistCopies([]SpaceID{sp})
 }
 
-// eraseLeftoverCopies erases the copies that have no record, because of a crash as they were begun or dropped.
-func (s *Store) eraseLeftoverCopies() error {
+// reviewCopies takes back the names that have no record. A space with no pairs was being begun or dropped at a crash, and may
+// still have tables, which go too. One that has pairs is owned.
+func (s *Store) reviewCopies() error {
 	for _, sp := range s.copies.list() {
-		_, _, found, err := s.readProgress(arrivalKey(sp))
-		if err == nil && !found {
+		first, err := s.firstKey(sp)
+		switch {
+		case err != nil:
+		case first == nil:
 			err = s.erase(sp)
+		case !bytes.Equal(first, arrivalKey(sp)):
+			err = s.unlistCopies([]SpaceID{sp})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// firstKey returns the lowest of a space's keys on the disk, which is that of its record if it has one, or nil.
+func (s *Store) firstKey(sp SpaceID) (key []byte, err error) {
+	it, err := s.view()
+	if err != nil {
+		return nil, err
+	}
+	r := spaceRange(sp)
+	if it.SetBounds(r.Start, r.End); it.First() {
+		key = bytes.Clone(it.Key())
+	}
+	return key, cmp.Or(s.fail(it.Close()), s.Err())
 }
 
 // StartCopy says, on the machine lane, that an empty space is a copy which the machine will fill by itself, with the

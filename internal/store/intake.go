@@ -65,6 +65,7 @@ type Intake struct {
 	table        *table
 	filled       []*table // of a restore, before table and not yet ingested
 	tableEnd     []byte   // of a restore, the key at which the next table must start, if any
+	tally        tally    // of a restore
 	room         *room
 	cache        *cache // nil unless it is warming one
 	cachesValues bool
@@ -122,6 +123,9 @@ func (s *Store) Restore(id ImageID) (*Intake, error) {
 	}
 	if found && unfinished == id {
 		in.progress = progress
+		if in.tally, err = s.readTally(progress.Next); err != nil {
+			return nil, err
+		}
 		return in, nil
 	}
 	if err := s.keepIncrements(nil, nil); err != nil { // the state that made them may have diverged
@@ -185,6 +189,7 @@ func (in *Intake) StartOver() error {
 
 // ContinueWith makes a restore go on with another peer's snapshot of the same index, from the key that
 // [ResumeKey] has given. It erases what has been copied from that key on, in one step with the change of id.
+// If that is any of a space with a total, it is all of that space: Progress says where to go on.
 func (in *Intake) ContinueWith(id ImageID, from []byte) error {
 	if bytes.Compare(from, in.progress.Next) > 0 || from != nil && !contains(sharedRange, from) {
 		return fmt.Errorf("%w: the copy has not reached that key", ErrBadPage)
@@ -194,13 +199,23 @@ func (in *Intake) ContinueWith(id ImageID, from []byte) error {
 		if err := in.land(in.progress); err != nil {
 			return err
 		}
+		if !bytes.Equal(from, in.progress.Next) {
+			var err error
+			if in.tally, err = s.readTally(from); err != nil {
+				return err
+			}
+			in.tally.sum = Sum{}
+			if sp, inSpace := spaceOfKey(from); inSpace && len(in.tally.due) > 0 && in.tally.due[0].Space == sp {
+				from = arrivalKey(sp)
+			}
+		}
 		if from != nil {
 			erase.Start = from
 		}
 		in.id, in.progress.Next = id, bytes.Clone(from)
 		record := s.newTable(CategoryIntake)
 		defer record.discard()
-		record.set(restoreKey, encodeProgress(id, in.progress))
+		in.record(record, in.progress)
 		if err := s.ingest(erase, nil, record); err != nil {
 			return err
 		}
@@ -264,6 +279,8 @@ func (in *Intake) add(page Page, p Progress) error {
 		if !in.whole {
 			in.key = appendDataKey(in.key[:0], in.space, key)
 			key = in.key
+		} else if err := in.tally.add(key, value); err != nil {
+			return err
 		} else if err := in.separateCopies(key); err != nil {
 			return err
 		}
@@ -274,6 +291,9 @@ func (in *Intake) add(page Page, p Progress) error {
 		}
 		return in.table.err
 	})
+	if err == nil && in.whole {
+		err = in.tally.reach(p.Next)
+	}
 	if err == nil && (p.Next == nil || in.table.bytes >= in.store.intakeBytes) {
 		err = in.land(p)
 	}
@@ -296,7 +316,7 @@ func (in *Intake) land(p Progress) error {
 	record := s.newTable(CategoryIntake)
 	defer record.discard()
 	if !p.Done {
-		record.set(restoreKey, encodeProgress(in.id, p))
+		in.record(record, p)
 	}
 	if err := s.ingest(restoreRange, nil, append(in.filled, in.table, record)...); err != nil {
 		return err
@@ -305,6 +325,12 @@ func (in *Intake) land(p Progress) error {
 		s.restore.Store(nil)
 	}
 	return nil
+}
+
+// record writes how far a restore has come.
+func (in *Intake) record(t *table, p Progress) {
+	t.set(restoreKey, encodeProgress(in.id, p))
+	t.set(tallyKey, encodeSum(in.tally.sum))
 }
 
 // separateCopies is called before a restore adds a key. It lists the peer's copies, which it knows by their records,

@@ -57,7 +57,20 @@ func (s *Store) checkCopy(sp SpaceID) error {
 	if err != nil {
 		return err
 	}
+	if s.lacksRecord(sp, runs) {
+		return nil // it is owned, whatever its name says
+	}
 	return s.checkTables(s.fs, runs, keys, keys)
+}
+
+// lacksRecord reports false if the record can't be read. It reads past Pebble, which would fail the store for that.
+func (s *Store) lacksRecord(sp SpaceID, runs []run) bool {
+	found := false
+	err := s.merge(s.fs, runs, pebble.KeyRange{Start: arrivalKey(sp), End: holesKey(sp)}, func(_, _ []byte, present bool) bool {
+		found = present
+		return false
+	})
+	return err == nil && !found
 }
 
 // checkTables reads every block of the tables that lie within a copy, and whose first key is among starts.

@@ -115,7 +115,7 @@ func (p *Snapshot) Index() uint64 { return p.index }
 // State returns the state that was saved with the snapshot's checkpoint.
 func (p *Snapshot) State() (state []byte, err error) {
 	err = p.read(func(it *pebble.Iterator) {
-		it.SetBounds([]byte{tagSaved, 0}, savedRange.End)
+		it.SetBounds([]byte{tagSaved, 0}, totalsRange.Start)
 		for ok := it.First(); ok; ok = it.Next() {
 			if state == nil {
 				state = make([]byte, 0, min(p.stateBytes, 1<<30))
@@ -152,10 +152,11 @@ func (p *Snapshot) ReadPage(from []byte, maxBytes int) (Page, error) {
 // snapshot of the same index. That is the cursor itself inside a space that has the same pairs on all replicas, the
 // start of any other space, and nil inside the saved state, which comes first.
 func ResumeKey(cursor []byte, identical func(SpaceID) bool) []byte {
-	if len(cursor) < dataPrefixBytes || cursor[0] != tagSpaces {
+	sp, in := spaceOfKey(cursor)
+	if !in {
 		return nil
 	}
-	if sp := SpaceID(be.Uint64(cursor[1:])); !identical(sp) {
+	if !identical(sp) {
 		return arrivalKey(sp)
 	}
 	return cursor

@@ -163,11 +163,20 @@ func (s *Store) openTables(options *pebble.Options, compactions *scheduler) (err
 	if s.lock, err = pebble.LockDirectory(s.dir, s.fs); err != nil {
 		return err
 	}
-	if err := s.prepareDir(); err != nil {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	if err := s.prepareDir(names); err != nil {
+		return err
+	}
+	skip, err := s.skipNumbers(names)
+	if err != nil {
 		return err
 	}
 	options.Lock, options.Experimental.CompactionScheduler = s.lock, compactions
 	if s.db, err = openPebble(s.dir, options); err != nil {
+		_ = s.fs.Remove(skip) // or the next opening does
 		// The fuse has seen any I/O error. Otherwise Pebble read the files well and disliked them.
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
@@ -186,7 +195,7 @@ func (s *Store) open(o Options) error {
 	if _, err := s.db.SSTables(pebble.WithProperties()); err != nil {
 		return cmp.Or(s.Err(), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
-	if err := s.eraseLeftoverCopies(); err != nil {
+	if err := s.reviewCopies(); err != nil {
 		return err
 	}
 	s.scheduler.Done()
@@ -210,11 +219,7 @@ func openPebble(dir string, o *pebble.Options) (db *pebble.DB, err error) {
 }
 
 // prepareDir checks or records the format, lists the copies, and deletes the tables that a crash left unfinished.
-func (s *Store) prepareDir() error {
-	names, err := s.fs.List(s.dir)
-	if err != nil {
-		return err
-	}
+func (s *Store) prepareDir(names []string) error {
 	for _, name := range names {
 		if strings.HasPrefix(name, formatPrefix) && name != formatName {
 			return fmt.Errorf("%w: %s", ErrFormat, name)

@@ -24,7 +24,8 @@ type catchUp struct {
 	restored func()
 
 	renewedAt time.Duration
-	lastAsked int // of the peers other than the sender
+	lastAsked int  // of the peers other than the sender
+	wrong     uint // the peers whose states have not added up
 
 	// While it has no image:
 	requested   bool
@@ -100,6 +101,26 @@ func (p *Puller) requestImage(l *pull) {
 func (l *pull) dropImage() {
 	l.dropped, l.requested = l.image.Index, false
 	l.image, l.at, l.unknownTo = store.ImageID{}, store.Progress{}, 0
+}
+
+// refuseState begins a catch-up again with another peer, since the pages don't add up to the totals that came with them.
+// The sender isn't told: if the totals were at fault, every replica would in turn give up a sound state. It is outvoted once it uses what is wrong.
+func (p *Puller) refuseState(l *pull, why error) {
+	p.Event("wrong state refused")
+	p.Refused(l.replica, why)
+	l.wrong |= 1 << l.replica
+	l.dueAt = p.World.Elapsed() + p.Limits.RetryInterval.Use()
+	l.dropImage()
+	p.turn(l)
+}
+
+// avoids reports whether the peer whose turn it is has sent a wrong state. Those are asked again only if no other
+// is left, or none has served for long: they may have been rebuilt, or have only finished what another had begun.
+func (p *Puller) avoids(l *pull) bool {
+	if l.wrong != 0 && (bits.OnesCount(l.wrong) >= p.Replicas-1 || p.Limits.ImagePatience.Reached(p.World.Elapsed()-l.heardAt)) {
+		l.wrong = 0
+	}
+	return l.wrong&(1<<l.replica) != 0
 }
 
 // openCatchUp is open for the whole store.

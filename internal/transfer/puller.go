@@ -44,8 +44,10 @@ type Puller struct {
 	Cached func()
 	// NeedSpace says that a catch-up has ended unfinished: a peer is serving its store, but the disk is too full for it.
 	NeedSpace func()
-	Failed    func(error)
-	Event     func(name string)
+	// Refused says that a catch-up begins again, because the state that a peer was sending is wrong.
+	Refused func(peer int, why error)
+	Failed  func(error)
+	Event   func(name string)
 
 	pulls      []*pull
 	caughtUp   catchUpMeter
@@ -266,7 +268,7 @@ func (p *Puller) turn(l *pull) {
 		l.replica += int(l.Copy.Move) % max(1, p.Replicas-1)
 	}
 	l.replica, l.turnedAt = (l.replica+1)%p.Replicas, p.World.Elapsed()
-	if p.senders(l) == p.Self.Group && l.replica == int(p.Self.Index) {
+	for i := 0; i < p.Replicas && p.senders(l) == p.Self.Group && (l.replica == int(p.Self.Index) || p.avoids(l)); i++ {
 		l.replica = (l.replica + 1) % p.Replicas
 	}
 }
@@ -425,6 +427,9 @@ func (p *Puller) abandon(l *pull, err error) {
 	l.close()
 	if errors.Is(err, store.ErrNoSpace) {
 		p.awaitSpace(l)
+	} else if errors.Is(err, store.ErrWrongState) {
+		l.abandoned = false
+		p.refuseState(l, err)
 	} else if !errors.Is(err, store.ErrDropped) { // that is an abort, of which we are about to hear
 		p.Failed(err)
 	}

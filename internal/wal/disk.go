@@ -70,6 +70,7 @@ type disk struct {
 	tail    file
 	buffer  []byte
 	last    header // of the last durable frame
+	link    uint32 // for the next frame
 	failure error
 
 	mu       sync.Mutex
@@ -94,11 +95,12 @@ func (d *disk) write(b *Batch) error {
 			d.buffer = buf
 		}
 	}
+	b.header.Link = d.link
 	written := encodeFrame(buf[:b.size], d.secret, b.header, b.entries)
 	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {
 		return err
 	}
-	d.last = written
+	d.last, d.link = written, written.Seal
 	d.flushed.Store(b.header.Number)
 	if len(b.released) == 0 {
 		return nil

@@ -17,14 +17,15 @@ type EarlyReader struct {
 type earlyFeed struct {
 	EarlyReader         // After rises with each entry taken, and Take is nil once the feed has ended
 	oldest, next uint64 // the numbers of the chain's first frame and of the one that is due; 0 until they are known
+	link         uint32 // that the one that is due must have
 	pending      []Entry
 }
 
 // add takes the frames of one file, which has these contents.
 func (e *earlyFeed) add(frames []*frame, contents []byte) {
 	for _, f := range frames {
-		if e.Take != nil && f.Number == e.next && (f.Number == e.oldest || f.Previous == f.Number-1) {
-			e.next++
+		if e.Take != nil && f.Number == e.next && (f.Number == e.oldest || f.Previous == f.Number-1 && f.Link == e.link) {
+			e.next, e.link = e.next+1, f.Seal
 			e.append(f, contents)
 			e.deliver(f.State)
 		}

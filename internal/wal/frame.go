@@ -8,11 +8,14 @@ import (
 
 // A frame is a header, its entries and zeros up to the next boundary. All numbers are little-endian.
 //
-//	header  checksum:8  magic:4  damaged:4  then the words of header.words, 8 bytes each
+//	header  checksum:8  magic:4  link and damaged:4  then the words of header.words, 8 bytes each
 //	entry   checksum:8  term:8  length:4  data
 //
 // Checksums are seeded with a secret of the log's. Without it a client could put a frame inside its
 // call, to be found one day in a recycled segment. The header covers its entries' checksums.
+//
+// A log that was rolled back uses the same numbers again, and a backup can bring back frames of the branch that was left. So
+// a frame names the one before it by a link too, which is that frame's checksum: 31 bits of it, with damaged as the lowest.
 const (
 	frameMagic       = 0x4d52_4631
 	headerBytes      = 16 + 8*12
@@ -38,7 +41,12 @@ type header struct {
 	FirstIndex uint64 // of this frame's entries
 	BodyBytes  uint64
 	BodySum    uint64
+
+	Link uint32 // the Seal of the frame before this in the chain
+	Seal uint32 // from its checksum
 }
+
+func sealOf(frame []byte) uint32 { return le.Uint32(frame) &^ 1 }
 
 func (h *header) words() [12]*uint64 {
 	return [...]*uint64{
@@ -64,14 +72,15 @@ func encodeFrame(buf []byte, secret uint64, h header, entries []Entry) header {
 	clear(rest)
 
 	le.PutUint32(buf[8:], frameMagic)
-	le.PutUint32(buf[12:], 0)
+	le.PutUint32(buf[12:], h.Link)
 	if h.Damaged {
-		buf[12] = 1
+		buf[12] |= 1
 	}
 	for i, word := range h.words() {
 		le.PutUint64(buf[16+8*i:], *word)
 	}
 	le.PutUint64(buf, xxh3.HashSeed(buf[8:headerBytes], secret))
+	h.Seal = sealOf(buf)
 	return h
 }
 
@@ -81,7 +90,7 @@ func decodeHeader(buf []byte, secret uint64) (h header, ok bool) {
 		le.Uint64(buf) != xxh3.HashSeed(buf[8:headerBytes], secret) {
 		return header{}, false
 	}
-	h.Damaged = buf[12] != 0
+	h.Damaged, h.Link, h.Seal = buf[12]&1 != 0, le.Uint32(buf[12:])&^1, sealOf(buf)
 	for i, word := range h.words() {
 		*word = le.Uint64(buf[16+8*i:])
 	}

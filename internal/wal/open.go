@@ -20,7 +20,7 @@ import (
 // The label is a file of one block that is written once: checksum:8 version:8 secret:8, then zeros.
 const (
 	labelName     = "label"
-	formatVersion = 3
+	formatVersion = 4
 )
 
 // Formats has the version of what this package writes, for package formats.
@@ -268,8 +268,11 @@ func (l *Log) recover(names []string, early EarlyReader) error {
 	for _, f := range chain(frames, newest.Oldest) {
 		l.replay(f)
 		commit = max(commit, f.Commit)
+		if f.Term > l.state.Term { // the newest is of another branch, and no entry may be later than the log's term
+			l.state.Term, l.state.Vote = f.Term, f.Vote
+		}
 	}
-	if l.previous == newest.Number {
+	if l.previous == newest.Number && l.disk.link == newest.Seal {
 		return nil
 	}
 	// The lost frames may have replaced entries, so later commit indices don't vouch for these.
@@ -280,18 +283,22 @@ func (l *Log) recover(names []string, early EarlyReader) error {
 // chain follows frames, sorted by number, from the oldest needed for as long as they lead on.
 // Where two follow the same frame, the later was written to step over damage, and wins.
 func chain(frames []*frame, oldest uint64) []*frame {
+	type name struct {
+		number uint64
+		seal   uint32
+	}
 	var f *frame
-	after := make(map[uint64]*frame, len(frames))
+	after := make(map[name]*frame, len(frames))
 	for _, candidate := range frames {
 		if candidate.Number == oldest {
 			f = candidate
 		}
 		if candidate.Previous < candidate.Number {
-			after[candidate.Previous] = candidate
+			after[name{candidate.Previous, candidate.Link}] = candidate
 		}
 	}
 	var linked []*frame
-	for ; f != nil; f = after[f.Number] {
+	for ; f != nil; f = after[name{f.Number, f.Seal}] {
 		linked = append(linked, f)
 	}
 	return linked
@@ -303,7 +310,7 @@ func (l *Log) replay(f *frame) {
 	}
 	seg := l.segments[len(l.segments)-1]
 	seg.size = f.offset + f.size
-	l.previous = f.Number
+	l.previous, l.disk.link = f.Number, f.Seal
 	start := l.position
 	l.position += f.size
 

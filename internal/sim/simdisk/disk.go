@@ -65,6 +65,24 @@ func (d *Disk) Image() *Image { return &Image{d.files.CrashClone(vfs.CrashCloneC
 // Rewind puts an old copy back.
 func (d *Disk) Rewind(to *Image) { d.files = to.files.CrashClone(vfs.CrashCloneCfg{}) }
 
+// Overlay unpacks an old copy over the disk of a replica that is down. Files that the copy lacks stay.
+func (d *Disk) Overlay(old *Image) {
+	defer d.settle()
+	var unpack func(dir string)
+	unpack = func(dir string) {
+		must(d.files.MkdirAll(dir, 0o700))
+		for _, name := range list(old.files, dir) {
+			info, err := old.files.Stat(name)
+			if must(err); info.IsDir() {
+				unpack(name)
+			} else {
+				write(d.files, name, read(old.files, name))
+			}
+		}
+	}
+	unpack(Dir)
+}
+
 // Kill is the death of the process. The log's unsynced writes stay readable, and stay unsynced.
 func (d *Disk) Kill() { d.crash(func() bool { return true }, false) }
 
