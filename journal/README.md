@@ -143,6 +143,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L155](L155-a-lost-services-calls-are-dropped.md): calls of a lost service were dropped, though no call before them was lost.
 - [L210](L210-groups-deny-a-deployed-address.md): a gateway denied a deployed address on the word of old groups.
 - [L211](L211-a-drained-group-renews-an-old-gateways-lease.md): a drained group renewed a replaced gateway's lease.
+- [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
+- [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
+- [L242](L242-tables-of-two-branches.md): a backup's table could take the place of another.
+- [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.

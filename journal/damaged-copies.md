@@ -22,7 +22,7 @@ Three writers had to learn to end a table at a copy's borders: checkpoints, rest
 
 **Which spaces are copies?** Those with the record of an intake, which the checkpoint after the takeover deletes. But the record is among the bytes
 that may be damaged, and a list in the checkpoint would lack the copies begun since. So each copy also has an empty file, which has no bits to flip.
-It is removed before the checkpoint that owns the space, so a crash errs toward calling a copy owned.
+It is removed before the checkpoint that owns the space, so a crash errs toward calling a copy owned. A backup can bring it back, so [it erases nothing by itself](L240-a-backup-over-a-replica-erased-a-service.md).
 
 **Which copy is damaged?** The error often doesn't say, and the process may die before it could be written down. So the repair checks all blocks of all
 copies. If none is damaged, the state is set aside as before. The rest of the store isn't read, since no table is shared; damage there is found again

@@ -37,7 +37,9 @@ func TestABackupThatIsUnpackedOverAReplicaCostsNoService(t *testing.T) {
 		followers := except(g.members, g.leader())
 		restored := followers[0]
 		s.await(patience, func() string { return unless(restored.disk.HasCopy(id), "the copy has not begun") })
+		restored.kill() // so that the next life has a manifest which the backup lacks
 		backup := restored.disk.Image()
+		restored.start()
 		thaw()
 		s.expectDone(id)
 		s.awaitCheckpoint(restored, neighbour)
