@@ -147,6 +147,10 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
+- [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
+- [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
+- [L242](L242-tables-of-two-branches.md): a backup's table could take the place of another.
+- [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
