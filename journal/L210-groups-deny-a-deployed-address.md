@@ -22,4 +22,7 @@ replace `TestWithoutTheRegistryEveryGroupConfirmsAnUnknownAddress`, which asked 
 
 **What it costs.** While a gateway can't reach the registry, a call to a mistyped address takes its whole timeout, is looked up twice a second meanwhile, and gets a 503 instead of a 404. That was so before when a group was down too. No format changes.
 
+**Attacked.** It held on real processes, also with 500 calls a second to a mistyped address while the registry was down, which cost a healthy service no call. The test that was replaced had also shown that all
+groups are asked when the registry is silent, and the new ones didn't. `TestWithoutTheRegistryEveryGroupIsAskedForAnAddress` now does.
+
 **Found by** an independent tester, on real processes.

@@ -11,4 +11,8 @@ So it did after 34,000 keys that were each sent twice, and after 100,000 refused
 
 **What it costs.** The registry's memos can take 128 MiB of disk, where they took 64. Its `stateFormat` changes.
 
+**Attacked.** Broken twice, and mended. An order's key went with its moves, so 20 large orders made `move --key` move a service again. It now has a memo like any other, whose answer names the order and no moves
+(`TestAnOrdersKeyOutlastsItsMoves`). `TestOldMovesAreForgottenWithTheirOrders` had demanded that such an order run again, and now demands that it doesn't. And the keys that gateways give their notes for the audit trail
+pushed clients' keys out. Those are now kept with the requests.
+
 **Found by** an independent tester, on real processes.

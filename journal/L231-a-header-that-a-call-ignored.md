@@ -10,4 +10,6 @@
 
 **What it costs.** A client that puts `Idempotency-Key` on all of its requests must give its calls an identity.
 
+**Attacked.** It held for six headers on both forms of a call, and for empty identities. Go's client also resends on `X-Idempotency-Key`, which is now refused likewise.
+
 **Found by** an independent tester, on real processes.

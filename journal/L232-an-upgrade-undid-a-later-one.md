@@ -10,4 +10,8 @@
 
 **What it costs.** Of two upgrades of one service at once, the first may be refused. The registry's entries do something else (`entryFormat`).
 
+**Attacked.** Broken by another path, and mended. A gateway that was cut off went on resending an upgrade whose client had hung up, and that reached the registry after a later one. Now the gateway first looks the service up,
+and the registry refuses an upgrade if another has been made since that version (`TestAnUpgradeThatWasHeldUpOnItsWayDoesNotUndoALaterOne`). That costs an operator's upgrade one more entry.
+Other commands whose outcome is unknown, such as `pin`, can still take effect after a later one. They change no service's code or data, and a resend with the same key settles them.
+
 **Found by** an independent tester, on real processes.

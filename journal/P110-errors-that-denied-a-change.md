@@ -12,4 +12,6 @@
 
 **What it costs.** The trail also has the imports whose digest was then refused. A client that sent the last page with the digest must send two requests, as the command always did.
 
+**Attacked.** It held with the group paused, and with the registry paused too. The records of refused imports pushed keys out, which is mended under [L230](L230-a-key-is-forgotten-early.md).
+
 **Found by** an independent tester, on real processes.

@@ -7,4 +7,6 @@ By reading, a registry's leader makes a link to a retired group anew when a late
 
 **The fix.** The thief keeps every frame by its sender, and each check looks at all that the group which it asks has ever sent. A last one looks for an audit trail that came late. No limit or wait has changed.
 
+A second person read the change, and found the test as strict.
+
 **Found by** CI, on a busy machine.

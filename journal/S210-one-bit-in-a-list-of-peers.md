@@ -15,4 +15,6 @@ and on real processes `TestOneBitInAListOfPeersEndsNoReplica`.
 **What it costs.** One more flush when a node learns of a replacement in its own group. The file's format changes: an earlier build's counts as lost, and an earlier
 build doesn't start on this one's. No release shares this build's formats. A generation that is damaged in a process's memory would still spread.
 
+**Attacked.** It held on real processes: in 7 rounds of damage with the registry down, the replaced node was always kept out.
+
 **Found by** an independent tester, on real processes.

@@ -15,4 +15,6 @@ Certificates are signed already, and the files `founder`, `admitted` and `retire
 **What it costs.** Damage that would have done no harm, as to a far peer's address, now keeps its node down until an operator copies the file. Earlier builds can't read the new files, so `--binary` can't give
 one to this build's `bench` or check of the promises. Folders that they have made are read as before, unchecked.
 
+**Attacked.** It held on real processes: of 116 flipped bits, only harmless ones let a node start.
+
 **Found by** a developer, among the siblings of S210.

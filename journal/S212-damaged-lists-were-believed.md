@@ -13,4 +13,6 @@ next fetch, or kept the gateway from starting. A note that waited for the regist
 
 **What it costs.** The files' format changes. An earlier build's list of retired groups and its notes count as lost. A damaged note is missing from the trail, and the gateway's log says so.
 
+**Attacked.** It held on real processes: a gateway with a damaged list let nobody in, and all lists healed. The notes for the audit trail were only read.
+
 **Found by** a developer, among the siblings of S210.

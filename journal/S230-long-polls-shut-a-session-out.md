@@ -11,4 +11,6 @@ One of them might have been the call to bring those replies.
 
 **What it costs.** A service that answers nothing can take half of a client's `MaxInFlight`, where it took what was sent within one timeout.
 
+**Attacked.** 200 long polls did not shut a session out, on real processes. A client that is half full was not tried there.
+
 **Found by** an independent tester, on real processes.

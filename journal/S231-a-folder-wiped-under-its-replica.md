@@ -4,11 +4,14 @@
 
 **The cause.** The replica went on writing tables, which so had none of [the marks](L5-foreign-data.md) beside them. And only a process's start made the folder.
 
-**The fix.** Before each life the node looks whether the folder is the very one that it has locked. If so it marks it again, unless it has someone else's mark. If not, it makes, locks and checks it as at a start.
+**The fix.** Before each life the node looks whether the folder is the very one that it has locked. If so it opens it and marks it again, unless it has someone else's mark. If not, it makes, locks and checks it as at a start.
 It also opens the disk's reserve anew, which it would have gone on counting. A node that is killed between such a wipe and its noticing still refuses what is left: it can't tell that from an old build's data.
 
 **The test.** `TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain`, in `internal/node`. The tester's 25 wipes under load now all heal.
 
 **What it costs.** Nothing that was measured.
+
+**Attacked.** 65 wipes of 10 kinds under a running replica all healed, with 23,694 checked calls. But an old build's log that was put under a running replica got this build's marks. The folder is now marked only once it has opened,
+which that log's own version prevents. An empty state may be made beside it first.
 
 **Found by** an independent tester, on real processes.

@@ -304,11 +304,14 @@ func (s *Server) checkWarned(q *apiv1.RetireGroupRequest, listed *apiv1.Director
 // a lease by themselves. A gateway knows of the first groups at least.
 func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest, informed []uint32) error {
 	id, listed := q.Group, new(apiv1.DirectoryResponse)
-	if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
-		return errors.New("the registry no longer answers")
+	check := func() error {
+		if _, err := s.query(ctx, &request.Query{Kind: &request.Query_Directory{Directory: new(apiv1.DirectoryRequest)}}, listed, queryTimeout); err != nil {
+			return errors.New("the registry no longer answers")
+		}
+		return errors.Unwrap(s.checkWarned(q, listed, s.cfg.Router.Gateways(), informed))
 	}
-	if err := s.checkWarned(q, listed, s.cfg.Router.Gateways(), informed); err != nil {
-		return errors.Unwrap(err)
+	if err := check(); err != nil {
+		return err
 	}
 	if 2*(len(listed.Groups)-len(informed)) <= len(s.cfg.Groups) {
 		return nil
@@ -322,18 +325,18 @@ func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest,
 	if err := s.learn(listed); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, gatewayPatience)
+	waiting, cancel := context.WithTimeout(ctx, gatewayPatience)
 	defer cancel()
 	for index := range gateways {
 		for node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self(); {
-			if report, _ := s.askNode(ctx, node, retiredQuestion, glanceTimeout); slices.Contains(report.GetRetired(), id) {
+			if report, _ := s.askNode(waiting, node, retiredQuestion, glanceTimeout); slices.Contains(report.GetRetired(), id) {
 				break
-			} else if !process.Sleep(ctx, electionPoll) {
-				return fmt.Errorf("so many groups are gone that every gateway must know, and %v doesn't: bring it back, or replace it", node)
+			} else if !process.Sleep(waiting, electionPoll) {
+				return fmt.Errorf("so many groups are gone that every gateway must know, and %v doesn't: bring it back, or erase and replace it", node)
 			}
 		}
 	}
-	return nil
+	return check() // a new machine may have answered in an old one's place
 }
 
 // gatewayPatience ends well before a command's default timeout, so that the operator is told which gateway it is.

@@ -72,7 +72,8 @@ func (s *Server) awaitFounding(ctx context.Context) {
 // Upgrade gives a service new code.
 func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRequest]) (*connect.Response[apiv1.UpgradeResponse], error) {
 	// This comes before the module is stored. A service that is gone may be that of a resend, which its key answers.
-	if err := s.mayChange(ctx, r.Msg.Address); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+	seen, where := new(apiv1.WhereResponse), &request.Command_Where{Where: &apiv1.WhereRequest{Address: r.Msg.Address}}
+	if err := s.submit(ctx, &request.Command{ToChange: true, Kind: where}, seen, commandTimeout); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return nil, err
 	}
 	hash, err := s.storeModule(ctx, r.Msg.Module)
@@ -81,7 +82,7 @@ func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRe
 	}
 	r.Msg.Module = &apiv1.Module{Hash: hash}
 	response := new(apiv1.UpgradeResponse)
-	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout))
+	return respond(response, s.submit(ctx, &request.Command{CheckedVersion: &seen.Version, Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout))
 }
 
 // storeModule checks code, gives it to the registry, and returns its hash. That is a command of its own, and

@@ -85,7 +85,11 @@ func (o *ordering) loadPlan(ctx context.Context, r *remote, path string) (*apiv1
 			}
 			return &apiv1.OrderRequest{Moves: left.moves, Goal: goalName(whole)}, nil
 		}
-		if _, err := follow(ctx, r, &apiv1.ListMovesRequest{Ids: left.underWay}); err != nil { // one that is aborted is then ordered again
+		ended, err := follow(ctx, r, &apiv1.ListMovesRequest{Ids: left.underWay})
+		if err != nil {
+			return nil, err
+		}
+		if err := failures(&apiv1.OrderResponse{Moves: ended}); err != nil { // somebody may have cancelled it
 			return nil, err
 		}
 	}

@@ -186,6 +186,27 @@ func TestMostGroupsAreRetiredOnlyWhenEveryGatewayKnows(t *testing.T) {
 	u.expectNoStaleReply(1, "10s")
 }
 
+// The old machine may be running, cut off with the groups that are gone.
+func TestAGatewayThatIsReplacedDuringARetirementDoesNotAnswerForTheOldOne(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 3 --replicas 1 --gateways 2 --port 0")
+	first, api := u.through(0), u.dialGrid().Grid()
+	u.fault("kill", "1", "2")
+	u.must(u.gateway(1).Kill())
+	ended := make(chan error, 1)
+	go func() {
+		_, err := api.RetireGroup(u.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1, Dead: true}))
+		ended <- err
+	}()
+	u.waitUntil("the group is condemned", func() bool { return strings.Contains(u.run("audit%s", first), "condemn-group") })
+	u.run("replace gateway/1%s", first)
+	if err := <-ended; err == nil {
+		t.Error("the group was retired, and the old gateway doesn't know")
+	}
+	u.mentions("retire 1 --dead --erased"+first, "retired")
+}
+
 func TestAGatewayRestartsWithoutTheRegistryWhenTheFirstGroupsHaveGone(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)

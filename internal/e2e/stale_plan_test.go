@@ -3,6 +3,10 @@
 package e2e
 
 import (
+	"bufio"
+	"io"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"meridian/internal/grid"
@@ -31,7 +35,24 @@ func TestAPlanIsCarriedOutWholeOrNotAtAll(t *testing.T) {
 	}
 	under(2, "move c --to 2", func() { u.fails("move --plan c.toml", "group 2", "Nothing was moved") })
 	u.isOn("a", 0)
-	under(1, "move --plan d.toml", func() { u.run("move --plan d.toml --no-wait") })
+	under(1, "move --plan d.toml", func() {
+		u.run("move --plan d.toml --no-wait")
+
+		// A second run waits for those moves, and doesn't order them again when they are cancelled.
+		second := exec.CommandContext(t.Context(), gridtest.Binary(t), "move", "--plan", "d.toml")
+		second.Dir = u.home
+		stderr, err := second.StderrPipe()
+		u.must(err)
+		u.must(second.Start())
+		said := bufio.NewReader(stderr)
+		line, _ := said.ReadString('\n')
+		u.contains(line, "Already under way")
+		u.run("cancel --order 2")
+		rest, _ := io.ReadAll(said)
+		if err := second.Wait(); err == nil || !strings.Contains(string(rest), "cancel") {
+			u.Errorf("the second run ended with %v: %s", err, rest)
+		}
+	})
 	u.run("move --plan d.toml")
 	u.isOn("a", 1)
 	u.isOn("d", 1)

@@ -205,7 +205,7 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 
 // keyWithoutIdentity refuses a call whose sender believes that it may resend. Go's own HTTP client does so by itself, if it sees this header.
 func keyWithoutIdentity(header http.Header, identified bool) *denial {
-	if !identified && header[apiv1.KeyHeader] != nil {
+	if !identified && (header[apiv1.KeyHeader] != nil || header["X-"+apiv1.KeyHeader] != nil) {
 		return &denial{outcome.Malformed, apiv1.KeyHeader + " doesn't make a call safe to resend: give it a session, a number and a time"}
 	}
 	return nil

@@ -16,7 +16,7 @@ func TestACallDoesNotRunWithAHeaderThatWouldBeIgnored(t *testing.T) {
 	g := newTestGrid(t)
 	gateway, ada := g.open(0, Config{}), g.token(token.Claims{Role: token.Call})
 	key := []string{apiv1.KeyHeader, "once"}
-	for _, header := range [][]string{identity("x", 1), {"Meridian-Deadline", "1"}, key} {
+	for _, header := range [][]string{identity("x", 1), {"Meridian-Deadline", "1"}, key, {"X-" + apiv1.KeyHeader, "once"}} {
 		response, text := gateway.do(http.MethodPost, "/meridian.v1.Grid/Call", ada, `{"address": "s", "method": "add"}`, append(header, "Content-Type", "application/json")...)
 		if !strings.Contains(text, "invalid_argument") {
 			t.Errorf("with %s: %s: %s", header[0], response.Status, text)

@@ -126,11 +126,11 @@ func (m marks) claim() error {
 }
 
 // claimAgain is claim for the very folder that this process has claimed. If that is emptied under a busy replica, the files that
-// it goes on to write have no marks.
+// it goes on to write have no marks. They get those once the replica has opened, which it doesn't with an old build's log or state.
 func (m marks) claimAgain() error {
 	err := m.claim()
 	if _, unmarked := errors.AsType[unmarkedError](err); unmarked {
-		return m.write(m.data)
+		return nil
 	}
 	return err
 }

@@ -110,8 +110,11 @@ func TestAFolderThatIsWipedUnderItsReplicaIsClaimedAgain(t *testing.T) {
 	for _, entry := range entries {
 		os.RemoveAll(filepath.Join(data, entry.Name()))
 	}
-	if err := errors.Join(writeTable(), k.reclaim(), k.marks.check()); err != nil {
+	if err := errors.Join(writeTable(), k.reclaim()); err != nil {
 		t.Errorf("emptied while a table was being written: %v", err)
+	}
+	if !errors.Is(k.marks.check(), errForeign) {
+		t.Error("it is marked before the replica has looked at it")
 	}
 	if err := errors.Join(os.RemoveAll(data), k.reclaim(), k.marks.check()); err != nil {
 		t.Errorf("removed: %v", err)

@@ -115,14 +115,14 @@ func (r *Registry) encode(response *request.Response) []byte {
 // conclude responds, and keeps the response for a repeat. Refusals are kept too: a repeat that ran after
 // its first copy had been refused would make that refusal a lie.
 func (r *Registry) conclude(to *record.Asker, response *request.Response) {
-	r.remember(key(memoKeys, to.Id), &record.Memo{Response: response})
+	r.remember(memoKeys, key(memoKeys, to.Id), &record.Memo{Response: response})
 	r.respond(to, response)
 }
 
 // remember keeps a memo, and forgets the oldest of its kind beyond the bounds. They are not forgotten by age, because a
 // clock that jumped would then let a repeat run twice. Only other keys push a key out: every copy of any command has a memo for its request.
-func (r *Registry) remember(name []byte, memo *record.Memo) {
-	kind, q := uint64(name[0]), r.state.RequestMemos
+func (r *Registry) remember(kind uint64, name []byte, memo *record.Memo) {
+	q := r.state.RequestMemos
 	if kind == commandKeys {
 		q = r.state.KeyMemos
 	}
@@ -159,7 +159,10 @@ type uncompiled struct {
 func (*uncompiled) Error() string { return "waiting for a module" }
 
 func (r *Registry) beginPending(p *record.Pending) {
-	err := r.storeModule(p.Command)
+	err := r.checkNotOvertaken(p.Command)
+	if err == nil {
+		err = r.storeModule(p.Command)
+	}
 	if err == nil && r.limits.MaxPending.Reached(len(r.pending)) {
 		err = request.Refuse(request.Response_FULL, "%d commands are waiting for their groups: try again later", len(r.pending))
 	}
@@ -170,6 +173,20 @@ func (r *Registry) beginPending(p *record.Pending) {
 	p.Everywhere = needsEveryGroup(p.Command)
 	r.addPending(p)
 	r.attempt(p)
+}
+
+// checkNotOvertaken refuses an upgrade that has been held up on its way here while another was made. Its client may be long gone.
+func (r *Registry) checkNotOvertaken(c *request.Command) error {
+	if u := c.GetUpgrade(); u != nil && c.CheckedVersion != nil {
+		if s, err := r.live(u.Address); err == nil && s.Upgraded > *c.CheckedVersion {
+			return overtaken(u)
+		}
+	}
+	return nil
+}
+
+func overtaken(u *apiv1.UpgradeRequest) error {
+	return conflict("another upgrade of %q has overtaken this one, which has changed nothing", u.Address)
 }
 
 func (r *Registry) addPending(p *record.Pending) {
@@ -196,7 +213,7 @@ func (r *Registry) attempt(p *record.Pending) {
 	if upgrade := p.Command.GetUpgrade(); upgrade != nil && err == nil {
 		for _, earlier := range r.pending {
 			if u := earlier.Command.GetUpgrade(); u != nil && u.Address == upgrade.Address && earlier.Number < p.Number {
-				r.decide(earlier, request.NewResponse(nil, conflict("a later upgrade of %q has been made first, so this one changed nothing", u.Address)), nil)
+				r.decide(earlier, request.NewResponse(nil, overtaken(u)), nil)
 			}
 		}
 	}

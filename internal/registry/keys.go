@@ -58,7 +58,7 @@ func askedOf(o *request.Order) *request.Order {
 
 // repeatsKey reports whether a new command has the key of an earlier one, and if so sees to its answer.
 func (r *Registry) repeatsKey(p *record.Pending) bool {
-	if len(p.Key) == 0 {
+	if len(p.Key) == 0 || r.orderWithKey(p.Command) != 0 { // an order speaks for itself while its moves are kept
 		return false
 	}
 	asker, memo := p.Askers[0], new(record.Memo)
@@ -92,13 +92,28 @@ func (r *Registry) answer(p *record.Pending, response *request.Response) {
 	for _, asker := range p.Askers {
 		r.conclude(asker, response)
 	}
-	order := p.Command.GetOrder().GetRequest().GetKey()
+	order := r.orderWithKey(p.Command)
 	switch p.Askers = nil; {
 	case len(p.Key) == 0 || p.Remembered:
-	case order != "" && r.shelf.get(named(orderKeyKeys, order), new(record.Order)): // it keeps its key for as long as its moves
+	case p.Command.GetNote() != nil: // no client has chosen that key
+		r.remember(memoKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
+	case order != 0: // its moves may be forgotten sooner than a key
+		if response.Code == request.Response_OK && !r.shelf.get(p.Key, new(record.Memo)) {
+			again := request.NewResponse(&apiv1.OrderResponse{Order: order, Repeated: true}, nil)
+			r.remember(commandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: again})
+		}
 	case response.Code == request.Response_UNAVAILABLE:
-		r.remember(p.Key, &record.Memo{Fingerprint: p.Fingerprint, Unconfirmed: p})
+		r.remember(commandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Unconfirmed: p})
 	default:
-		r.remember(p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
+		r.remember(commandKeys, p.Key, &record.Memo{Fingerprint: p.Fingerprint, Response: response})
 	}
+}
+
+// orderWithKey returns the order that has a command's key, if its moves are still kept, or 0.
+func (r *Registry) orderWithKey(c *request.Command) uint64 {
+	order := new(record.Order)
+	if name := c.GetOrder().GetRequest().GetKey(); name != "" {
+		r.shelf.get(named(orderKeyKeys, name), order)
+	}
+	return order.Id
 }

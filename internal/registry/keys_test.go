@@ -17,7 +17,10 @@ func switching(key string, on bool) *request.Command {
 func TestOnlyOtherKeysPushAKeyOut(t *testing.T) {
 	const promised = 50_000
 	for name, later := range map[string]func(i int) *request.Command{
-		"commands with no key":      func(int) *request.Command { return addGroup(0) },
+		"commands with no key": func(int) *request.Command { return addGroup(0) },
+		"notes for the audit trail": func(i int) *request.Command {
+			return &request.Command{Key: fmt.Sprint(i), Kind: &request.Command_Note{Note: &request.Note{Action: "import"}}}
+		},
 		"copies of one command":     func(int) *request.Command { return switching("again", false) },
 		"keys that are sent thrice": func(i int) *request.Command { return switching(fmt.Sprint(i/3), false) },
 	} {
@@ -56,4 +59,27 @@ func TestOldKeysAreForgotten(t *testing.T) {
 	if kept != defaults.Registry.MaxMemos.Get() {
 		t.Errorf("%d keys are kept", kept)
 	}
+}
+
+func TestAnOrdersKeyOutlastsItsMoves(t *testing.T) {
+	kept, batch := &defaults.Registry.MaxEndedMoves, &defaults.Registry.ForgetMoves
+	defer kept.Set(kept.Get())
+	defer batch.Set(batch.Get())
+	kept.Set(1)
+	batch.Set(1)
+	h := newHarness(t, true)
+	h.found(2, 1)
+	order := func(key string, to uint32) *request.Order {
+		return &request.Order{Request: &apiv1.OrderRequest{Key: key, Moves: []*apiv1.Placement{{Address: address(1), Group: to}}}}
+	}
+	h.runWaves(order("tuesday", 1))
+	for _, to := range []uint32{0, 1, 0} {
+		h.runWaves(order("", to))
+	}
+	h.twin.restart(t)
+	again := new(apiv1.OrderResponse)
+	if must(0, h.do(orderOf(order("tuesday", 1)), again))(t); !again.Repeated || again.Order != 1 || len(again.Moves) > 0 {
+		t.Errorf("the repeat was answered with %v", again)
+	}
+	h.expectRefusal(h.do(orderOf(order("tuesday", 0)), nil), "a different request")
 }

@@ -129,8 +129,14 @@ func TestOldMovesAreForgottenWithTheirOrders(t *testing.T) {
 	if again := order("b"); !again.Repeated || len(again.Moves) != int(each) {
 		t.Errorf("the second order has %d moves left", len(again.Moves))
 	}
-	if order("a").Repeated {
-		t.Error("the first order is still there")
+	o.Request.Key = "a"
+	again := new(apiv1.OrderResponse)
+	if must(0, h.do(orderOf(o), again))(t); len(again.Moves) > 0 || !again.Repeated {
+		t.Errorf("the first order is still there, or has been given again: it has %d moves", len(again.Moves))
+	}
+	h.expectRefusal(h.do(&request.Command{Kind: &request.Command_Cancel{Cancel: &apiv1.CancelRequest{Order: 1}}}, nil), "no order 1")
+	if _, kept := h.leader.store.Get(orderKeyKeys, named(orderKeyKeys, "a")); kept {
+		t.Error("the first order's name is still kept with the orders")
 	}
 }
 

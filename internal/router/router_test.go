@@ -317,6 +317,24 @@ func TestOnlyTheRegistryCanSayThatAnAddressIsUnknown(t *testing.T) {
 	}
 }
 
+func TestWithoutTheRegistryEveryGroupIsAskedForAnAddress(t *testing.T) {
+	const groups = 8
+	for knows := range grid.GroupID(groups - 1) {
+		s := newScript(t, func(c *Config) { c.Groups = groups })
+		rows := map[grid.GroupID]*control.Row{}
+		for g := range grid.GroupID(groups) {
+			s.lead(node(g, 0), 0, 1)
+			rows[g] = nil
+		}
+		rows[knows], rows[knows+1] = row("b", 1, 1), row("b", 1, 1)
+		var got *control.Row
+		s.Resolve("b", time.Minute, func(r *control.Row, _ error) { got = r })
+		if s.lookUpWith(rows); got == nil {
+			t.Errorf("groups %d and %d have the row, and it was not found", knows, knows+1)
+		}
+	}
+}
+
 func TestWithoutTheRegistryACallToAnUnknownAddressIsUnavailable(t *testing.T) {
 	s := newScript(t)
 	s.call("b", 1)

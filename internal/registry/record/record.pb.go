@@ -521,6 +521,7 @@ type Service struct {
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"` // a stamp
 	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                // the subject that deployed it
+	Upgraded      uint64                 `protobuf:"varint,31,opt,name=upgraded,proto3" json:"upgraded,omitempty"`             // the version of its last upgrade
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +631,13 @@ func (x *Service) GetCreator() string {
 		return x.Creator
 	}
 	return ""
+}
+
+func (x *Service) GetUpgraded() uint64 {
+	if x != nil {
+		return x.Upgraded
+	}
+	return 0
 }
 
 type Move struct {
@@ -1423,7 +1431,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\asenders\x18\x04 \x03(\tR\asenders\"\x90\x02\n" +
+	"\asenders\x18\x04 \x03(\tR\asenders\"\xac\x02\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1435,7 +1443,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06export\x18\x1e \x01(\tR\x06export\x12\x16\n" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
 	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12\x18\n" +
-	"\acreator\x18\x14 \x01(\tR\acreator\"\xf5\x02\n" +
+	"\acreator\x18\x14 \x01(\tR\acreator\x12\x1a\n" +
+	"\bupgraded\x18\x1f \x01(\x04R\bupgraded\"\xf5\x02\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
