@@ -68,7 +68,9 @@ func (m *mailbox) wait(now grid.Time) time.Duration {
 
 // nearlyFull reports whether a service has half of what may wait for it. The other half is for the calls that are on
 // their way when its callers hear of that.
-func (s *service) nearlyFull(waiting admission.Pool) bool { return !waiting.Admits(2*s.mailBytes, 0) }
+func (s *service) nearlyFull(waiting admission.Pool) bool {
+	return !waiting.Admits(2*s.activeBytes(), 0)
+}
 
 // longWait returns the expected wait for a message from a service, or 0 if that isn't long.
 func (s *service) longWait() time.Duration {

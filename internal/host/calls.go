@@ -199,9 +199,9 @@ func (w *crew) onCall(s *service, m *grid.Message, message []byte) int64 {
 	}
 	call := sandbox.Message{Kind: sandbox.KindCall, Method: m.Method, Body: m.Body, Caller: w.host.rows[m.From].address}
 	used := w.runCall(s, call, &asker{service: m.From, number: m.Number}, m.Deadline)
-	if w.cutShort && known {
+	if w.undone() && known {
 		s.callers.put(s, callerID(m.From), before)
-	} else if w.cutShort {
+	} else if w.undone() {
 		s.callers.remove(s, callerID(m.From))
 	}
 	return used
@@ -215,11 +215,16 @@ func (s *service) keepEarly(key earlyKey, message []byte) {
 	s.countMail(message, +1)
 }
 
-// releaseEarly puts the call that waits for this one, if any does, first in the mailbox.
+// releaseEarly puts the call that waits for this one, if any does, first in the mailbox, or in its caller's line.
 func (s *service) releaseEarly(key earlyKey) {
 	if next, ok := s.early[key]; ok {
 		delete(s.early, key)
-		s.mail.pushFront(next)
+		if l := s.aside.byCaller[key.from]; l != nil {
+			l.pushFront(next)
+			s.aside.bytes += chargeFor(next)
+		} else {
+			s.mail.pushFront(next)
+		}
 	}
 }
 

@@ -155,9 +155,9 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 	if _, deferred := s.tickets.get(ticket); deferred {
 		w.taken(s, c)
 	}
-	if w.cutShort && before.ran > 0 {
+	if w.undone() && before.ran > 0 {
 		s.sessions.put(s, id, before)
-	} else if w.cutShort {
+	} else if w.undone() {
 		s.subjects.add(id, -1, 0)
 		s.sessions.remove(s, id)
 	}

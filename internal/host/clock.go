@@ -80,7 +80,7 @@ func (s *service) resumeClock() { s.shift, s.unsaved = s.clock.Sub(s.crew.env.No
 type alarm struct{ steady, wall grid.Time }
 
 func (s *service) nextAlarm() (a alarm) {
-	due := min(s.sweepAt, s.nextPulse())
+	due := min(s.sweepAt, s.nextPulse(), s.nextLook())
 	if at := min(s.nextTimer().at, s.nextKept().at); at != grid.Never {
 		wait := min(max(at.Sub(s.calendar), 0), grid.MaxSpan)
 		a.wall, due = at, min(due, s.clock.Add(wait+wait/(calendarSlack-1)+1))

@@ -39,6 +39,7 @@ type crew struct {
 	slowUntil     grid.Time  // none of its services is slow after this
 	suspects      int        // but for so many
 	cutShort      bool       // in this step, a handler has outlasted its trial
+	noRoom        bool       // or has found no room for a reply
 	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.
@@ -75,6 +76,9 @@ type crew struct {
 	refused            map[refusal]int // since the last sample
 	observed           observations
 }
+
+// undone reports whether this step's handler is to run again, as if it never had.
+func (w *crew) undone() bool { return w.cutShort || w.noRoom }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
 type outbox struct {

@@ -29,6 +29,7 @@ const (
 	decided  verdict = iota // it succeeded, or turned its message down
 	stopped                 // it trapped, ran into a limit, or gave up when it was refused room
 	diskFull                // it was stopped for full disks
+	noRoom                  // it is a call's, and is to run again as if it never had, once its reply has room: see aside.go
 	cutShort                // it outlasted its trial, and is to run again as if it never had
 )
 
@@ -37,6 +38,8 @@ func (t *handler) judge(err error, allowed int64) verdict {
 	switch {
 	case allowed < sandbox.MaxFuel && (err == sandbox.ErrOutOfFuel || err == sandbox.ErrTooDeep):
 		return cutShort
+	case errors.Is(err, errNoRoom) && t.asker != nil:
+		return noRoom
 	case errors.Is(err, errDiskFull) || errors.Is(err, errReadOnly) || errors.Is(err, errLargeReply):
 		return diskFull
 	case err == nil || errors.As(err, new(sandbox.Reject)) && !t.refusedRoom:

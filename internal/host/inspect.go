@@ -169,6 +169,9 @@ func (s *service) expectedWait() time.Duration {
 
 func (s *service) waiting() int64 {
 	n := s.queued() + len(s.early) + len(s.earlyClients)
+	for l := range s.aside.lines.all {
+		n += l.len()
+	}
 	if s.leaving != nil {
 		n += len(s.leaving.copied.messages)
 	}

@@ -80,9 +80,13 @@ func (s *service) countMail(message []byte, sign int) {
 	s.mailBytes += sign * chargeFor(message)
 	s.crew.mailBytes += sign * chargeFor(message)
 	s.crew.messages += sign
+	if grid.Kind(message[0]) == grid.KindOutcome {
+		s.outcomeBytes += sign * chargeFor(message)
+	}
 }
 
-// fullMailboxes returns the services that have work, and whose mailboxes are over their share. Usually all of them
+// fullMailboxes returns the services that have work, and whose outcomes are over their share. Calls don't count, for they may
+// be waiting for this very room. Usually all mailboxes
 // together have less than one share, and none needs looking at.
 func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
 	if waiting.Admits(waiting.Used, 0) {
@@ -90,7 +94,7 @@ func (h *Host) fullMailboxes(waiting admission.Pool) (full []*service) {
 	}
 	for _, w := range h.crews {
 		for _, s := range slices.AppendSeq(slices.Concat(w.resting, w.passed), w.turns.all) {
-			if !waiting.Admits(s.mailBytes, 0) {
+			if !waiting.Admits(s.outcomeBytes, 0) {
 				full = append(full, s)
 			}
 		}
@@ -107,8 +111,8 @@ func (s *service) countHolds(n int) {
 
 // fit returns as much of a message as may wait beside so many bytes of others. It returns nil for a client's call that
 // it has refused.
-func (h *Host) fit(message []byte, held int) []byte {
-	kind, pool := grid.Kind(message[0]), h.waitingPool()
+func (h *Host) fit(message []byte, held int, pool admission.Pool) []byte {
+	kind := grid.Kind(message[0])
 	if pool.Admits(held, chargeFor(message)) || kind != grid.KindClientCall && pool.Lends() {
 		return message
 	}

@@ -31,7 +31,7 @@ func (g *bench) expectServed() {
 	g.expect(g.told(), "1 replied")
 }
 
-// Within a group, the callee is told that its reply has no room. So no call has its effect and then loses its reply.
+// Within a group, the callee is told that its reply has no room. The call then waits, also if it is a service's own.
 func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 	for _, callee := range []string{"a", "b"} {
 		g := newBench(t)
@@ -55,7 +55,7 @@ func TestLargeRepliesDoNotPileUpInAMailbox(t *testing.T) {
 				t.Fatalf("one call has left %d MiB waiting", used>>20)
 			}
 		}
-		if heard[grid.Replied] < 32 || heard[grid.Replied]+heard[grid.Rejected] != 200 {
+		if heard[grid.Replied] != 200 {
 			t.Errorf("the outcomes from %s, by status: %v", callee, heard)
 		}
 	}
@@ -95,10 +95,12 @@ func TestACallerWithNoRoomIsGivenNoLargeReplyForAWhile(t *testing.T) {
 	g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil))
 	g.restart()
 	g.stream(1, call(b, 1, 0, "large"), call(b, 2, 1, "set"))
-	g.wait(time.Second)
+	g.wait(time.Second - time.Millisecond)
+	g.expect(g.outcomes(), "[]")
+	g.wait(defaults.Host.RoomInterval.Get())
 	g.stream(1, call(b, 3, 2, "large"))
 	g.settle()
-	g.expect(g.outcomes(), "[1:rejected 2:replied 3:replied]")
+	g.expect(g.outcomes(), "[1:replied 2:replied 3:replied]")
 }
 
 // The handler ignores ErrNoRoom, as the example bank does, so it would never give its reply.

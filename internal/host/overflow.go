@@ -14,7 +14,7 @@ import (
 // service's space, which may be frozen. If the service leaves, it follows as the stream has room, and so do its stowed messages.
 //
 // What keeps it short is that the callee is told. For a while it then can't give that service a large reply, so those calls
-// are rejected, and have no effect.
+// wait (aside.go).
 
 // An overflow is the numbers of one service's messages in overflowSpace.
 type overflow struct{ first, next uint64 }
@@ -29,7 +29,7 @@ func endsCall(kind grid.Kind) bool { return kind == grid.KindOutcome || kind == 
 // roomForOutcome reports whether a service's mailbox may take one. Those may use twice its share.
 func (h *Host) roomForOutcome(s *service, charge int) bool {
 	pool := h.waitingMemory()
-	return pool.Admits(s.mailBytes/2, charge) || pool.Lends()
+	return pool.Admits(s.activeBytes()/2, charge) || pool.Lends()
 }
 
 // postOutcome puts an outcome in its service's mailbox, or in its overflow.

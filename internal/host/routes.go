@@ -67,7 +67,7 @@ func (h *Host) Deliver(message []byte) {
 	}
 	if endsCall(kind) {
 		h.postOutcome(s, message)
-	} else if message = h.fit(message, s.mailBytes); message != nil {
+	} else if message = s.fit(message); message != nil {
 		h.post(s, message)
 	}
 }
@@ -97,7 +97,7 @@ func (h *Host) park(awaited grid.ServiceID, message []byte) {
 	if grid.Kind(message[0]) == grid.KindOutcome {
 		held = h.parkedBytes // it loses nothing on the disk, and any number of rows may be awaited
 	}
-	if message = h.fit(message, held); message != nil {
+	if message = h.fit(message, held, h.waitingPool()); message != nil {
 		h.env.Note("parked")
 		h.keepParked(awaited, slices.Clone(message))
 	}

@@ -200,7 +200,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 func (s *service) appendState(b []byte) []byte {
 	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
 	b = s.burial.append(s.conduct.append(wire.Uint(wire.Uint(b, s.strandedCharge), s.wokenTurns)))
-	b = wire.Uint(s.hitches.append(b), len(s.early))
+	b = wire.Uint(s.appendAside(s.hitches.append(b)), len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = s.crew.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
 	}
@@ -217,6 +217,7 @@ func (s *service) readState(r *wire.Reader) {
 	s.readBacklog(r)
 	s.strandedCharge, s.wokenTurns, s.conduct, s.burial = int(r.Uint()), int(r.Uint()), readConduct(r), readBurial(r)
 	s.hitches = readHitches(r)
+	s.readAside(r)
 	s.crew.slowUntil = max(s.crew.slowUntil, s.slowUntil)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))

@@ -37,6 +37,7 @@ type service struct {
 	clients        mailbox
 	early          map[earlyKey][]byte    // calls from services that wait for the one that they name
 	earlyClients   map[clientCallID]*hold // calls from clients that wait for a lower number
+	aside          aside                  // calls from services that wait for room for a reply
 	debt           int64                  // fuel used beyond its turns; negative during a turn
 	clientsAhead   int64                  // fuel that its clients' calls have had beyond its other messages, while those waited
 	inTurns        bool
@@ -50,6 +51,7 @@ type service struct {
 	// These are derived, or this replica's own.
 	mailBytes      int // the charge for its mailboxes and its early calls
 	earlyBytes     int // the part of that for clients' early calls
+	outcomeBytes   int // and for outcomes
 	unanswered     tally
 	timerBytes     int
 	clientTickets  int

@@ -29,6 +29,9 @@ func (h *Host) countStowed() (stowed, stubs int) {
 	}
 	for s := range h.services {
 		s.mail.all(count)
+		for l := range s.aside.lines.all {
+			l.all(count)
+		}
 		for _, message := range s.early {
 			count(message)
 		}

@@ -100,6 +100,7 @@ func (s *service) excuseLateness(clock grid.Time) {
 func (w *crew) pulse(s *service) {
 	heldUp := !w.diskAllows(diskspace.Growth) && (s.kept.len() > 0 || s.timersWait > s.calendar.Add(-w.limits.ReplyGap.Get()))
 	heldUp = heldUp || s.callees.len() > 0 && !w.diskAllows(diskspace.Outcome) // they are left in their streams
+	heldUp = heldUp || s.lacksRoom()                                           // the call that waits may be the one that brings the reply
 	w.charge(s.callees.len()*stepWork, 0)
 	var callees []calleeID
 	for id := range s.callees.rows.all {
@@ -213,7 +214,7 @@ func (h *Host) onAskAfter(message []byte) {
 // misses reports whether a caller's latest call is held up on its way, or by one before it. A group that the service has left may have it.
 func (s *service) misses(from grid.ServiceID, latest uint64) bool {
 	c, _ := s.callers.get(callerID(from))
-	return c.lastRun < latest && (s.mail.len() == 0 || len(s.early) > 0)
+	return c.lastRun < latest && (s.mail.len() == 0 || len(s.early) > 0 || s.aside.byCaller[from] != nil)
 }
 
 // onStandsStill is dropped if the caller has moved, for it asks again.

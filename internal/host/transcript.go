@@ -90,6 +90,9 @@ func (t *handler) runProgram() (used int64, err error) {
 	case mode != recording:
 	case err != nil:
 		w.transcript = wire.Bytes(wire.Uint(wire.Uint(append(w.transcript[:start], opFailed), t.verdict), used), err.Error())
+		if t.verdict == noRoom {
+			w.transcript = t.needs.append(w.transcript)
+		}
 	default:
 		w.transcript = t.appendEffects(w.transcript, used)
 	}
@@ -155,7 +158,13 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 				t.verdict = stopped
 				r.Fail()
 			}
-			return max(0, int64(r.Uint())), sandbox.Reject(r.Bytes())
+			if used, err = max(0, int64(r.Uint())), sandbox.Reject(r.Bytes()); t.verdict == noRoom {
+				if t.needs = t.service.crew.host.readRoom(r); t.asker == nil || t.needs.toward == 0 {
+					t.verdict = stopped
+					r.Fail()
+				}
+			}
+			return used, err
 		case opDone:
 			used, t.ticket, t.reply = max(0, int64(r.Uint())), ticketID(r.Uint()), r.Bytes()
 			if len(t.undo) > 0 {

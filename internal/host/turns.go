@@ -74,7 +74,7 @@ type round struct {
 	budget                       int64      // of the whole entry
 	slowCrew                     *crew      // the one that may run slow services, or nil
 	wary                         bool       // handlers run on trial
-	full                         []*service // those with work whose mailboxes are over their share
+	full                         []*service // those with work whose outcomes are over their share
 }
 
 // takeTurns serves the services that have work, in rounds, until the entry's fuel is spent. It returns when
@@ -212,7 +212,7 @@ func (w *crew) turn(s *service, more int64) (idle bool) {
 	held := false
 	for s.debt < 0 && !idle && !s.sitsOut() && !w.done(more) && (!s.suspect() || w == w.host.round.slowCrew) {
 		held = held || s.clientsNext() && s.holdsClients()
-		w.charged, w.cutShort = 0, false
+		w.charged, w.cutShort, w.noRoom = 0, false, false
 		used := w.step(s, !held && s.clientsNext())
 		w.countTrial(s, used)
 		if w.limits.MaxUnsavedRecords.Exceeded(s.unsavedRecords) {
@@ -237,7 +237,8 @@ func (s *service) clientsNext() bool {
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
 func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
-	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || s.mail.len() > 0
+	line := w.findLine(s, clock)
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || s.mail.len() > 0
 	kept := s.nextKept().at <= calendar
 	pulse := s.nextPulse() <= clock
 	if !pulse && !sweep && !timer && !kept && !mail && s.burial == nil {
@@ -263,6 +264,9 @@ func (w *crew) step(s *service, client bool) int64 {
 	default:
 		return stepWork + w.fireTimer(s)
 	}
+	if line && (!client && s.mail.len() == 0 || s.handled%4 < 2) {
+		return w.takeFromLine(s)
+	}
 	return w.takeMessage(s, client)
 }
 
@@ -276,8 +280,19 @@ func (w *crew) takeMessage(s *service, client bool) (used int64) {
 	message := s.take(box)
 	if client {
 		used = stepWork + w.onClientCall(s, message)
+	} else if l := s.lineFor(message); l != nil {
+		s.joinLine(l, message)
+		used = stepWork
 	} else {
 		used = stepWork + w.onMessage(s, message)
+	}
+	if w.noRoom && client {
+		s.drawn[fromClients] = 0
+		w.refuse(message, grid.Busy)
+	} else if w.noRoom {
+		w.env.Note("call set aside")
+		w.unstowed = w.unstowed[:unstowed]
+		w.setAside(s, message)
 	}
 	switch {
 	case w.cutShort:

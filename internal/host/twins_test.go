@@ -406,7 +406,7 @@ func (r *twin) describe() string {
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
 		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.unanswered, s.timerBytes, s.clientTickets, s.failedTimers, s.keptCharge, s.keptBytes,
-			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct)
+			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct, s.outcomeBytes, s.aside.bytes, s.nextLook())
 	}
 	return string(b)
 }
@@ -461,7 +461,7 @@ func (p *play) conclude() {
 			for s := range h.services {
 				owed := 0
 				h.env.Store.Scan(s.space, []byte{tagData, 'o'}, []byte{tagData, 'o' + 1}, func(_, _ []byte) bool { owed++; return true })
-				if counts := [...]int{owed, s.pending.len(), s.kept.len(), s.timers.len(), s.tickets.len(), s.mail.len(), int(s.givenBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
+				if counts := [...]int{owed, s.pending.len(), s.kept.len(), s.timers.len(), s.tickets.len(), s.mail.len(), s.aside.bytes, int(s.givenBytes)}; counts != [len(counts)]int{} || s.deleted != s.buried {
 					left = append(left, fmt.Sprint("service ", s.id, counts, h.stuck()))
 				}
 			}
@@ -519,7 +519,7 @@ func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, er
 	}
 	if m.Kind == sandbox.KindOutcome {
 		deleted := p.rows[m.Caller[0]-'1'].Deleted
-		if m.Status == sandbox.Lost || m.Status == sandbox.NoReply && asked.how != forget && !deleted || m.Status == sandbox.Replied && uint64(len(m.Body)) != asked.replyBytes {
+		if m.Status == sandbox.Lost || bytes.Contains(m.Body, []byte(errNoRoom.Error())) || m.Status == sandbox.NoReply && asked.how != forget && !deleted || m.Status == sandbox.Replied && uint64(len(m.Body)) != asked.replyBytes {
 			p.t.Errorf("%s asked %s for %v, and has heard status %d with %d bytes", m.Self, m.Caller, asked, m.Status, len(m.Body))
 		}
 	}

@@ -82,10 +82,12 @@ type Host struct {
 	// Stalled is how long a group may acknowledge none of a stream before it is taken not to be answering.
 	Stalled Duration `default:"1s" draw:"1ms.."`
 	// BacklogBytes is the backlog toward such a group at which new calls to it are refused. Toward one that answers, only
-	// those of callers with over StreamShareBytes unanswered are. Large replies are refused at twice that backlog. In a large grid
+	// those of callers with over StreamShareBytes unanswered are. Large replies wait from twice that backlog. In a large grid
 	// calls are refused sooner, so that what all groups hold for one fits in its WaitingBytes.
 	BacklogBytes Bytes `default:"32MiB" draw:"1B.."`
-	// SmallReplyBytes is the size of a reply that is not refused for that, or for a full disk.
+	// RoomInterval is how often a service looks whether the replies of the calls that it has set aside have room.
+	RoomInterval Duration `default:"50ms" draw:"5ms.."`
+	// SmallReplyBytes is the size of a reply that doesn't wait for room, and is not refused for a full disk.
 	SmallReplyBytes Bytes `default:"4KiB" draw:"64B.."`
 
 	// Timers and outcomes whose handlers fail.

@@ -96,7 +96,6 @@ var rejectingLimits = map[string][]string{
 	"too many timers":           {"Host.MaxTimers", "Host.MaxTimerBytes", "Host.RecordBytes"},
 	"too large":                 {"Host.MaxNoteBytes"},
 	"no room for another":       {"Host.MaxEffectBytes"},
-	"no room for a large reply": {"Host.SmallReplyBytes"},
 }
 
 // overHostLimit reports whether a limit that the seed has lowered explains why a call was rejected.

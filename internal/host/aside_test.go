@@ -1,0 +1,152 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/grid/control"
+	"meridian/internal/sandbox"
+)
+
+// askAndFallSilent has far make calls to a for replies of 1 MiB, of which its group acknowledges none. Each adds a byte to a's store.
+func askAndFallSilent(t *testing.T, calls uint64, bodyBytes int) *bench {
+	g := newBench(t)
+	g.rows(&control.Row{Service: 4, Address: "other", Owner: 2, Epoch: 1})
+	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+		switch string(m.Method) {
+		case "large":
+			old, _ := h.Get([]byte("k"))
+			return errors.Join(h.Put([]byte("k"), append(slices.Clone(old), 0)), h.Reply(make([]byte, grid.MaxBodyBytes)))
+		case "count":
+			count, _ := h.Get([]byte("k"))
+			return h.Reply(fmt.Append(nil, len(count)))
+		}
+		return nil
+	}
+	for n := range calls {
+		m := grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: far, Number: n + 1, After: n, Method: []byte("large"), Body: make([]byte, bodyBytes)}
+		g.stream(1, m.Append(nil))
+	}
+	for range 600 {
+		g.wait(10 * time.Millisecond)
+	}
+	return g
+}
+
+// expectReplies has a group take all that comes, and checks that this is the replies to so many calls, in order.
+func (g *bench) expectReplies(by grid.GroupID, calls int) {
+	g.t.Helper()
+	for entries := 0; entries < 100 || g.host.rows[a].service.waiting() > 0; entries++ {
+		g.atMost("entries", entries, 10_000)
+		g.acknowledgeAll(by)
+		g.wait(10 * time.Millisecond)
+	}
+	g.acknowledgeAll(by)
+	outcomes := slices.DeleteFunc(g.sent, func(m grid.Message) bool { return m.Kind != grid.KindOutcome || m.To != far })
+	for i, m := range outcomes {
+		if m.Number != uint64(i+1) || m.Status != grid.Replied {
+			g.t.Fatalf("outcome %d is for call %d, with status %d: %.60q", i+1, m.Number, m.Status, m.Body)
+		}
+	}
+	g.expect(len(outcomes), fmt.Sprint(calls))
+}
+
+// With large calls, those that wait are more than the group's memory holds.
+func TestAnOutageOfTheCallersGroupRejectsNoCall(t *testing.T) {
+	for calls, bodyBytes := range map[uint64]int{150: 0, 300: grid.MaxBodyBytes - 16} {
+		g := askAndFallSilent(t, calls, bodyBytes)
+		g.restart()
+		g.atMost("bytes on the stream", g.host.env.Streams.Backlog(1), 2*defaults.Host.BacklogBytes.Get()+2*grid.MaxBodyBytes)
+		g.expectMemoryWithinBounds()
+
+		g.expect(g.client(1, g.now, "set"), "1 replied")
+		g.stream(2, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 1, Method: []byte("large")}).Append(nil))
+		i := slices.IndexFunc(g.sent, func(m grid.Message) bool { return m.To == 4 })
+		g.expect(fmt.Sprint(g.sent[i].Kind, g.sent[i].Status, g.sent[i].Backlog.Full), fmt.Sprint(grid.KindOutcome, grid.Replied, false))
+
+		g.expectReplies(1, int(calls))
+		g.expect(g.client(2, g.now, "count"), fmt.Sprint("2 replied ", calls+1))
+		g.expectNothingLeft()
+	}
+}
+
+// The inquiry names calls that the dead group never touched, and one of those has come early.
+func TestAnInquiryStaysBehindCallsThatAreSetAside(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil), call(a, 3, 2, "set"), call(a, 1, 0, "large"), call(a, 2, 1, "set"),
+		(&grid.Message{Kind: grid.KindInquiry, To: a, Epoch: 1, From: far, Number: 3, Body: []byte{3}}).Append(nil))
+	for range 200 {
+		g.wait(10 * time.Millisecond)
+	}
+	g.expect(g.outcomes(), "[1:replied 2:replied 3:replied 3:replied]")
+}
+
+func TestCallsThatAreSetAsideOutlastAFreeze(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil), call(a, 1, 0, "large"), call(a, 2, 1, "set"))
+	g.wait(time.Millisecond)
+	thaw := g.freezeA()
+	g.expect(len(g.host.rows[a].service.leaving.copied.messages), "2")
+	g.restart()
+	thaw()
+	g.sent = nil
+	g.wait(time.Second)
+	g.expectReplies(1, 2)
+}
+
+// Each one's mailbox is over its share, with calls that wait for room in the other's.
+func TestTwoServicesThatFloodEachOtherGetAllTheirLargeReplies(t *testing.T) {
+	lower(t, &defaults.Host.WaitingBytes, 4<<20)
+	g := newBench(t)
+	heard, other := map[grid.Status]int{}, map[string]string{"a": "b", "b": "a"}
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		switch string(m.Method) {
+		case "set":
+			for range 60 {
+				err = errors.Join(err, h.Call([]byte(other[m.Self]), []byte("large"), make([]byte, 32<<10), []byte("heard"), nil, 0))
+			}
+		case "large":
+			err = h.Reply(make([]byte, grid.MaxBodyBytes))
+		case "heard":
+			heard[grid.Status(m.Status)]++
+		}
+		return err
+	}
+	g.calls(2, func(n uint64, c *grid.ClientCall) { c.To, c.Number, c.Method = a+grid.ServiceID(n%2), 1, []byte("set") })
+	for entries := 0; heard[grid.Replied] < 120; entries++ {
+		g.atMost("entries", entries, 20_000)
+		g.atMost("rejects", heard[grid.Rejected], 0)
+		g.wait(10 * time.Millisecond)
+	}
+}
+
+// The handler ignores ErrNoRoom, so it would never give its reply. The lack of room lasts for longer than a reply may be put off.
+func TestACallThatBringsAReplyWaitsForRoomAndSoDoesTheTicket(t *testing.T) {
+	g := newBench(t)
+	g.rows(&control.Row{Service: 4, Address: "other", Owner: 2, Epoch: 1})
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		if string(m.Method) == "defer" {
+			_, err = h.Defer()
+		} else if err = h.ReplyTo(1, make([]byte, grid.MaxBodyBytes)); err == sandbox.ErrNoRoom {
+			return nil
+		}
+		return err
+	}
+	noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil)
+	g.stream(1, noRoom, call(a, 1, 0, "defer"))
+	g.expect(g.client(1, g.now, "done"), "1 busy")
+	g.stream(2, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 7, Method: []byte("done")}).Append(nil))
+	for range 600 {
+		g.stayUp(500 * time.Millisecond)
+		g.stream(1, noRoom)
+		g.acknowledgeAll(1)
+		g.acknowledgeAll(2)
+	}
+	g.expect(g.outcomes(), "[]")
+	g.passSeconds(2 * time.Second)
+	g.expect(slices.Sorted(slices.Values(g.outcomes())), "[1:replied 7:replied]")
+}
