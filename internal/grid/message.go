@@ -22,7 +22,7 @@ const (
 	KindInquireAgain      // callee to caller: outcomes that I have sent you may have gone to a dead group
 	KindLost              // the caller's group to the caller: the outcome of call Number is nowhere on its way
 	KindNoRoom            // caller to the callee's group: I have no room for large replies
-	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number; Body is my group
+	KindAskAfter          // caller to the callee's group: I have put off a reply, so tell me if the callee can't run my calls up to Number; Body is my group. With no To it asks after the whole group
 	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more; Body is its latest hitches
 	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
 	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number

@@ -142,6 +142,7 @@ func TestDeferredRepliesStopAtTheLimitOfSavedOutcomes(t *testing.T) {
 func TestManyRecordsAreSavedAndExpiredInSteps(t *testing.T) {
 	const calls = 20_000
 	g := newBench(t)
+	g.farIsUp = true
 	g.handler = func(h sandbox.Host, _ *sandbox.Message) error {
 		_, err := h.Defer()
 		return err

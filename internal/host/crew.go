@@ -43,19 +43,20 @@ type crew struct {
 	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.
-	sent     outbox // by group
-	answers  outbox // by gateway
-	rearm    []*service
-	holding  bool      // some service holds its clients
-	booked   []*notice // once for each call to book
-	freed    []store.SpaceID
-	stripped []store.SpaceID
-	burials  []*service // that were put off, and may fit now
-	unstowed []unstowed
-	doubts   []doubt
-	written  int64 // bytes to charge to the disk credit
-	trace    uint64
-	wanted   []*residence // modules that services wait for, until the end of the entry
+	sent      outbox // by group
+	answers   outbox // by gateway
+	rearm     []*service
+	holding   bool      // some service holds its clients
+	callsRoll bool      // some service with tickets has had its pulse
+	booked    []*notice // once for each call to book
+	freed     []store.SpaceID
+	stripped  []store.SpaceID
+	burials   []*service // that were put off, and may fit now
+	unstowed  []unstowed
+	doubts    []doubt
+	written   int64 // bytes to charge to the disk credit
+	trace     uint64
+	wanted    []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
 	handler            handler
@@ -137,6 +138,10 @@ func (h *Host) merge(w *crew) {
 	}
 	if w.holding {
 		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
+	}
+	if w.callsRoll {
+		w.callsRoll = false
+		h.callRoll()
 	}
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)

@@ -94,6 +94,7 @@ type Host struct {
 	overflows  map[grid.ServiceID]overflow
 	stowage    stowage
 	doubts     doubts
+	roll       roll
 	residences residences
 	compiling  map[moduleHash]struct{}
 
@@ -174,7 +175,7 @@ func (h *Host) Advance(facts *control.Facts) grid.Time {
 			h.onDiskCredit(facts.Disk)
 		}
 	}
-	h.storeBehind = facts.GetStoreBehind()
+	h.storeBehind, h.roll.noGateway = facts.GetStoreBehind(), facts.GetNoGateway()
 	h.ringAlarms()
 	h.recheckHeld()
 	budget := max(fuel(h.limits.DefaultWork.Get()), int64(facts.GetWorkMicros())*sandbox.FuelPerMicrosecond)

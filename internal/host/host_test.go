@@ -36,6 +36,7 @@ type bench struct {
 	now     grid.Time
 	facts   *control.Facts // of every entry
 	numbers map[grid.GroupID]uint64
+	farIsUp bool       // each entry brings group 1's acknowledgement of all that it has been sent
 	mu      sync.Mutex // for ran
 	ran     []string
 	handler func(sandbox.Host, *sandbox.Message) error // in place of the usual one
@@ -132,6 +133,9 @@ func (g *bench) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, e
 }
 
 func (g *bench) apply(in machine.Inputs) {
+	if g.farIsUp {
+		in = in.Ack(1, g.host.env.Streams.Mark(1))
+	}
 	entry, err := machine.OpenEntry(machine.Entry(g.now, g.facts, in))
 	if err != nil {
 		g.t.Fatal(err)
@@ -313,6 +317,7 @@ func TestACallWithoutItsBodyNeverRuns(t *testing.T) {
 
 func TestAReplyThatIsNeverGivenIsNotAReject(t *testing.T) {
 	g := newBench(t)
+	g.farIsUp = true
 	g.expect(g.client(1, g.now, "defer"), "")
 	g.passSeconds(grid.MaxReplyWait - time.Second)
 	g.expect(g.told(), "")

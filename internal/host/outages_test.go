@@ -204,6 +204,7 @@ func TestADeferredReplyWaitsWhileFullDisksLeaveOutcomesInTheirStreams(t *testing
 // Each costs a millisecond. Seed 190 of the simulation found this.
 func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
 	g := newBench(t)
+	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	for end := g.now.Add(grid.MaxReplyWait * 13 / 12); g.now < end; g.stayUp(time.Second) {
 		if _, err := g.machine.Apply(machine.Opened{}); err != nil {
@@ -229,6 +230,7 @@ func TestManyHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
 
 func TestAForgottenReplyEndsThoughEveryPulseIsLate(t *testing.T) {
 	g := newBench(t)
+	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
 		g.wait(time.Second)
@@ -356,6 +358,7 @@ func TestALongLinkIsNoHitch(t *testing.T) {
 // Several callees may between them always be in a hitch.
 func TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches(t *testing.T) {
 	g := newBench(t)
+	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	word := grid.Message{Kind: grid.KindStandsStill, To: a, Epoch: 1, From: far, Body: wire.Uint(wire.Uint(nil, time.Hour), 0)}
 	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
@@ -371,6 +374,7 @@ func TestThousandsOfHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
 		return
 	}
 	g := newBench(t)
+	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	for range 3000 {
 		g.wait(time.Second)
@@ -457,6 +461,7 @@ func TestTheTimeForAReplyStandsStillOnlyWhileAGivenOutcomeIsOnItsWay(t *testing.
 // Each has put off its reply to the other, and says so when it is asked after the move.
 func TestServicesThatHaveMovedAndForgottenEachOtherDoNotWaitForEver(t *testing.T) {
 	g := newBench(t)
+	g.farIsUp = true
 	send := g.chain()
 	send(4, "5")
 	send(5, "4")

@@ -206,6 +206,7 @@ func (h *Host) setRow(id grid.ServiceID, route grid.Route, address string, delet
 		delete(h.owned, r.Owner)
 	}
 	h.owned[route.Owner]++
+	h.roll.add(route.Owner)
 	if r.notice != nil && route != r.Route {
 		*r.notice = notice{} // it was of the old owner
 	}

@@ -62,7 +62,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	b = h.appendMoves(h.appendOverflows(h.doubts.append(b)))
+	b = h.appendMoves(h.appendOverflows(h.roll.append(h.doubts.append(b))))
 	for _, group := range h.condemned {
 		b = wire.Uint(b, group)
 	}
@@ -162,6 +162,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
 	h.doubts = readDoubts(&r)
+	h.roll.read(&r)
 	h.readOverflows(&r)
 	for h.readMoves(&r); r.More(); {
 		h.condemned = append(h.condemned, uint32(r.Uint()))

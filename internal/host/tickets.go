@@ -22,6 +22,7 @@ import (
 //   - A hitch of a callee is too short for either. So a service that is asked after has a pulse too, and answers with its latest hitches (hitches.go).
 //   - It also stands still while an outcome that has been given is held up on its way, in a group that either end has left, and while
 //     the callee's group would still send one that way. Neither waits for any service, so neither can be part of a circle.
+//   - A reply may also come by a call back, from anywhere. So the time stands still while any group of the grid does (rollcall.go).
 //   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
@@ -98,7 +99,7 @@ func (s *service) excuseLateness(clock grid.Time) {
 
 // pulse looks for what keeps a service from replying.
 func (w *crew) pulse(s *service) {
-	heldUp := !w.diskAllows(diskspace.Growth) && (s.kept.len() > 0 || s.timersWait > s.calendar.Add(-w.limits.ReplyGap.Get()))
+	heldUp := !w.diskAllows(diskspace.Growth) && s.waitsForDisks()
 	heldUp = heldUp || s.callees.len() > 0 && !w.diskAllows(diskspace.Outcome) // they are left in their streams
 	heldUp = heldUp || s.lacksRoom()                                           // the call that waits may be the one that brings the reply
 	w.charge(s.callees.len()*stepWork, 0)
@@ -122,9 +123,17 @@ func (w *crew) pulse(s *service) {
 		w.charge(s.pending.len()*reviewWork, 0)
 		w.inquire(s, false, func(callee grid.ServiceID) bool { return recall[callee] })
 	}
-	if heldUp {
+	if w.callsRoll = true; heldUp {
 		s.standStill(w.host.standstill())
+	} else if left := w.host.roll.stillUntil.Sub(w.env.Now); left > 0 {
+		w.env.Note("grid stands still")
+		s.standStill(left)
 	}
+}
+
+// waitsForDisks reports whether the service has work that full disks may have put off.
+func (s *service) waitsForDisks() bool {
+	return s.kept.len() > 0 || s.timers.len() > 0 && s.timersWait > s.calendar.Add(-s.crew.limits.ReplyGap.Get())
 }
 
 // recallDue reports whether to ask a callee now for the outcomes that the service lacks. A group that either has left may have
@@ -182,6 +191,9 @@ func (h *Host) onAskAfter(message []byte) {
 	var m grid.Message
 	if m.Decode(message) != nil {
 		return
+	} else if m.To == 0 {
+		h.onRollCall(&m)
+		return
 	}
 	left, hitches := h.standstill(), []byte(nil)
 	if !h.knows(m.From) || m.CallersEpoch > h.rows[m.From].Epoch { // this group has yet to hear where outcomes should go
@@ -220,7 +232,11 @@ func (s *service) misses(from grid.ServiceID, latest uint64) bool {
 // onStandsStill is dropped if the caller has moved, for it asks again.
 func (h *Host) onStandsStill(message []byte) {
 	var m grid.Message
-	if m.Decode(message) == nil && h.knows(m.To) && h.rows[m.To].service != nil {
+	if m.Decode(message) != nil {
+		return
+	} else if m.To == 0 { // the answer to a roll call
+		h.roll.stillUntil = h.env.Now.Add(h.standstill())
+	} else if h.knows(m.To) && h.rows[m.To].service != nil {
 		s := h.rows[m.To].service
 		if s.excuseHitches(m.Body); m.Number > 0 {
 			h.env.Note("callee stands still")

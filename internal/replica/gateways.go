@@ -95,6 +95,16 @@ func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 	return clocks
 }
 
+// hearsGateway reports whether any has lately probed this replica, as each does with or without work.
+func (r *Replica) hearsGateway() bool {
+	for _, g := range r.gateways {
+		if g.clock != nil && r.world.Elapsed()-g.clockAt <= r.cfg.Limits.Clock.ReadingLife.Get() {
+			return true
+		}
+	}
+	return false
+}
+
 // gatewayWaits returns the long waits that gateways have lately told of.
 func (r *Replica) gatewayWaits() (waits []*control.LongWait) {
 	for _, index := range slices.Sorted(maps.Keys(r.gateways)) {

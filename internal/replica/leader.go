@@ -383,6 +383,7 @@ func (l *leader) gatherFacts() *control.Facts {
 	if l.storeBehind {
 		f.StoreBehind = true
 	}
+	f.NoGateway = !l.r.hearsGateway()
 	if len(l.overtime) > 0 {
 		f.Overtime = l.overtime
 	}

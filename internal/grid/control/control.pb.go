@@ -2318,8 +2318,10 @@ type Facts struct {
 	// The last index at which a majority is known to have had the same trace, and that trace.
 	Witnessed      uint64 `protobuf:"varint,15,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	WitnessedTrace uint64 `protobuf:"fixed64,16,opt,name=witnessed_trace,json=witnessedTrace,proto3" json:"witnessed_trace,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader has lately heard from no gateway, so no client can call.
+	NoGateway     bool `protobuf:"varint,71,opt,name=no_gateway,json=noGateway,proto3" json:"no_gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Facts) Reset() {
@@ -2490,6 +2492,13 @@ func (x *Facts) GetWitnessedTrace() uint64 {
 		return x.WitnessedTrace
 	}
 	return 0
+}
+
+func (x *Facts) GetNoGateway() bool {
+	if x != nil {
+		return x.NoGateway
+	}
+	return false
 }
 
 // Overtime is time that a service has taken beyond what it was charged.
@@ -5069,7 +5078,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tFOLLOWING\x10\x01\x12\n" +
 	"\n" +
 	"\x06FROZEN\x10\x02\x12\r\n" +
-	"\tVERIFYING\x10\x03\"\xc8\x05\n" +
+	"\tVERIFYING\x10\x03\"\xe7\x05\n" +
 	"\x05Facts\x12\x1c\n" +
 	"\treachable\x18\x01 \x03(\rR\treachable\x12\x1a\n" +
 	"\bcompiled\x18\x02 \x03(\fR\bcompiled\x12\x16\n" +
@@ -5092,7 +5101,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\bovertime\x18\r \x03(\v2\x1a.meridian.control.OvertimeR\bovertime\x12!\n" +
 	"\fstore_behind\x18\x0e \x01(\bR\vstoreBehind\x12\x1c\n" +
 	"\twitnessed\x18\x0f \x01(\x04R\twitnessed\x12'\n" +
-	"\x0fwitnessed_trace\x18\x10 \x01(\x06R\x0ewitnessedTraceB\t\n" +
+	"\x0fwitnessed_trace\x18\x10 \x01(\x06R\x0ewitnessedTrace\x12\x1d\n" +
+	"\n" +
+	"no_gateway\x18G \x01(\bR\tnoGatewayB\t\n" +
 	"\a_scribeB\a\n" +
 	"\x05_wallJ\x04\b\a\x10\b\"R\n" +
 	"\bOvertime\x12\x18\n" +
