@@ -68,6 +68,8 @@ Of 166 pauses of 0.9 s, with 17 s between them in all, 22 s count: over a link o
 `TestALongLinkIsNoHitch` and `TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches` are new. A group that is asked makes two more entries a second, until 4 s after the last question, and a callee whose entries are always slow now delays
 its callers' "no reply" as it does its own. It changes `savedFormat`, `entryFormat` and the protocol's version.
 
+A reply that comes by a call back is [L251](L251-a-call-back-through-an-outage.md).
+
 **Open.** Some of each pause still counts, so enough of them end a reply (`TestThousandsOfHitchesDoNotUseUpTheTimeForAReply`). No fix is left to try. A group that is up for a moment each second writes the same log
 as one whose every entry takes a second, and replicas decide by the log alone. In the second a forgotten reply must end (`TestAForgottenReplyEndsThoughEveryPulseIsLate`), so each such entry has to count for something. Less than 62 ms would only trade one for the other.
 

@@ -147,6 +147,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
+- [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.
+- [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
