@@ -9,6 +9,8 @@ The same happened round a ring of three, with the third's group down.
 One that is down doesn't acknowledge that. One that is up answers if it has a stream that stands, a service that has been frozen for a second, a message that waits for a silent registry, work that full disks have put off,
 or a leader that has heard no gateway for 3 s. A group speaks only of what it sees itself, so no circle keeps the word up, and on a sound grid a forgotten reply ends as before.
 
+A roll call that is on its way is no backlog, or it would keep a drained group from being retired (`TestRollCallsAreNoBacklog`).
+
 Asking only when a ticket is about to expire would be cheaper, but an outage of 119 s would then still use up its time.
 
 **The tests** are in `host/rollcall_test.go`, and in `sim` `TestADeferredReplyWaitsWhileAnyGroupIsDown` and `TestADeferredReplyWaitsWhileAGroupHearsNoGateway`. Each also demands that a forgotten reply ends afterwards.

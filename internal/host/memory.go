@@ -80,7 +80,7 @@ func (s *service) countMail(message []byte, sign int) {
 	s.mailBytes += sign * chargeFor(message)
 	s.crew.mailBytes += sign * chargeFor(message)
 	s.crew.messages += sign
-	if grid.Kind(message[0]) == grid.KindOutcome {
+	if len(message) > 0 && grid.Kind(message[0]) == grid.KindOutcome {
 		s.outcomeBytes += sign * chargeFor(message)
 	}
 }

@@ -82,6 +82,16 @@ func (h *Host) holdsUp() bool {
 	return false
 }
 
+// OnlyCallsRoll reports whether a slice has nothing but roll calls and their answers, which nobody needs if its group is retired.
+func OnlyCallsRoll(slice []byte) bool {
+	for r := wire.Read(slice); r.More(); {
+		if kind, to, _, _ := grid.Header(r.Bytes()); to != 0 || kind != grid.KindAskAfter && kind != grid.KindStandsStill {
+			return false
+		}
+	}
+	return true
+}
+
 func (r *roll) append(b []byte) []byte {
 	b = wire.Uint(wire.Bool(wire.Uint(wire.Uint(b, r.calledAt), r.stillUntil), r.noGateway), len(r.groups))
 	for _, group := range r.groups {

@@ -184,10 +184,15 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 		if b.StalledNanos = b.AgeNanos; k.ackedAt != 0 {
 			b.StalledNanos = min(b.AgeNanos, int64(c.r.world.Elapsed()-k.ackedAt))
 		}
+		// In a large grid some roll call is always on its way, and a drained group could never be retired if those counted.
+		counts := k.waiting > 0 || b.StalledNanos > int64(c.r.cfg.Limits.Host.ReplyGap.Get())
 		for _, slice := range k.slices {
 			b.Bytes += int64(len(slice.Data))
+			counts = counts || !host.OnlyCallsRoll(slice.Data)
 		}
-		backlogs = append(backlogs, b)
+		if counts {
+			backlogs = append(backlogs, b)
+		}
 	}
 	return backlogs
 }
