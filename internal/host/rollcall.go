@@ -6,6 +6,7 @@ import (
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
+	"meridian/internal/grid/control"
 	"meridian/internal/wire"
 )
 
@@ -61,8 +62,8 @@ func (h *Host) onRollCall(m *grid.Message) {
 // holdsUp reports whether a message for or from this group may be held up: for want of a gateway, on a stream,
 // at a frozen service, for want of a row, or by full disks.
 func (h *Host) holdsUp() bool {
-	if len(h.parked) > 0 { // the registry is silent too, if the row can't come
-		h.sendToGroup(grid.Registry, &grid.Message{Kind: grid.KindAskAfter})
+	if len(h.parked) > 0 && h.env.Streams.Backlog(grid.Registry) == 0 { // if the row can't come, this isn't acknowledged
+		h.tellRegistry(new(control.Message))
 	}
 	if h.roll.noGateway || slices.ContainsFunc(h.roll.groups, h.silent) || len(h.parked) > 0 && h.silent(grid.Registry) {
 		return true
