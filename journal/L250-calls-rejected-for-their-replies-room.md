@@ -18,6 +18,7 @@ On real processes all 150 calls got replies in 4 runs of 4, and all of 300 with 
 
 **What it costs.** The handler runs once more. A group with a line makes 20 entries a second. A caller's small calls wait behind its large one, and that may be one which replies to a third service, whose group is down.
 Calls that used to be rejected now all run: a caller that is slower than its replies, or whose handlers fail, gets each of them in the end, a few a second, and they wait on its group's disks until those take no more outcomes.
+So large replies can now take a full group to half of its reserve, as small ones could, and their stream then waits with all that is behind them.
 `savedFormat` and `entryFormat` change.
 
 Full disks still reject: a large reply in the last half of the callee's reserve, and calls that have no room to wait. `ReplyTo` still gives a call's handler `ErrNoRoom` for its own excess, or if the service holds too many outcomes for clients.
