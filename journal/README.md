@@ -151,6 +151,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
 - [L242](L242-tables-of-two-branches.md): a backup's table could take the place of another.
 - [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
+- [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.
+- [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.

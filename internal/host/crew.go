@@ -39,22 +39,24 @@ type crew struct {
 	slowUntil     grid.Time  // none of its services is slow after this
 	suspects      int        // but for so many
 	cutShort      bool       // in this step, a handler has outlasted its trial
+	noRoom        bool       // or has found no room for a reply
 	passed        []*service // slow ones that this round has passed over
 
 	// For the merge.
-	sent     outbox // by group
-	answers  outbox // by gateway
-	rearm    []*service
-	holding  bool      // some service holds its clients
-	booked   []*notice // once for each call to book
-	freed    []store.SpaceID
-	stripped []store.SpaceID
-	burials  []*service // that were put off, and may fit now
-	unstowed []unstowed
-	doubts   []doubt
-	written  int64 // bytes to charge to the disk credit
-	trace    uint64
-	wanted   []*residence // modules that services wait for, until the end of the entry
+	sent      outbox // by group
+	answers   outbox // by gateway
+	rearm     []*service
+	holding   bool      // some service holds its clients
+	callsRoll bool      // some service with tickets has had its pulse
+	booked    []*notice // once for each call to book
+	freed     []store.SpaceID
+	stripped  []store.SpaceID
+	burials   []*service // that were put off, and may fit now
+	unstowed  []unstowed
+	doubts    []doubt
+	written   int64 // bytes to charge to the disk credit
+	trace     uint64
+	wanted    []*residence // modules that services wait for, until the end of the entry
 
 	// The rest is this replica's own.
 	handler            handler
@@ -75,6 +77,9 @@ type crew struct {
 	refused            map[refusal]int // since the last sample
 	observed           observations
 }
+
+// undone reports whether this step's handler is to run again, as if it never had.
+func (w *crew) undone() bool { return w.cutShort || w.noRoom }
 
 // An outbox is a list of encoded messages, each with the number of its receiver.
 type outbox struct {
@@ -133,6 +138,10 @@ func (h *Host) merge(w *crew) {
 	}
 	if w.holding {
 		h.recheckAt = min(h.recheckAt, h.env.Now.Add(h.limits.RecheckInterval.Use()))
+	}
+	if w.callsRoll {
+		w.callsRoll = false
+		h.callRoll()
 	}
 	for _, space := range w.freed {
 		h.env.Store.Drop(space)

@@ -63,7 +63,7 @@ func (h *Host) Save() (parts [][]byte) {
 		b = wire.Bytes(b, hash[:])
 	}
 	h.track()
-	b = h.appendMoves(h.appendOverflows(h.doubts.append(b)))
+	b = h.appendMoves(h.appendOverflows(h.roll.append(h.doubts.append(b))))
 	for _, group := range h.condemned {
 		b = wire.Uint(b, group)
 	}
@@ -174,6 +174,7 @@ func Load(env *machine.Env, saved []byte, load func([]byte) (sandbox.Program, er
 		h.compiling[readModuleHash(&r)] = struct{}{}
 	}
 	h.doubts = readDoubts(&r)
+	h.roll.read(&r)
 	h.readOverflows(&r)
 	for h.readMoves(&r); r.More(); {
 		h.condemned = append(h.condemned, uint32(r.Uint()))
@@ -212,7 +213,7 @@ func readMessages(r *wire.Reader) (messages [][]byte) {
 func (s *service) appendState(b []byte) []byte {
 	b = s.appendBacklog(wire.Int(appendSum(wire.Uint(b, s.space), s.sum), s.debt))
 	b = s.burial.append(s.conduct.append(wire.Uint(wire.Uint(b, s.strandedCharge), s.wokenTurns)))
-	b = wire.Uint(s.hitches.append(b), len(s.early))
+	b = wire.Uint(s.appendAside(s.hitches.append(b)), len(s.early))
 	for _, key := range slices.SortedFunc(maps.Keys(s.early), earlyKey.compare) {
 		b = s.crew.host.appendMessage(wire.Uint(wire.Uint(b, key.from), key.after), s.early[key])
 	}
@@ -229,6 +230,7 @@ func (s *service) readState(r *wire.Reader) {
 	s.readBacklog(r)
 	s.strandedCharge, s.wokenTurns, s.conduct, s.burial = int(r.Uint()), int(r.Uint()), readConduct(r), readBurial(r)
 	s.hitches = readHitches(r)
+	s.readAside(r)
 	s.crew.slowUntil = max(s.crew.slowUntil, s.slowUntil)
 	for range r.Count() {
 		s.keepEarly(earlyKey{grid.ServiceID(r.Uint()), r.Uint()}, slices.Clone(r.Bytes()))
