@@ -19,7 +19,7 @@ import (
 //
 //   - A call that may have run is never dropped, even when its caller has stopped waiting. It is resent until
 //     it has an outcome, or the grid says that it is too old to run. Otherwise a stray attempt could run after a
-//     later call. The client's own clock is no judge of that.
+//     later call. The client's own clock is no judge of that, but it is a witness: see withdraws.
 //   - A call whose every attempt was refused can be dropped. Nothing behind that hole has run or ever will,
 //     so those calls lose their numbers.
 //   - So can one in doubt, if the service lacks the number before it after that call has expired.
@@ -71,6 +71,7 @@ type call struct {
 
 	number    uint64
 	firstSent int64         // in milliseconds since 1970
+	stampedAt time.Duration // the same moment, by the steady clock
 	sentAt    time.Duration // of the latest attempt
 	tag       uint64        // of the attempt that is in flight; 0 if none is
 	doubted   bool          // some earlier attempt may have run, or may yet
@@ -81,6 +82,12 @@ type call struct {
 }
 
 func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
+
+// withdraws reports whether a call's resends ask the grid to stop it for good. A group that has been down doesn't trust its own
+// clock for that, and would only refuse the stamp, which ends no doubt.
+func (l *link) withdraws(c *call) bool {
+	return l.now-c.stampedAt > grid.OutcomeLife && (c.done == nil || c.refusal == outcome.BadStamp)
+}
 
 const (
 	// attemptTimeout is how long one gateway may work on a call before the client thinks again.
@@ -179,7 +186,7 @@ func (l *link) advance(f *flow) {
 	stamp := time.Now().UnixMilli()
 	for ; f.held != nil; f.held = f.held.next {
 		f.number++
-		f.held.number, f.held.firstSent = f.number, stamp
+		f.held.number, f.held.firstSent, f.held.stampedAt = f.number, stamp, l.now
 		l.send(f.held)
 	}
 }
@@ -244,10 +251,14 @@ func (l *link) send(c *call) {
 	if left := c.deadline - l.now - 2*sweepEvery; c.done != nil && left > 0 {
 		patience = max(left, sweepEvery)
 	}
+	beginBy := c.beginBy
+	if l.withdraws(c) {
+		beginBy = uint64(grid.Withdrawn / grid.Time(time.Millisecond))
+	}
 	l.write(&pipeline.Call{
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
-		FirstSent: uint64(c.firstSent), Deadline: c.beginBy,
+		FirstSent: uint64(c.firstSent), Deadline: beginBy,
 		Timeout: uint64(min(patience, attemptTimeout).Milliseconds()), Patience: uint64(patience.Milliseconds()),
 	})
 }

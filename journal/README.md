@@ -205,6 +205,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S211](S211-a-damaged-configuration-spreads.md): a damaged configuration, plan or token key was believed.
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
 - [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
+- [S260](S260-sessions-shut-out-after-a-long-kill.md): after a group had been killed for over 5 minutes, sessions with a call in doubt stayed shut out.
+- [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

@@ -12,6 +12,6 @@ when any other record is judged.
 **What it costs.** The records may take twice as much memory while a group is down. For the first 2 s of an outage such calls still count against everything. `savedFormat` and `entryFormat` change.
 
 **Attacked.** It held, and replicas agreed on the stranded calls in the test of twins ([L8](L8-failed-handlers-lose-timers-and-outcomes.md)). Its test passed even if they were left in the
-pool, and now checks that too.
+pool, and now checks that too. It did not hold across a move: [S261](S261-stranded-calls-after-a-move.md).
 
 **Found by** the independent reviews of `f65167d`.

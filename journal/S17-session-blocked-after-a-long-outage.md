@@ -12,6 +12,6 @@ may be older than it is.
 
 **What it costs.** Nothing. The session waits for one or two gaps, of 5 s each.
 
-**Attacked.** The random test of [L29](L29-a-step-of-the-clients-clock.md) held. It finds a call that runs twice if any gap ends a doubt, and a stuck session if none does. The router's part was only read.
+**Attacked.** The random test of [L29](L29-a-step-of-the-clients-clock.md) held. It finds a call that runs twice if any gap ends a doubt, and a stuck session if none does. The router's part was only read. It did not hold for a group that was killed: [S260](S260-sessions-shut-out-after-a-long-kill.md).
 
 **Found by** the independent reviews of `f65167d`.

@@ -33,6 +33,10 @@ type ClientCall struct {
 	Body      []byte
 }
 
+// Withdrawn is the Deadline of a resend whose client has itself counted OutcomeLife since the first attempt, and only wants
+// its doubt ended. It is 1 in the milliseconds that clients send. Like any deadline that has passed, it lets nothing begin.
+const Withdrawn = Time(time.Millisecond)
+
 // Methods that the platform handles itself. Only a token that may deploy can call them.
 const (
 	// MethodImport stores a page of pairs in a service that was created for an import.

@@ -85,7 +85,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		return 0
 	}
 	recorded := c.Number <= known.ran && c.FirstSent <= known.newestStamp
-	if !recorded && lifetimes.OutcomeLife.Exceeded(w.env.SettledWall().Sub(c.FirstSent)) {
+	if !recorded && w.tooOld(&c) {
 		s.forget(id.session, c.FirstSent) // so that Expired stays true if the wall time goes back
 	}
 	if exists && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no stamp, it is answered below and never runs
@@ -130,6 +130,16 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		}
 	}
 	return 0
+}
+
+// tooOld reports whether a call may be stopped for ever for its age. After a forward jump, a service can't tell a call from before
+// an outage from a fresh one that meets a wrong clock. Its client can, so on that one's word the jump is believed.
+func (w *crew) tooOld(c *grid.ClientCall) bool {
+	wall := w.env.SettledWall()
+	if c.Deadline == grid.Withdrawn {
+		wall = w.env.Wall()
+	}
+	return w.env.Limits.Client.OutcomeLife.Exceeded(wall.Sub(c.FirstSent))
 }
 
 func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int64 {

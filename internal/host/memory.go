@@ -188,24 +188,51 @@ func (s *service) stranded() int { return min(s.strandedCharge, s.unanswered.cha
 
 // countStranded is called in each entry. It looks at every callee, so it counts only now and then, and only if that matters.
 func (h *Host) countStranded() {
-	if pool := h.recordPool(); h.env.Now < h.strandedAt || h.stranded == 0 && pool.Used < pool.Size/strandedShare {
-		return
+	if h.env.Now >= h.strandedAt && h.strandedMatters() {
+		h.recountStranded(func(*service) int { return 0 })
 	}
+}
+
+func (h *Host) strandedMatters() bool {
+	pool := h.recordPool()
+	return h.stranded > 0 || pool.Used >= pool.Size/strandedShare
+}
+
+// recountStranded leaves each service a charge of at least so much. The calls may be on the stream of their caller's last group,
+// or have been taken, and an empty stream never stalls. So each group that owes outcomes gets something to acknowledge by the next count.
+func (h *Host) recountStranded(least func(*service) int) {
 	h.strandedAt, h.stranded = h.env.Now.Add(h.limits.Stalled.Get()), 0
-	stalled := false
-	for group := range grid.Registry {
-		stalled = stalled || h.desk().stalled(group)
-	}
+	var owes [grid.Registry]bool
 	for s := range h.services {
-		if s.strandedCharge = 0; !stalled {
-			continue
-		}
+		charge := 0
 		for id, c := range s.callees.rows.all {
-			if h.desk().stalled(h.rows[id].Owner) {
-				s.strandedCharge += c.charge()
+			owner := h.rows[id].Owner
+			if owes[owner] = true; h.desk().stalled(owner) {
+				charge += c.charge()
 			}
 		}
+		s.strandedCharge = max(charge, least(s))
 		h.stranded += s.strandedCharge
+	}
+	for group := range grid.Registry {
+		if owes[group] && group != h.env.Group && h.env.Streams.Backlog(group) == 0 {
+			h.env.Streams.Send(group, new(control.Message).Encode())
+		}
+	}
+}
+
+// presumeStranded is for a service that has arrived. Its calls to other groups count as stranded until those have had the
+// time to answer this one. That puts off the next count, so this one ends no presumption for an earlier arrival.
+func (h *Host) presumeStranded(s *service) {
+	abroad := 0
+	for id, c := range s.callees.rows.all {
+		if h.rows[id].Owner != h.env.Group {
+			abroad += c.charge()
+		}
+	}
+	if abroad > h.recordPool().Reserve && h.strandedMatters() {
+		s.strandedCharge = abroad
+		h.recountStranded((*service).stranded)
 	}
 }
 

@@ -149,3 +149,31 @@ func TestNoCallRunsAgainOnceItsMarkHasGone(t *testing.T) {
 		g.expect(len(g.ran), "50")
 	}
 }
+
+// The group has been down for ten minutes, or its clock is that far ahead. Only a call's client can tell.
+func TestAfterAJumpOnlyAWithdrawnCallExpires(t *testing.T) {
+	const jump = 10 * time.Minute
+	g := newBench(t)
+	g.setWall(0)
+	stamp := g.now
+	withdraw := func(session uint64, stamp grid.Time) string {
+		c := grid.ClientCall{To: a, Epoch: 1, Session: grid.SessionID{session}, Number: 1, FirstSent: stamp, Deadline: grid.Withdrawn, Method: []byte("set")}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		return g.told()
+	}
+	g.expect(g.firstOf(1, stamp), "1 replied")
+	g.setWall(jump)
+	g.expect(withdraw(1, stamp), "1 replied")
+	g.expect(g.firstOf(2, stamp), "1 bad stamp")
+	g.expect(withdraw(2, stamp), "1 expired")
+	g.expect(g.firstOf(3, stamp), "1 bad stamp")
+	g.expect(withdraw(4, stamp.Add(time.Hour)), "1 bad stamp")
+	g.expect(withdraw(5, stamp.Add(jump)), "1 rejected "+grid.ReasonDeadline)
+	g.expect(g.firstOf(5, stamp.Add(jump)), "1 rejected "+grid.ReasonDeadline)
+
+	g.setWall(0)
+	g.expectShelvesCounted()
+	g.expect(g.firstOf(2, stamp), "1 expired") // a stray attempt
+	g.expect(g.firstOf(3, stamp), "1 replied 1")
+	g.expect(g.ran, "[a:1 a:3]")
+}

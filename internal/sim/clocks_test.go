@@ -388,3 +388,27 @@ func TestAReplicaThatOutlastedAnOutageDoesNotExpireNewOutcomes(t *testing.T) {
 		s.expect(s.resend(fresh) == code.Replied, "the outcome was dropped when the survivor took the lead")
 	})
 }
+
+// All clocks are right, but the group can't know that. The first attempt was lost in the outage.
+func TestAWithdrawnCallExpiresAtOnceAfterALongOutage(t *testing.T) {
+	story(t, calm(1, 3), func(s *simulation) {
+		c := s.deployOn(0)[0]
+		s.outcomeOf(s.ask(c, witness.Task{}))
+		restart, stamp := s.cutPower(s.groups[0].members), s.TrueTime()
+		s.Leap(grid.OutcomeLife + 20*time.Second)
+		restart()
+		s.pass(5 * time.Second)
+		resend := func(deadline grid.Time, want code.Code) {
+			var said *router.Outcome
+			s.gateways[0].router.Call([]router.Call{{
+				Address: []byte(c.address), Method: []byte(witness.Method), Timeout: 5 * time.Second,
+				Session: grid.SessionID{1, 1}, Number: 1, FirstSent: stamp, Deadline: deadline,
+			}}, func(o router.Outcome) { said = &o })
+			s.await(patience, func() string { return unless(said != nil, "the gateway says nothing") })
+			s.expect(said.Code == want, "the resend was told %v, not %v", said.Code, want)
+		}
+		resend(0, code.Timeout) // for BadStamp, on a network that may repeat an attempt
+		resend(grid.Withdrawn, code.Expired)
+		resend(0, code.Expired)
+	})
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"meridian/internal/grid"
+	"meridian/internal/limits"
+)
+
+// The calls stay on the stream of the first group. No other has anything of its own for the one that is down.
+func TestAServiceWithCallsToADownGroupCallsOthersAfterAMove(t *testing.T) {
+	shape := calm(4, 3)
+	shape.limits = func(l *limits.Set) {
+		l.Host.RecordBytes.Set(256 << 10)
+		l.Host.ReserveBytes.Set(2 << 10)
+	}
+	story(t, shape, func(s *simulation) {
+		services := s.deployOn(0, 3, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+		caller, healthy, absent := services[0], services[1], services[2:]
+		from := s.newSession(caller)
+		refused := func(callee *service) bool {
+			const event = "event: no room for a call"
+			before := s.reached[event]
+			s.outcomeOf(s.perform(from, relay(callee, 1)))
+			return s.reached[event] > before
+		}
+		restart := s.cutPower(s.groups[1].members)
+		refused(absent[0])
+		s.pass(2 * time.Second)
+		for range 30 {
+			for _, callee := range absent {
+				refused(callee)
+			}
+		}
+		s.pass(2 * time.Second)
+		s.expect(refused(absent[0]) && !refused(healthy), "the story needs a caller that is refused only its calls to the group that is down")
+		for _, to := range []grid.GroupID{2, 0, 3} {
+			s.move(caller, to)
+			for i := range 12 {
+				s.expect(!refused(healthy), "call %d to a healthy service was refused on group %v", i, to)
+				s.pass(300 * time.Millisecond)
+			}
+			s.expect(refused(absent[0]), "on group %v, its calls to the group that is down have no bound", to)
+		}
+		restart()
+	})
+}
