@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func TestAServiceWithCallsToADownGroupCallsOthersAfterAMove(t *testing.T) {
 		l.Host.ReserveBytes.Set(2 << 10)
 	}
 	story(t, shape, func(s *simulation) {
-		services := s.deployOn(0, 3, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)
+		services := s.deployOn(append([]grid.GroupID{0, 3}, slices.Repeat([]grid.GroupID{1}, 24)...)...)
 		caller, healthy, absent := services[0], services[1], services[2:]
 		from := s.newSession(caller)
 		refused := func(callee *service) bool {
@@ -28,13 +29,13 @@ func TestAServiceWithCallsToADownGroupCallsOthersAfterAMove(t *testing.T) {
 		restart := s.cutPower(s.groups[1].members)
 		refused(absent[0])
 		s.pass(2 * time.Second)
-		for range 30 {
-			for _, callee := range absent {
+		for _, callee := range absent { // in turn, so that the last are refused though they have no calls
+			for range 12 {
 				refused(callee)
 			}
 		}
 		s.pass(2 * time.Second)
-		s.expect(refused(absent[0]) && !refused(healthy), "the story needs a caller that is refused only its calls to the group that is down")
+		s.expect(refused(absent[23]) && !refused(healthy), "the story needs a caller that is refused only its calls to the group that is down")
 		for _, to := range []grid.GroupID{2, 0, 3} {
 			s.move(caller, to)
 			for i := range 12 {
