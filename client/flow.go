@@ -84,9 +84,10 @@ type call struct {
 func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
 
 // withdraws reports whether a call's resends ask the grid to stop it for good. A group that has been down doesn't trust its own
-// clock for that, and would only refuse the stamp, which ends no doubt.
+// clock for that, and would only refuse the stamp, which ends no doubt. Only the first call does, since a later one would
+// expire all before it, and it takes a gap to free the rest.
 func (l *link) withdraws(c *call) bool {
-	return l.now-c.stampedAt > grid.OutcomeLife && (c.done == nil || c.refusal == outcome.BadStamp)
+	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeLife && (c.done == nil || c.refusal == outcome.BadStamp)
 }
 
 const (

@@ -86,7 +86,14 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 	}
 	recorded := c.Number <= known.ran && c.FirstSent <= known.newestStamp
 	if !recorded && w.tooOld(&c) {
+		// Only now can the service still say that the call is behind a hole, and has not run. That frees all the calls behind it
+		// too. Else each of those might be too old by the time that it is the first, and its client would wait for them all.
+		stuck := c.Number > known.ran+1 && c.Received == c.Number-1 && !s.forgot(id.session, c.FirstSent)
 		s.forget(id.session, c.FirstSent) // so that Expired stays true if the wall time goes back
+		if stuck {
+			w.refuse(message, s.gapStatus(id.session))
+			return 0
+		}
 	}
 	if exists && c.Received == c.Number && c.FirstSent == 0 { // only an acknowledgement: with no stamp, it is answered below and never runs
 		w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
@@ -130,6 +137,14 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		}
 	}
 	return 0
+}
+
+// gapStatus is the refusal of a call that lacks a lower number.
+func (s *service) gapStatus(id sessionID) grid.Status {
+	if _, ok := s.sessions.get(id); ok {
+		return grid.Gap
+	}
+	return grid.UnknownSession
 }
 
 // tooOld reports whether a call may be stopped for ever for its age. After a forward jump, a service can't tell a call from before

@@ -177,3 +177,29 @@ func TestAfterAJumpOnlyAWithdrawnCallExpires(t *testing.T) {
 	g.expect(g.firstOf(3, stamp), "1 replied 1")
 	g.expect(g.ran, "[a:1 a:3]")
 }
+
+// A client has made a call each second through an outage, and all are in doubt. Each is too old by the time that it is the first.
+func TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce(t *testing.T) {
+	g := newBench(t)
+	g.setWall(0)
+	stamp := g.now
+	first := func(number uint64) string {
+		c := grid.ClientCall{To: a, Epoch: 1, Number: number, Received: number - 1, FirstSent: stamp.Add(time.Duration(number) * time.Second), Method: []byte("set")}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		return g.told()
+	}
+	g.expect(first(1), "1 replied")
+	g.expect(first(2), "2 replied")
+	g.passSeconds(grid.OutcomeLife + time.Minute)
+	g.expect(first(3), "3 expired")
+	g.expect(first(4), "4 gap")
+	g.expect(first(4), "4 expired")
+
+	// A call that has run is never told of a gap, though its session has been forgotten.
+	lower(t, &defaults.Host.ShelfBytes, 1)
+	g.passSeconds(2 * grid.SessionLife)
+	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(first(2), "2 expired")
+	g.expect(first(5), "5 unknown session")
+	g.expect(len(g.ran), "2")
+}

@@ -64,10 +64,7 @@ func (w *crew) expireHolds(s *service) grid.Time {
 	for _, id := range ids {
 		w.charge(recordWork, 0)
 		w.env.Limits.Client.MaxGapWait.Use()
-		status := grid.UnknownSession
-		if _, ok := s.sessions.get(id.session); ok {
-			status = grid.Gap
-		}
+		status := s.gapStatus(id.session)
 		for _, attempt := range s.endHold(id) {
 			s.countMail(attempt, -1)
 			w.refuse(attempt, status)
