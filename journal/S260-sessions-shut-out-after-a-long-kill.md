@@ -4,7 +4,8 @@
 served ten minutes later. After a pause of the same length all were within 10 s ([S17](S17-session-blocked-after-a-long-outage.md)).
 
 **The cause.** A group that comes back jumps forward. It lets calls expire only by the settled time, which [leaves out that jump](wrong-clocks.md), but refuses their stamps by the new time. `bad_stamp` ends no doubt, so
-the client resent such a call for as long as the outage had lasted, with its later calls behind it.
+the client resent such a call for as long as the outage had lasted, with its later calls behind it. Those that it made meanwhile fell into doubt too, and each blocked in its turn. That did not renew itself for ever:
+the first `expired` closes a flow to new calls. So it lasted up to 10 minutes and the outage.
 
 | option | |
 |---|---|
@@ -13,11 +14,15 @@ the client resent such a call for as long as the outage had lasted, with its lat
 | A new field for a call's age | Every client of the pipeline would have to change. Not built. |
 | **The client withdraws the call** | Chosen. It alone knows that the call is old. |
 
-**The fix.** A call that the Go client has resent for 5 minutes by its steady clock goes with the deadline 1 (`grid.Withdrawn`), if its caller has gone or its stamp has been refused. A service judges the age of such
+**The fix.** The first call of a flow, when the Go client has resent it for 5 minutes by its steady clock, goes with the deadline 1 (`grid.Withdrawn`), if its caller has gone or its stamp has been refused. A service judges the age of such
 a call by the new time (`tooOld`, in `host/clients.go`). So it leaves a mark and says `expired`, or gives the saved outcome. Safety rests on the mark, as before, and on no clock. If the stamp is in step after all,
 the call is rejected for its deadline, which is as final. A stamp that is ahead still leaves no mark.
 
-**The tests.** `client`: `TestACallInDoubtIsWithdrawnWhenItIsOldByTheSteadyClock`. `host`: `TestAfterAJumpOnlyAWithdrawnCallExpires`. `sim`: `TestAWithdrawnCallExpiresAtOnceAfterALongOutage`. Each fails without its part of the fix.
+**A busy session** had a second cause, after a pause too. S17's rule needs a `gap` for the call after one that has expired. With a call in doubt every few seconds or oftener, each was too old by the time that it was
+the first, so the session stayed 5 minutes behind until the last of them had expired. Now the attempt at which a service first finds such a call too old, when it still knows that the call has not run, is told of the gap.
+The mark is left all the same, and later attempts are told `expired`.
+
+**The tests.** `client`: `TestACallInDoubtIsWithdrawnWhenItIsOldByTheSteadyClock`, `TestOnlyTheFirstCallIsWithdrawn`. `host`: `TestAfterAJumpOnlyAWithdrawnCallExpires`, `TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce`. `sim`: `TestAWithdrawnCallExpiresAtOnceAfterALongOutage`. Each fails without its part of the fix.
 On the tester's script every session was served within 11 s of the restart, after 320 s, and after 440 s in which the gateways were restarted too. Ten of those are S17's two gaps.
 
 **What it costs.** It changes what an entry does (`entryFormat`), and no encoding. A call that is 5 minutes old and whose caller has gone may now be rejected, where a group with a slow clock would have run it.
