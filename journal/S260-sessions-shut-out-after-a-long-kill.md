@@ -23,7 +23,8 @@ the first, so the session stayed 5 minutes behind until the last of them had exp
 The mark is left all the same, and later attempts are told `expired`.
 
 **The tests.** `client`: `TestACallInDoubtIsWithdrawnWhenItIsOldByTheSteadyClock`, `TestOnlyTheFirstCallIsWithdrawn`. `host`: `TestAfterAJumpOnlyAWithdrawnCallExpires`, `TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce`. `sim`: `TestAWithdrawnCallExpiresAtOnceAfterALongOutage`. Each fails without its part of the fix.
-On the tester's script every session was served within 11 s of the restart, after 320 s, and after 440 s in which the gateways were restarted too. Ten of those are S17's two gaps.
+On the tester's script all 20 sessions were served after 10 s, which are S17's two gaps. Four sessions that made from 1 to 50 calls a second were served within 1 s of a restart, and within 11 s of the end of a pause.
+Without the rule for busy sessions, two of those had not been 90 s after the pause.
 
 **What it costs.** It changes what an entry does (`entryFormat`), and no encoding. A call that is 5 minutes old and whose caller has gone may now be rejected, where a group with a slow clock would have run it.
 Other clients have to [withdraw their calls](../docs/http.md#identities) themselves, or wait as before. The simulation's random clients don't.
