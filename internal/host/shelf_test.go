@@ -149,3 +149,57 @@ func TestNoCallRunsAgainOnceItsMarkHasGone(t *testing.T) {
 		g.expect(len(g.ran), "50")
 	}
 }
+
+// The group has been down for ten minutes, or its clock is that far ahead. Only a call's client can tell.
+func TestAfterAJumpOnlyAWithdrawnCallExpires(t *testing.T) {
+	const jump = 10 * time.Minute
+	g := newBench(t)
+	g.setWall(0)
+	stamp := g.now
+	withdraw := func(session uint64, stamp grid.Time) string {
+		c := grid.ClientCall{To: a, Epoch: 1, Session: grid.SessionID{session}, Number: 1, FirstSent: stamp, Deadline: grid.Withdrawn, Method: []byte("set")}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		return g.told()
+	}
+	g.expect(g.firstOf(1, stamp), "1 replied")
+	g.setWall(jump)
+	g.expect(withdraw(1, stamp), "1 replied")
+	g.expect(g.firstOf(2, stamp), "1 bad stamp")
+	g.expect(withdraw(2, stamp), "1 expired")
+	g.expect(g.firstOf(3, stamp), "1 bad stamp")
+	g.expect(withdraw(4, stamp.Add(time.Hour)), "1 bad stamp")
+	g.expect(withdraw(5, stamp.Add(jump)), "1 rejected "+grid.ReasonDeadline)
+	g.expect(g.firstOf(5, stamp.Add(jump)), "1 rejected "+grid.ReasonDeadline)
+
+	g.setWall(0)
+	g.expectShelvesCounted()
+	g.expect(g.firstOf(2, stamp), "1 expired") // a stray attempt
+	g.expect(g.firstOf(3, stamp), "1 replied 1")
+	g.expect(g.ran, "[a:1 a:3]")
+}
+
+// A client has made a call each second through an outage, and all are in doubt. Each is too old by the time that it is the first.
+func TestAnOldCallBehindOneThatHasExpiredIsToldOfTheGapOnce(t *testing.T) {
+	g := newBench(t)
+	g.setWall(0)
+	stamp := g.now
+	first := func(number uint64) string {
+		c := grid.ClientCall{To: a, Epoch: 1, Number: number, Received: number - 1, FirstSent: stamp.Add(time.Duration(number) * time.Second), Method: []byte("set")}
+		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
+		return g.told()
+	}
+	g.expect(first(1), "1 replied")
+	g.expect(first(2), "2 replied")
+	g.passSeconds(grid.OutcomeLife + time.Minute)
+	g.expect(first(3), "3 expired")
+	g.expect(first(4), "4 gap")
+	g.expect(first(4), "4 expired")
+
+	// A call that has run is never told of a gap, though its session has been forgotten.
+	lower(t, &defaults.Host.ShelfBytes, 1)
+	g.passSeconds(2 * grid.SessionLife)
+	g.expect(g.host.rows[a].service.sessions.len(), "0")
+	g.expect(first(2), "2 expired")
+	g.expect(first(5), "5 unknown session")
+	g.expect(len(g.ran), "2")
+}
