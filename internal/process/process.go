@@ -6,7 +6,9 @@
 package process
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -155,6 +157,7 @@ func (l *lane) do(f func(), here bool) {
 		l.running = true
 		l.mu.Unlock()
 		if here {
+			defer endOnPanic()
 			l.call(f)
 			l.drain(maxCapture)
 		} else {
@@ -173,6 +176,16 @@ func (l *lane) do(f func(), here bool) {
 	l.mu.Unlock()
 	if wake {
 		l.changed.Signal()
+	}
+}
+
+// endOnPanic keeps a lane's panic from the caller whose goroutine it has borrowed. That may recover, as a server of HTTP
+// does, and the process would live on with a lane that nobody ever runs again.
+func endOnPanic() {
+	if cause := recover(); cause != nil {
+		stack := debug.Stack()
+		go func() { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) }()
+		select {}
 	}
 }
 

@@ -1,0 +1,17 @@
+# S270: a panic of a gateway's router could leave it running, deaf and silent
+
+**How it showed.** It never has. It was found in looking for the cause of a gateway that was unready for 280 s after a pause, once, during `retire --dead`.
+
+**The cause.** A brief lane is run by whoever finds it idle, and that may be a request's goroutine. The server of HTTP recovers from that goroutine's panics, and the gateway logs what the server says only when debugging.
+The lane stayed marked as running, so the router never ran again, and nothing restarted the process. No input is known that makes the router panic.
+
+**The fix.** A panic on a lane ends the process, whoever's goroutine it is on, and says where it was.
+
+**The test.** `TestAPanicOnALaneEndsTheProcessWhoeverRanIt`, in `internal/process`.
+
+**What it costs.** One deferred call each time that a caller runs a lane. That was not measured.
+
+**The gateway that was unready** was probably not this. A command passes over a gateway only if it can't connect to it. About 20 commands in those 280 s each took the two gateways in a random order, and all were served by the other one.
+So the first was most likely not listening at all. It logged no stop and no panic, the machine had killed nothing for its memory, and the script didn't look whether its process was still there. That points to a signal from outside, which was not shown.
+
+**Found by** a developer, by reading, after an independent tester's lead.
