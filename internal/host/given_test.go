@@ -330,7 +330,7 @@ func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
 		}
 	}
 	g.stream(1, callHaving(1, 0), inquiry(1, 2))
-	g.expectGiven(1)
+	g.expectGiven(2)
 	consent()
 	g.expectGiven(0)
 	g.stream(1, callHaving(3, 2))

@@ -16,7 +16,7 @@ import (
 // So no call is sent again. Instead every service sends an inquiry to each callee that owes it an outcome, and
 // the callee, which knows the last call that it ran from that caller, settles each call:
 //
-//	it has not run                  Rejected, and the callee will drop it if it still arrives
+//	it has not run                  Rejected, with a copy like any outcome. The callee will drop the call if it still arrives
 //	it has run, and was deferred    nothing: the reply is still to come
 //	it has run, and was answered    that outcome again (given.go). With no copy, Lost, which the caller believes only if
 //	                                the real outcome is nowhere (doubts.go)
@@ -122,22 +122,25 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: c.lastRun, Body: appendNumbers(nil, deferred)})
 		return
 	}
+	lastRun := c.lastRun
+	if m.Number > lastRun { // first, since the copies of the rejects belong to this record
+		c.lastRun, c.askAt, c.skippedCalls = m.Number, s.clock.Add(s.remembersCallers()), true
+		s.callers.put(s, callerID(m.From), c)
+		s.sweepBy(c.askAt)
+	}
 	for r := wire.Read(m.Body); r.More(); {
 		w.charge(outcomeWork, 0)
 		switch to := (&asker{service: m.From, number: r.Uint()}); {
 		case deferred[to.number] || !unsettled[to.number]:
-		case to.number > c.lastRun && !s.standIn:
-			w.sendOutcome(s, to, grid.Rejected, []byte(reasonNeverRan))
+		case to.number > lastRun && !s.standIn:
+			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
 		default:
 			w.sendOutcome(s, to, grid.Lost, []byte(reasonOutcomeLost))
 		}
 	}
-	if m.Number <= c.lastRun {
+	if m.Number <= lastRun {
 		return
 	}
-	c.lastRun, c.askAt, c.skippedCalls = m.Number, s.clock.Add(s.remembersCallers()), true
-	s.callers.put(s, callerID(m.From), c)
-	s.sweepBy(c.askAt)
 	s.dropEarly(func(key earlyKey) bool { return key.from == m.From && key.after < m.Number })
 	s.releaseEarly(earlyKey{m.From, m.Number})
 }

@@ -182,3 +182,18 @@ func TestACondemnedGroupIsRememberedAndStillHeard(t *testing.T) {
 	g.expect(g.ran, "[a:1]")
 	g.expect(g.host.Condemned(), "[2]")
 }
+
+// The reject is an outcome like any other, and may be destroyed with a second group.
+func TestARejectThatAnInquiryGaveIsGivenAgain(t *testing.T) {
+	g := newBench(t)
+	g.stream(1, inquiry(1, 2)) // the callee has never heard of its caller
+	g.expect(g.outcomes(), "[1:rejected 2:rejected]")
+	g.restart()
+	g.stream(1, call(a, 3, 2, "set"), inquiry(2, 3, 4))
+	g.expect(g.outcomes(), "[3:replied 2:rejected 3:replied 4:rejected]")
+	g.restart()
+	g.stream(1, inquiry(2, 4))
+	g.expect(g.outcomes(), "[2:rejected 4:rejected]")
+	g.stream(1, callHaving(5, 4), callHaving(6, 5), callHaving(7, 6))
+	g.expectGiven(1)
+}

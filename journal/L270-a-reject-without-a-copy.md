@@ -1,0 +1,13 @@
+# L270: a call that never ran could end as `Lost`
+
+**How it showed.** After a dead group is retired, a callee rejects the calls that an inquiry names and that it has not run. Asked again about such a call, it said `Lost`. If the reject had been destroyed with a second group, the caller was told that.
+
+**The cause.** Every outcome leaves a copy with its callee, except that this reject was sent directly. The inquiry also raises the number of the last call that has run, so the call then looked like one whose copy had gone.
+
+**The fix.** The reject is given like any other outcome. The caller's record is made first, since the copies belong to it. No other outcome is sent without a copy, but for `Lost` itself.
+
+**The test.** `TestARejectThatAnInquiryGaveIsGivenAgain`, in `internal/host`. `TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed` now finds two copies where it found one, and still that all are freed.
+
+**What it costs.** About 80 bytes for each such call, until its caller has the reject. It changes what an entry does (`entryFormat`, which had been raised since the last release).
+
+**Found by** an independent tester, by reading.
