@@ -35,10 +35,15 @@ func reason(err error) string {
 	return err.Error()
 }
 
+func untrusted(err error) bool {
+	_, is := errors.AsType[x509.UnknownAuthorityError](err)
+	return is
+}
+
 // explain adds what to do next to an error of the API.
 func (r *remote) explain(err error) error {
 	text := apiError{err}
-	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+	if untrusted(err) {
 		return advise(text, "Give the grid's authority with --ca, or MERIDIAN_CA.")
 	}
 	if unreachable(err) {

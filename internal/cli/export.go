@@ -60,7 +60,7 @@ func contentsText(end *apiv1.ExportEnd) string {
 func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, file *archive.Writer) (end *apiv1.ExportEnd, err error) {
 	stream, err := r.api.Export(ctx, connect.NewRequest(request))
 	if err != nil {
-		return nil, r.explain(err)
+		return nil, r.explainExport(err)
 	}
 	defer stream.Close()
 	progress := r.newGauge("exported", 0)
@@ -73,12 +73,20 @@ func (r *remote) export(ctx context.Context, request *apiv1.ExportRequest, file 
 		end = stream.Msg().GetEnd()
 	}
 	if err := stream.Err(); err != nil {
-		return nil, r.explain(err)
+		return nil, r.explainExport(err)
 	}
 	if end == nil {
 		return nil, advise(errors.New("the export was cut short"), "Run it again.")
 	}
 	return end, nil
+}
+
+// explainExport is explain for a request that changes nothing, and is not sent again until the time is up.
+func (r *remote) explainExport(err error) error {
+	if mayHaveHappened(err) && !unreachable(err) && !untrusted(err) {
+		return advise(apiError{err}, `Nothing was saved. Run it again, or see "meridian status".`)
+	}
+	return r.explain(err)
 }
 
 // writeWhole leaves at path either what was there, or all that write wrote, synced. It writes through a link.

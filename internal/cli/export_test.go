@@ -1,10 +1,21 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"io"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/api/v1/apiv1connect"
+	"meridian/internal/archive"
 )
 
 func TestAnExportOntoALinkReplacesItsTarget(t *testing.T) {
@@ -29,5 +40,24 @@ func TestAnExportOntoALinkReplacesItsTarget(t *testing.T) {
 		if _, err := os.Readlink(path); err != nil {
 			t.Errorf("a link was replaced: %v", err)
 		}
+	}
+}
+
+type failingExport struct {
+	apiv1connect.UnimplementedGridHandler
+}
+
+func (failingExport) Export(context.Context, *connect.Request[apiv1.ExportRequest], *connect.ServerStream[apiv1.ExportResponse]) error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("replica 0/2 is catching up"))
+}
+
+func TestAnExportThatFailsAtOnceDoesNotSayThatItsTimeWasUp(t *testing.T) {
+	_, handler := apiv1connect.NewGridHandler(failingExport{})
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	r := &remote{api: apiv1connect.NewGridClient(server.Client(), server.URL), errOut: io.Discard}
+	_, err := r.export(t.Context(), new(apiv1.ExportRequest), archive.NewWriter(io.Discard))
+	if text := fmt.Sprint(err); !strings.Contains(text, "catching up") || strings.Contains(text, "no answer within") || strings.Contains(text, "take effect") {
+		t.Errorf("the error is %s", text)
 	}
 }

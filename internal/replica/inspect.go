@@ -11,6 +11,7 @@ import (
 	"meridian/internal/host"
 	"meridian/internal/registry/request"
 	"meridian/internal/store"
+	"meridian/internal/wire"
 )
 
 // Health says how the replica is. It may be called from any goroutine; the caller must not change it.
@@ -192,7 +193,8 @@ func (c *courier) backlogs() (backlogs []*control.Backlog) {
 	return backlogs
 }
 
-// export reads a page of a service from a pinned checkpoint that is no older than the first question.
+// export reads a page of a service from a pinned checkpoint that is no older than the first question. Each page says
+// in which space the next begins, since the service may have left by then, or have come back into another.
 func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) {
 	if q.GiveUp {
 		a.r.server.Lane.Do(func() { a.r.server.Release(q.Reader, q.Image) })
@@ -200,9 +202,14 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 		return
 	}
 	var space store.SpaceID
+	var from []byte
 	ok := a.host != nil
-	if ok {
+	if ok && q.Image == 0 {
 		space, ok = a.host.SpaceOf(grid.ServiceID(q.Service))
+	} else if ok {
+		r := wire.Read(q.From)
+		space, from = store.SpaceID(r.Uint()), r.Rest()
+		ok = r.Err() == nil
 	}
 	if !ok {
 		done(&control.Report{Error: "the service doesn't run here"})
@@ -224,9 +231,11 @@ func (a *applier) export(q *control.ExportQuestion, done func(*control.Report)) 
 			done(&control.Report{Error: "the image for this export is not to be had: begin again"})
 			return
 		}
-		page, err := host.Export(image, space, q.From, a.r.limits.ExportPageBytes.Use())
+		page, err := host.Export(image, space, from, a.r.limits.ExportPageBytes.Use())
 		if len(page.GetNext()) == 0 {
 			server.Release(q.Reader, id)
+		} else {
+			page.Next = append(wire.Uint(nil, space), page.Next...)
 		}
 		if err != nil {
 			done(&control.Report{Error: err.Error()})
