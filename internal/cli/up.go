@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -99,7 +100,13 @@ func up(cmd *cobra.Command, o localgrid.Options) error {
 	if g, err = localgrid.Open(g.Dir()); err != nil {
 		return err
 	}
-	return g.Stop()
+	if cmd.Context().Err() == nil { // they have been stopped, by a down that may still hold the lock
+		return g.Stop()
+	}
+	if _, err := g.Down(); err != nil {
+		return advise(errors.Join(err, g.Stop()), `Some node may still run: "meridian down" stops it.`)
+	}
+	return nil
 }
 
 func reportReady(cmd *cobra.Command, g *localgrid.Grid, detached bool) error {
@@ -124,7 +131,7 @@ func downCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "down",
 		Short:   "Stop the grid on this machine",
-		Long:    "Down stops every process of a local grid, however it was started. The disks stay, and up restarts from them.",
+		Long:    "Down stops every process of a local grid, however it was started. The disks stay, and up restarts from them.\nIt refuses while another command is starting or changing the grid.",
 		Example: "  meridian down\n  meridian down && rm -r .meridian     # and forget all its data",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -133,8 +140,8 @@ func downCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			running := len(slices.DeleteFunc(g.Nodes(), func(n *localgrid.Node) bool { return !n.Running() }))
-			if err := g.Stop(); err != nil {
+			running, err := g.Down()
+			if err != nil {
 				return err
 			}
 			return report(cmd, map[string]int{"stopped": running}, "Stopped %s. The data stays in %s.", counted(running, "node"), g.Dir())

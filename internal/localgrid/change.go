@@ -64,6 +64,18 @@ func (g *Grid) consult(ctx context.Context, replacing ...grid.NodeID) error {
 	return nil
 }
 
+// Down is Stop for a grid that other programs may change. It refuses while one does, since that could start a node
+// afterwards. It returns how many nodes were running.
+func (g *Grid) Down() (stopped int, err error) {
+	release, err := g.claim()
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	running := slices.DeleteFunc(g.Nodes(), func(n *Node) bool { return !n.Running() })
+	return len(running), g.Stop()
+}
+
 // AddGroup starts one more group, and returns when it can be given services.
 func (g *Grid) AddGroup(ctx context.Context) (grid.GroupID, error) {
 	release, err := g.claim()
