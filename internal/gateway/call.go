@@ -103,7 +103,11 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		e.retryable, e.Body = false, []byte("the call had no identity of the client's, so sending it again could run it twice")
 	case lent && (e.Code == outcome.Gap || e.Code == outcome.UnknownSession):
 		e.Code, e.retryable = outcome.Unavailable, true // the lent session had expired, which is not the client's affair
-	case lent && (e.Code == outcome.BadStamp || e.Code == outcome.Expired && e.TurnedAway):
+	case lent && e.Code == outcome.Expired && e.TurnedAway:
+		e.Code, e.retryable = outcome.Unavailable, true
+		e.Body = []byte("the service can't tell this call from those that it has forgotten, as happens just after its group " +
+			"was retired while it was down, or if clocks are or were wrong: see `meridian status`")
+	case lent && e.Code == outcome.BadStamp:
 		e.Code, e.retryable = outcome.Unavailable, true
 		e.Body = []byte("the clocks of this gateway and of the service's group disagree: see `meridian status`")
 	}

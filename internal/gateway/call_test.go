@@ -145,3 +145,13 @@ func FuzzParseCall(f *testing.F) {
 		}
 	})
 }
+
+// The stand-in for a service that was lost with its group answers so for a while, with every clock right.
+func TestACallWhoseStampIsForgottenDoesNotBlameTheClocks(t *testing.T) {
+	g := newTestGrid(t)
+	_, text := g.open(0, Config{}).do(http.MethodPost, callPath+"s/forgotten", g.token(token.Claims{Role: token.Call}), "")
+	var p outcome.Problem
+	if err := json.Unmarshal([]byte(text), &p); err != nil || !p.Retryable || !strings.Contains(text, "retired") || strings.Contains(text, "disagree") {
+		t.Errorf("the answer is %s", text)
+	}
+}

@@ -153,7 +153,7 @@ func (g *testGrid) deliver(group grid.GroupID, c grid.ClientCall, replies map[ui
 	switch {
 	case group != s.route.Owner:
 		a.Status, a.Attempt = grid.Moved, c.Attempt
-	case c.Number <= session.dropped:
+	case c.Number <= session.dropped || string(c.Method) == "forgotten":
 		a.Status, a.Attempt = grid.Expired, c.Attempt
 	case c.Number <= session.ran:
 		a = session.saved[c.Number]
