@@ -147,6 +147,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
+- [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -206,6 +207,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S212](S212-damaged-lists-were-believed.md): damaged lists of revoked tokens and retired groups, and damaged audit notes, were believed.
 - [S230](S230-long-polls-shut-a-session-out.md): 16 long polls shut a Go client's session out of a healthy service.
 - [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
+- [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -264,3 +266,6 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P110](P110-errors-that-denied-a-change.md): errors of `Import` and `Call` said that nothing had changed, when something had.
 - [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
 - [P112](P112-a-stale-plan-was-carried-out-in-part.md): a plan that was out of date was carried out in part, and an interrupted one was refused.
+- [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
+- [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
+- [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
