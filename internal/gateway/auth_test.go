@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -255,4 +256,24 @@ func TestAViewTokenCannotKeepAGroupsLeaderBusy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATokenIsRevokedWhileTheGatewaysDiskHangs(t *testing.T) {
+	hung, write := make(chan struct{}), writeRevocations
+	writeRevocations = func(path string, list any) error { <-hung; return write(path, list) }
+	t.Cleanup(func() { writeRevocations = write })
+	g, dir := newTestGrid(t), t.TempDir()
+	gateway, mend := g.open(0, Config{Dir: dir}), sync.OnceFunc(func() { close(hung) })
+	defer mend()
+	stolen := g.token(token.Claims{ID: "stolen", Role: token.Call})
+	want(t, gateway.post("s/add", stolen, ""), "1")
+	g.change(func() { g.revoked = []string{"stolen"} })
+	eventually(t, "the token is refused", func() bool { return gateway.post("s/add", stolen, "") == "refusal unauthenticated" })
+
+	g.change(func() { g.noAnswers = true })
+	mend()
+	eventually(t, "the newest list is saved", func() bool {
+		var saved revocations
+		return saved.load(dir) == nil && saved.ids["stolen"]
+	})
 }

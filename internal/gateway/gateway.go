@@ -244,7 +244,11 @@ func (g *Gateway) keepHouse() {
 	defer ticker.Stop()
 	for {
 		g.pollRevocations()
+		err := g.bearers.revoked.saveApart(&g.running)
 		g.bearers.sweep(g.cfg.Router.Now())
+		if err != nil {
+			g.cfg.Log.Error("the list of revoked tokens was not saved", "error", err)
+		}
 		g.sessions.sweep(time.Now())
 		select {
 		case <-g.ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	apiv1 "meridian/api/v1"
@@ -23,6 +24,8 @@ const (
 	revocationsFormat = 1
 	// firstListWait is how long a request waits for a new gateway's first list.
 	firstListWait = 5 * time.Second
+	// savePatience is how long the end of a revoked token may wait for the disk.
+	savePatience = revocationPoll / 4
 )
 
 // revocations is the gateway's copy of the registry's list of revoked tokens.
@@ -31,6 +34,8 @@ type revocations struct {
 	index uint64 // of the registry's log, as of which the list is whole
 	path  string // empty if it isn't kept
 	dirty bool
+	// saving brings the result of the write that is under way, or is nil.
+	saving chan error
 	// fetched is closed once there is a list. An empty disk is no proof that nothing has been revoked.
 	fetched chan struct{}
 }
@@ -101,13 +106,33 @@ func (r *revocations) update(index uint64, ids []string) {
 	}
 }
 
+// writeRevocations is a variable so that a test can hang the disk.
+var writeRevocations = topology.WriteSealed
+
 func (r *revocations) save() error {
 	if !r.dirty || r.path == "" {
 		return nil
 	}
-	err := topology.WriteSealed(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids))})
+	err := writeRevocations(r.path, savedRevocations{revocationsFormat, r.index, slices.Sorted(maps.Keys(r.ids))})
 	r.dirty = err != nil
 	return err
+}
+
+// saveApart is save for the list's only writer, whom a disk that hangs must not keep from ending tokens. One write is
+// under way at a time, and a later call picks up its result.
+func (r *revocations) saveApart(running *sync.WaitGroup) error {
+	if r.saving == nil {
+		list, done := *r, make(chan error, 1) // update replaces the ids, and never changes them
+		r.saving, r.dirty = done, false
+		running.Go(func() { done <- list.save() })
+	}
+	select {
+	case err := <-r.saving:
+		r.saving, r.dirty = nil, r.dirty || err != nil
+		return err
+	case <-time.After(savePatience):
+		return nil
+	}
 }
 
 func decodeRevocations(report *control.Report) (index uint64, ids []string, ok bool) {
@@ -119,7 +144,7 @@ func decodeRevocations(report *control.Report) (index uint64, ids []string, ok b
 	return response.Index, list.Ids, err == nil
 }
 
-// pollRevocations is the only writer of the list, so it saves it without the lock.
+// pollRevocations is the only writer of the list, so it reads it without the lock.
 func (g *Gateway) pollRevocations() {
 	query := &request.Query{Kind: &request.Query_Revocations{Revocations: true}}
 	question, timeout := query.Question(), revocationPoll
@@ -141,9 +166,6 @@ func (g *Gateway) pollRevocations() {
 	g.bearers.revoked.update(index, ids)
 	g.bearers.mu.Unlock()
 	g.metrics.revocationsAt.SetToCurrentTime()
-	if err := g.bearers.revoked.save(); err != nil {
-		g.cfg.Log.Error("the list of revoked tokens was not saved", "error", err)
-	}
 	g.revokeEndedKeys()
 }
 

@@ -1,0 +1,13 @@
+# L271: a gateway whose disk hung let revoked tokens go on
+
+**How it showed.** With the write of its list held up, a gateway that could reach the registry went on taking a revoked token's calls, for as long as that lasted.
+
+**The cause.** One goroutine asks for the list, saves it, and then ends the tokens that are on it or have expired. It waited for the disk without a bound, and so neither ended tokens nor asked again.
+
+**The fix.** Another goroutine writes, one list at a time, and is waited for only for 250 ms in each round. A list that has changed meanwhile is written next, also if the registry has gone down since.
+
+**The test.** `TestATokenIsRevokedWhileTheGatewaysDiskHangs`, in `internal/gateway`.
+
+**What it costs.** With a disk that slow, a token is refused before that is saved. A gateway that then crashes has its older list until the registry answers, as after any write that failed.
+
+**Found by** an independent tester, by reading.
