@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -23,17 +25,19 @@ func (s *Server) Where(ctx context.Context, r *connect.Request[apiv1.WhereReques
 // Deploy creates services.
 func (s *Server) Deploy(ctx context.Context, r *connect.Request[apiv1.DeployRequest]) (*connect.Response[apiv1.DeployResponse], error) {
 	s.awaitFounding(ctx)
-	hash, err := s.storeModule(ctx, r.Msg.Module)
-	if err != nil || len(r.Msg.Services) == 0 && len(r.Msg.Module.Code) > 0 {
+	if len(r.Msg.Services) == 0 && len(r.Msg.Module.GetCode()) > 0 {
+		hash, err := s.storeModule(ctx, r.Msg.Module)
 		return respond(&apiv1.DeployResponse{Module: hash}, err)
 	}
-	r.Msg.Module = &apiv1.Module{Hash: hash}
 	response := new(apiv1.DeployResponse)
-	c := &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}
-	if slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
-		c.Down = s.leaderless(ctx)
-	}
-	return respond(response, s.submit(ctx, c, response, deployTimeout))
+	return respond(response, s.withModule(ctx, r.Msg.Module, r.Msg.Key, func(hash []byte) error {
+		r.Msg.Module = &apiv1.Module{Hash: hash}
+		c := &request.Command{Kind: &request.Command_Deploy{Deploy: r.Msg}}
+		if slices.ContainsFunc(r.Msg.Services, func(s *apiv1.NewService) bool { return s.Group == nil }) {
+			c.Down = s.leaderless(ctx)
+		}
+		return s.submit(ctx, c, response, deployTimeout)
+	}))
 }
 
 // leaderless returns the groups for which no leader answers. The registry learns that only of one that it has told something.
@@ -75,13 +79,31 @@ func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRe
 	if err := s.mayChange(ctx, r.Msg.Address); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return nil, err
 	}
-	hash, err := s.storeModule(ctx, r.Msg.Module)
-	if err != nil {
-		return nil, err
-	}
-	r.Msg.Module = &apiv1.Module{Hash: hash}
 	response := new(apiv1.UpgradeResponse)
-	return respond(response, s.submit(ctx, &request.Command{Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout))
+	return respond(response, s.withModule(ctx, r.Msg.Module, "", func(hash []byte) error {
+		r.Msg.Module = &apiv1.Module{Hash: hash}
+		return s.submit(ctx, &request.Command{Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout)
+	}))
+}
+
+// withModule stores a module, and submits the command that names it. A refusal of the code speaks for this copy of the request
+// only: another may have found room, or a faster machine. So a command with a key is submitted all the same. It gets the answer
+// of the first copy or, if the registry lacks the module, is refused for all of them.
+func (s *Server) withModule(ctx context.Context, m *apiv1.Module, ownKey string, submit func(hash []byte) error) error {
+	hash, refusal := s.storeModule(ctx, m)
+	if refusal == nil {
+		return submit(hash)
+	}
+	key, _ := ctx.Value(requestKey{}).(string)
+	sum, code := sha256.Sum256(m.GetCode()), connect.CodeOf(refusal)
+	malformed := len(m.GetCode()) == 0 || len(m.Hash) > 0 && !bytes.Equal(m.Hash, sum[:])
+	if key+ownKey == "" || malformed || code != connect.CodeResourceExhausted && code != connect.CodeInvalidArgument {
+		return refusal
+	}
+	if err := submit(sum[:]); connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	return refusal
 }
 
 // storeModule checks code, gives it to the registry, and returns its hash. That is a command of its own, and
