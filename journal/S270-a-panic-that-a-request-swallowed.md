@@ -12,6 +12,8 @@ The lane stayed marked as running, so the router never ran again, and nothing re
 **What it costs.** One deferred call each time that a caller runs a lane. That was not measured.
 
 **The gateway that was unready** was probably not this. A command passes over a gateway only if it can't connect to it. About 20 commands in those 280 s each took the two gateways in a random order, and all were served by the other one.
-So the first was most likely not listening at all. It logged no stop and no panic, the machine had killed nothing for its memory, and the script didn't look whether its process was still there. That points to a signal from outside, which was not shown.
+So the first was most likely not listening at all. It logged no stop and no panic, the machine had killed nothing for its memory, and the script didn't look whether its process was still there. Of 24 commands, all passed over a gateway that had been killed, and half failed at one that was left paused.
+It showed once more in about 100 pauses, with this fix: the gateway's process had gone, with nothing in its log. So had three replicas that had been paused for minutes, and could run no code, while all that ran lived on.
+That points to a signal from outside to the paused processes of a shared machine. The signal and its sender are not known.
 
 **Found by** a developer, by reading, after an independent tester's lead.
