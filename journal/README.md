@@ -153,6 +153,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L243](L243-frames-of-two-branches.md): frames of two branches could make one log.
 - [L250](L250-calls-rejected-for-their-replies-room.md): accepted calls were rejected for want of room for their replies.
 - [L251](L251-a-call-back-through-an-outage.md): an outage ended a deferred reply that was to come by a call back.
+- [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
+- [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
+- [L272](L272-a-resend-refused-for-its-module.md): the resend of a deploy that had succeeded could hear that nothing was changed.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -214,6 +217,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
 - [S260](S260-sessions-shut-out-after-a-long-kill.md): after a group had been killed for over 5 minutes, sessions with a call in doubt stayed shut out.
 - [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
+- [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -272,3 +276,6 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P110](P110-errors-that-denied-a-change.md): errors of `Import` and `Call` said that nothing had changed, when something had.
 - [P111](P111-a-test-that-heard-the-wrong-group.md): a test took the registry's frame for a group's answer.
 - [P112](P112-a-stale-plan-was-carried-out-in-part.md): a plan that was out of date was carried out in part, and an interrupted one was refused.
+- [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
+- [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
+- [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
