@@ -1,0 +1,13 @@
+# S271: each stall of its destination renewed a heavy writer's credit, so its move never caught up
+
+**How it showed.** Under faults on an overloaded machine, two moves of small services were aborted: "did not catch up within 2m". Neither service had been slowed. Nothing was lost. That these two had this cause is an inference; a story shows that it is enough.
+
+**The cause.** A service may write 32 MiB ahead of what is sent before it is slowed. So that an outage of the destination would not hold up its callers, it got all of that anew whenever the destination had been silent for a second.
+
+**The fix.** It is not slowed during a stall, and ends one with no debt, but it gets no new credit.
+
+**The test.** `TestAHeavyWriterMovesToAGroupThatKeepsStalling`, in `internal/sim`.
+
+**What it costs.** A service that has written over 32 MiB during an outage is slowed as soon as that is over, until its changes have been sent. Before, it could write 32 MiB more first. What an entry does changes (`entryFormat`).
+
+**Found by** an independent tester, as a lead, and a developer who followed it.
