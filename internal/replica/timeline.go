@@ -78,9 +78,8 @@ func (a *applier) recordEntry(took time.Duration) {
 	span := timeline.Span{Kind: timeline.Applied, Start: t.now.Add(-took), End: t.now, Entry: a.machine.Index()}
 	t.recent[span.Entry%uint64(len(t.recent))] = appliedAt{span.Entry, t.now}
 	if a.host != nil {
-		// Fuel is a rough measure of time, so a handler is named if it accounts for a fair part of the entry.
-		if address, ran := a.host.Observe(t); took >= longApply && ran >= took/8 {
-			span.Note = address
+		if address, ran := a.host.Observe(t); took >= longApply && ran >= longApply/8 {
+			span.Note, span.Number = address, uint64(ran)
 		}
 	}
 	t.mailboxes.EndEntry(t.recorder, t.now)

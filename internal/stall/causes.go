@@ -2,6 +2,7 @@ package stall
 
 import (
 	"slices"
+	"time"
 	"sort"
 
 	"meridian/internal/grid"
@@ -113,7 +114,7 @@ func (g *group) applying(leader *node) rule {
 		exceptAs(g.leader[timeline.AwaitCopy], Apply, "waiting for a copy").
 		exceptBusy(g.leader[timeline.MachineBusy], Apply).
 		except(g.leader[timeline.Applied], func(s span) rule {
-			if s.Note != "" {
+			if g.mostlyHandler(s) {
 				return blame(Apply, s.node, "running a handler of "+s.Note)
 			}
 			return blame(Apply, s.node, "applying entries")
@@ -126,6 +127,21 @@ func (g *group) applying(leader *node) rule {
 			blame(NotRunning, s.node, "the thread that applies entries was waiting for a CPU")(l, until)
 		}
 	})
+}
+
+// mostlyHandler reports whether an entry's longest handler accounts for a fair part of it. Fuel is only a rough measure of
+// time, and says nothing of the time in which the thread waited for a CPU.
+func (g *group) mostlyHandler(entry span) bool {
+	if entry.Note == "" {
+		return false
+	}
+	worked := entry.Length()
+	for _, s := range g.leader[timeline.Preempted] {
+		if s.node == entry.node && s.Start < entry.End && entry.Start < s.End {
+			worked -= time.Duration(s.Number)
+		}
+	}
+	return time.Duration(entry.Number) >= worked/8
 }
 
 // unknown charges a time in which the call's place is not known, but which ends or begins in a group.

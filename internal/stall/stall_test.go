@@ -178,3 +178,21 @@ func TestSharesAddUpWhateverTheTimelinesSay(t *testing.T) {
 		}
 	})
 }
+
+// An entry takes 96 ms, of which its handler accounts for 10.
+func TestAHandlerIsNamedThoughItsThreadMostlyWaitedForACPU(t *testing.T) {
+	for waited, want := range map[int]bool{0: false, 80: true} {
+		entry := logged(1, 100, 102, 104, 200)
+		entry[3].Start, entry[3].Note, entry[3].Number = at(104), "slow", uint64(at(10))
+		if waited > 0 {
+			entry = append(entry, timeline.Span{Kind: timeline.Preempted, Start: at(104), End: at(200), Number: uint64(at(waited))})
+		}
+		named := false
+		for _, s := range Explain(Call{Start: at(100), End: at(200), Service: Service{ID: 1}}, alone(entry)) {
+			named = named || s.Detail == "running a handler of slow"
+		}
+		if named != want {
+			t.Errorf("with a wait of %d ms for a CPU, the handler is named: %v", waited, named)
+		}
+	}
+}

@@ -42,7 +42,7 @@ const (
 	Flushed
 	// Committed is the leader's learning that the log is committed up to Entry.
 	Committed
-	// Applied is the leader's applying an Entry. Note names a service whose handler took much of that time.
+	// Applied is the leader's applying an Entry. Note may name the service with its longest handler, which by its fuel ran for Number nanoseconds.
 	Applied
 
 	// Produced is the leader's getting the slices that an Entry made for Peer, of which Number is the first.

@@ -1,0 +1,13 @@
+# P113: on a busy machine, `slow` didn't name the handler that a call had waited for
+
+**How it showed.** `TestALongHandlerIsNamed` failed once, at a load average of 140. Of an entry's 234 ms, 222 were a wait for a CPU, and the other 12 were put down to "applying entries".
+
+**The cause.** A handler was named if, by its fuel, it took an eighth of its entry. The entry's time included that wait.
+
+**The fix.** The leader records the handler and its fuel, and the explanation judges it against the time in which the thread ran. The test is unchanged.
+
+**The test.** `TestAHandlerIsNamedThoughItsThreadMostlyWaitedForACPU`, in `internal/stall`.
+
+**What it costs.** Nothing that was measured.
+
+**Found by** CI, on a busy machine.
