@@ -11,7 +11,7 @@ It also opens the disk's reserve anew, which it would have gone on counting. A n
 
 **What it costs.** Nothing that was measured.
 
-**Attacked.** 65 wipes of 10 kinds under a running replica all healed, with 23,694 checked calls. But an old build's log that was put under a running replica got this build's marks. The folder is now marked only once it has opened,
-which that log's own version prevents. An empty state may be made beside it first.
+**Attacked.** 65 wipes of 10 kinds under a running replica all healed, with 23,694 checked calls. But an old build's log that was put under a running replica got this build's marks. The first mend missed that `Open` reports a bad log apart, as a second tester showed.
+The folder is now marked only once its log has opened, which an old one's version prevents (`TestAnOldBuildsLogUnderARunningReplicaIsNotMarked`). An empty state may be made beside it first.
 
 **Found by** an independent tester, on real processes.

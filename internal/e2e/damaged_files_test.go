@@ -5,9 +5,12 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"meridian/internal/topology"
 )
@@ -36,4 +39,33 @@ func TestOneBitInAListOfPeersEndsNoReplica(t *testing.T) {
 		u.run("call visits add 1")
 	}
 	u.prints("call visits get", "2")
+}
+
+func TestAnOldBuildsLogUnderARunningReplicaIsNotMarked(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	u.run("deploy examples/counter --address visits")
+	n := u.openGrid().Group(0)[2]
+	u.must(n.Pause())
+	entries, err := os.ReadDir(n.DataDir())
+	u.must(err)
+	for _, entry := range entries {
+		u.must(os.RemoveAll(filepath.Join(n.DataDir(), entry.Name())))
+	}
+	label, log := make([]byte, 4096), filepath.Join(n.DataDir(), "log")
+	label[8] = 2 // the version
+	binary.LittleEndian.PutUint64(label, xxh3.Hash(label[8:24]))
+	u.must(os.Mkdir(log, 0o700))
+	u.must(os.WriteFile(filepath.Join(log, "label"), label, 0o600))
+	u.must(n.Resume())
+	u.waitUntil("the node has refused the log", func() bool {
+		u.try(nil, "call visits add 1")
+		return !n.Running()
+	})
+	for _, dir := range []string{n.DataDir(), log} {
+		if marks, _ := filepath.Glob(filepath.Join(dir, "owner-*")); len(marks) > 0 {
+			t.Errorf("it has written %v", marks)
+		}
+	}
 }

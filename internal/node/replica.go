@@ -189,8 +189,10 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := k.marks.write(k.marks.folders()...); err != nil {
-		k.log.Warn("could not mark every folder of the data", "error", err)
+	if len(stopped) == 0 { // a log that has not opened may be an old build's
+		if err := k.marks.write(k.marks.folders()...); err != nil {
+			k.log.Warn("could not mark every folder of the data", "error", err)
+		}
 	}
 	k.life.Store(&life{w, r})
 	k.open.Store(r)
