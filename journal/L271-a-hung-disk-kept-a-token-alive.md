@@ -10,4 +10,7 @@
 
 **What it costs.** With a disk that slow, a token is refused before that is saved. A gateway that then crashes has its older list until the registry answers, as after any write that failed.
 
+**Attacked.** Broken on real processes, and mended. Once any node had been replaced, the gateway waited for its disk to take the list of peers, and every handshake waited behind that. So it lost the registry,
+and took a revoked token's calls until its lease ended. A gateway now waits a second for that file, and then goes on as it does on a full disk (`TestAGatewayGoesOnMeetingNodesWhileItsDiskHangs`).
+
 **Found by** an independent tester, by reading.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/topology"
@@ -45,6 +46,7 @@ type directory struct {
 	learned map[topology.Name]topology.Member // what the file holds,
 	unsaved bool                              // unless the disk was full, or the file damaged
 	reserve peersReserve
+	late    *lateSave // that a gateway has stopped waiting for
 }
 
 func openDirectory(folder topology.Folder, configured []topology.Member, self topology.Member, log *slog.Logger) (*directory, error) {
@@ -110,7 +112,7 @@ func (d *directory) Learn(heard ...topology.Member) error {
 	defer d.mu.Unlock()
 	old := *d.members.Load()
 	if !slices.ContainsFunc(heard, func(m topology.Member) bool { return m.Generation > old[m.ID()].Generation }) {
-		d.unsaved = d.unsaved && topology.WriteSealed(d.path, d.learned) != nil
+		d.unsaved = d.unsaved && d.save(d.learned) != nil
 		return nil
 	}
 	members, learned, ownGroup := maps.Clone(old), maps.Clone(d.learned), false
@@ -121,7 +123,7 @@ func (d *directory) Learn(heard ...topology.Member) error {
 			d.log.Info("learned of a node", "peer", m.ID().String(), "generation", m.Generation, "address", m.Address)
 		}
 	}
-	err := topology.WriteSealed(d.path, learned)
+	err := d.save(learned)
 	if ownGroup {
 		if failure := d.reserve.write(d.ownGroup(learned)); failure != nil && err != nil {
 			return errors.Join(err, failure)
@@ -136,6 +138,45 @@ func (d *directory) Learn(heard ...topology.Member) error {
 		d.replaced(err)
 	}
 	return nil
+}
+
+type lateSave struct {
+	of   map[topology.Name]topology.Member
+	done chan error
+}
+
+// savePatience is how long a gateway's connections may wait for its disk.
+const savePatience = time.Second
+
+var errSlowDisk = errors.New("the disk has yet to take it")
+
+// writePeers is a variable so that a test can hang the disk.
+var writePeers = topology.WriteSealed
+
+// save writes the file. Every handshake waits for that, and a gateway needs no disk to serve, so it goes on without one that hangs.
+func (d *directory) save(learned map[topology.Name]topology.Member) error {
+	if d.self.Node.Group != grid.Gateways {
+		return writePeers(d.path, learned)
+	}
+	if late := d.late; late != nil {
+		select {
+		case err := <-late.done:
+			if d.late = nil; maps.Equal(late.of, learned) {
+				return err
+			}
+		default:
+			return errSlowDisk
+		}
+	}
+	of, done := maps.Clone(learned), make(chan error, 1)
+	go func() { done <- writePeers(d.path, of) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(savePatience):
+		d.late = &lateSave{of, done}
+		return errSlowDisk
+	}
 }
 
 func (d *directory) ownGroup(learned map[topology.Name]topology.Member) []topology.Member {
