@@ -10,4 +10,6 @@
 
 **What it costs.** Bad code with a key takes one entry in the registry's log, and is not refused while the registry is down. Like any refusal, this one uses up its key: a later copy whose code is accepted hears that the grid had no such module.
 
+**Attacked.** Deploys and upgrades with new, used and repeated keys, with good, bad, mismatched and missing code, through two gateways and after a delete, all got true answers. A registry with no room for the module was only read.
+
 **Found by** an independent tester, by reading.

@@ -10,4 +10,6 @@
 
 **What it costs.** Nothing.
 
+**Attacked.** A call to a service that was deleted with its dead group got the new words, and later that the service has been deleted.
+
 **Found by** an independent tester, on real processes.

@@ -16,4 +16,6 @@ So the first was most likely not listening at all. It logged no stop and no pani
 It showed once more in about 100 pauses, with this fix: the gateway's process had gone, with nothing in its log. So had three replicas that had been paused for minutes, and could run no code, while all that ran lived on.
 That points to a signal from outside to the paused processes of a shared machine. The signal and its sender are not known.
 
+**Attacked.** Only read, and its test was run: no input is known that makes a lane panic. No node ended by itself in the runs with kills and pauses.
+
 **Found by** a developer, by reading, after an independent tester's lead.

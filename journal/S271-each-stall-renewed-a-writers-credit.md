@@ -10,4 +10,6 @@
 
 **What it costs.** A service that has written over 32 MiB during an outage is slowed as soon as that is over, until its changes have been sent. Before, it could write 32 MiB more first. What an entry does changes (`entryFormat`).
 
+**Attacked.** A heavy writer moved while its destination was paused for 1.3 s at a time: both moves that met a stall ended, and no call took over 1.3 s. With a faster writer and the destination paused 70 to 90% of the time, two moves slowed their service and were still aborted at the documented 512 MiB. All 12,189 calls ran once.
+
 **Found by** an independent tester, as a lead, and a developer who followed it.

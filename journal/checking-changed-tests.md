@@ -334,3 +334,15 @@ A delete on full disks no longer leaves a callee without copies ([P11](P11-where
 | `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace` looks at the keys on the disk, in place of the space's number | Stricter. It also demands that nothing is charged, that the copies stay, and that the old space goes in the end. |
 | `TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace` and `TestReplicasAgreeWhenAMoveStripsADeletedService` want a stripped service with its copies | Yes. The demands on the disks and on the replicas are the same. |
 | `TestStoreMatchesModel` drops ranges too | Stricter. Its check of the disk also used to miss the spaces outside the first part. |
+
+## Tests that changed with the testers' finds
+
+Each was read by somebody who had not written it, and some were run against planted bugs.
+
+| change | as strict? |
+|---|---|
+| L210: the test that groups confirm an unknown address is replaced | **No.** It had also shown that all groups are asked. A new test does. |
+| L211: one case of a retirement is now refused | Yes. It fails without the fix. |
+| L251: group 1 acknowledges in eight tests of `host` | Yes. But in eight **others** it still didn't, so the roll call stopped the time whatever the older rules did, and two planted bugs in those went unseen. Those tests now have no roll call (`newBenchWithoutRoll`), and the same planted bugs are all caught as before. |
+| L270: a count of copies goes from 1 to 2 | Yes. That all are freed is checked as before. |
+| P111: the thief's frames are kept by their senders | Yes, by reading. |

@@ -11,7 +11,7 @@ import (
 // The client gives up on its call 2, and acknowledges it. Its session is forgotten, and it begins again under the same name.
 func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
 	for _, newCalls := range []uint64{0, 1, 2} {
-		g := newBench(t)
+		g := newBenchWithoutRoll(t)
 		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 			if m.Kind == sandbox.KindOutcome {
 				return h.ReplyTo(1, []byte("old"))
@@ -41,7 +41,7 @@ func TestATicketThatOutlivesItsSessionAnswersNoCallOfTheNext(t *testing.T) {
 
 // A session's outcomes expire in order, and this client acknowledges none. Group 1 stays down.
 func TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		if string(m.Method) != "relay" {
 			return h.Reply(make([]byte, grid.MaxBodyBytes))
@@ -63,7 +63,7 @@ func TestATicketThatWaitsLongDoesNotKeepItsServiceFullOfOldOutcomes(t *testing.T
 
 // The call that is to bring the news was made by another handler, so it doesn't serve the ticket.
 func TestADeferredReplyWaitsWhileACalleesGroupAcknowledgesNothing(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.client(1, g.now, "ask")
 	g.client(2, g.now, "defer")
 	g.passSeconds(time.Hour)
@@ -75,7 +75,7 @@ func TestADeferredReplyWaitsWhileACalleesGroupAcknowledgesNothing(t *testing.T) 
 
 // The new session's call 2 has expired, so a resend of it may be waiting at a gateway. The old reply is not its outcome.
 func TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.handler = relayOr([]byte("new"))
 	g.client(1, g.now, "get")
 	g.client(2, g.now, "relay")
@@ -91,7 +91,7 @@ func TestATicketThatOutlivesItsSessionAnswersNoExpiredCallOfTheNext(t *testing.T
 
 // Others fill the service with outcomes. Dropping the record of the call that waits would make no room.
 func TestOtherSessionsOutcomesDoNotExpireACallThatWaits(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.handler = relayOr(make([]byte, grid.MaxBodyBytes))
 	sent := g.now
 	g.client(1, sent, "relay")

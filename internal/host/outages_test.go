@@ -53,7 +53,7 @@ func TestManyOutagesDoNotUseUpTheTimeForAReply(t *testing.T) {
 		"of a callee": func(g *bench) { g.passSeconds(3 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newBench(t)
+			g := newBenchWithoutRoll(t)
 			if name == "of a callee" {
 				g.client(1, g.now, "ask")
 				g.told()
@@ -75,7 +75,7 @@ func TestManyOutagesDoNotUseUpTheTimeForAReply(t *testing.T) {
 
 // Group 1 has taken the call, and goes down before it answers. The call was made by another handler, so it doesn't serve the ticket.
 func TestADeferredReplyOutlastsAnOutageOfAGroupThatHasTakenACall(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.client(1, g.now, "ask")
 	g.client(2, g.now, "defer")
 	g.acknowledgeAll(1)
@@ -110,7 +110,7 @@ func (g *bench) chain() (send func(to grid.ServiceID, method string)) {
 // Each service waits for a call that another of its handlers has made, and only the last of those is to the service that can't run.
 func TestADeferredReplyOutlastsAnOutageFarDownAChain(t *testing.T) {
 	for _, last := range []string{"far", "a"} {
-		g := newBench(t)
+		g := newBenchWithoutRoll(t)
 		send, end := g.chain(), func() {}
 		if last == "a" {
 			end = g.freezeA()
@@ -134,7 +134,7 @@ func TestADeferredReplyOutlastsAnOutageFarDownAChain(t *testing.T) {
 
 // They have told each other of an outage, and must not go on doing so.
 func TestServicesThatHaveForgottenToAnswerEachOtherDoNotWaitForEver(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	send := g.chain()
 	send(4, "5")
 	send(5, "4")
@@ -147,7 +147,7 @@ func TestServicesThatHaveForgottenToAnswerEachOtherDoNotWaitForEver(t *testing.T
 
 // The callee passes back what it is told in the same entry, and each message takes half a second. The test of twins found this.
 func TestWordOfAnOutageDoesNotGoRoundForEver(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.client(1, g.now, "ask")
 	g.client(2, g.now, "defer")
 	for left, rounds := uint64(g.host.standstill()), 0; left > 0; rounds++ {
@@ -169,7 +169,7 @@ func TestWordOfAnOutageDoesNotGoRoundForEver(t *testing.T) {
 func TestQuestionsAfterCalleesDoNotPileUpOnASlowStream(t *testing.T) {
 	lower(t, &defaults.Machine.LongStreamBytes, 1)
 	lower(t, &defaults.Machine.SliceBytes, 1)
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	send, streams := g.chain(), &g.host.env.Streams
 	for id := grid.ServiceID(4); id <= 9; id++ {
 		send(id, "far")
@@ -184,7 +184,7 @@ func TestQuestionsAfterCalleesDoNotPileUpOnASlowStream(t *testing.T) {
 
 // A group that a has left is down, and has the call.
 func TestACalleeThatLacksACallSaysThatItStandsStill(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.stream(1, call(a, 1, 0, "defer"))
 	for lacking := range uint64(2) {
 		g.stream(1, (&grid.Message{Kind: grid.KindAskAfter, To: a, Epoch: 1, From: far, Number: 1 + lacking}).Append(nil))
@@ -193,7 +193,7 @@ func TestACalleeThatLacksACallSaysThatItStandsStill(t *testing.T) {
 }
 
 func TestADeferredReplyWaitsWhileFullDisksLeaveOutcomesInTheirStreams(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.client(1, g.now, "ask")
 	g.client(2, g.now, "defer")
 	g.grant(diskspace.Outcome, -1)
@@ -203,7 +203,7 @@ func TestADeferredReplyWaitsWhileFullDisksLeaveOutcomesInTheirStreams(t *testing
 
 // Each costs a millisecond. Seed 190 of the simulation found this.
 func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	for end := g.now.Add(grid.MaxReplyWait * 13 / 12); g.now < end; g.stayUp(time.Second) {
@@ -218,7 +218,7 @@ func TestAForgottenReplyEndsAmongEndlessElections(t *testing.T) {
 // The group is up for a tenth of a second between pauses, none of which is long enough for an election.
 func TestManyHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
 	for _, hitch := range []time.Duration{150, 400, 900, 1400} {
-		g := newBench(t)
+		g := newBenchWithoutRoll(t)
 		g.client(1, g.now, "defer")
 		for range 600 {
 			g.wait(hitch * time.Millisecond)
@@ -229,7 +229,7 @@ func TestManyHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
 }
 
 func TestAForgottenReplyEndsThoughEveryPulseIsLate(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	for range grid.MaxReplyWait * 13 / 12 / (defaults.Host.ReplyGap.Get() / momentsPerGap) {
@@ -261,7 +261,7 @@ const next grid.ServiceID = 4
 func newLine(t *testing.T, length int, circle bool, link time.Duration) *line {
 	l := &line{circle: circle, link: link, ways: map[*bench][]carried{}}
 	for i := range length {
-		g := newBench(t)
+		g := newBenchWithoutRoll(t)
 		g.rows(&control.Row{Service: uint32(next), Address: "next", Owner: 2, Epoch: 1})
 		g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 			switch string(m.Method) {
@@ -357,7 +357,7 @@ func TestALongLinkIsNoHitch(t *testing.T) {
 
 // Several callees may between them always be in a hitch.
 func TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	word := grid.Message{Kind: grid.KindStandsStill, To: a, Epoch: 1, From: far, Body: wire.Uint(wire.Uint(nil, time.Hour), 0)}
@@ -373,7 +373,7 @@ func TestThousandsOfHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
 	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
 		return
 	}
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
 	g.client(1, g.now, "defer")
 	for range 3000 {
@@ -419,12 +419,12 @@ func (g *bench) strandOutcome(deleteCallee bool) string {
 }
 
 func TestADeferredReplyOutlastsAnOutageOfAGroupThatItsServiceHasLeft(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.expect(g.strandOutcome(false), "1 replied")
 }
 
 func TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.expect(g.strandOutcome(true), "")
 	g.rows(&control.Row{Service: 1, Address: "a", Epoch: 2})
 	g.restart()
@@ -435,7 +435,7 @@ func TestADeferredReplyOutlastsThatOutageThoughTheCalleeHasNoCopy(t *testing.T) 
 
 // The callee has moved. It has put off its reply to one call, and has answered the other, by a group that is now down.
 func TestTheTimeForAReplyStandsStillOnlyWhileAGivenOutcomeIsOnItsWay(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
 		if string(m.Method) == "defer" {
 			_, err = h.Defer()
@@ -460,7 +460,7 @@ func TestTheTimeForAReplyStandsStillOnlyWhileAGivenOutcomeIsOnItsWay(t *testing.
 
 // Each has put off its reply to the other, and says so when it is asked after the move.
 func TestServicesThatHaveMovedAndForgottenEachOtherDoNotWaitForEver(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.farIsUp = true
 	send := g.chain()
 	send(4, "5")
@@ -472,7 +472,7 @@ func TestServicesThatHaveMovedAndForgottenEachOtherDoNotWaitForEver(t *testing.T
 
 // The second call is on its way. The question must not be taken for an inquiry, which would reject it.
 func TestAskingForCopiesSettlesNoCall(t *testing.T) {
-	g := newBench(t)
+	g := newBenchWithoutRoll(t)
 	g.stream(1, call(a, 1, 0, "set"))
 	g.stream(1, (&grid.Message{Kind: grid.KindInquiry, To: a, Epoch: 1, From: far, Body: []byte{1, 2}}).Append(nil), call(a, 2, 1, "set"))
 	g.expect(g.outcomes(), "[1:replied 1:replied 2:replied]")
