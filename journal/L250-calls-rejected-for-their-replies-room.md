@@ -7,7 +7,7 @@ With no fault at all, a move that slowed such a caller had 3 to 26 of 170 reject
 A call whose handler gave a reply that had been put off got `ErrNoRoom`, and either passed that on or lost the reply.
 
 **The fix** ([`host/aside.go`](../internal/host/aside.go)). Such a call is undone, as after a trial, and set aside until there is room. Its caller's later calls, and the inquiries that would give them up as lost, join its line.
-All else goes on, and lines don't count against the share by which the service's clients are refused and its other callers told to stop. A client's call that would give a service such a reply is told `busy`, and is sent again.
+All else goes on, and lines don't count against the share by which the service's clients are refused and its other callers told to stop. A client's call that would give a service such a reply is told `busy`, and may be sent again.
 Room never waits for a call, so there is no circle. For that, a caller in the same group is now judged by its outcomes alone: two services whose mailboxes were full of each other's calls would have waited for ever.
 
 Having the whole callee sit out its turns was simpler, but one group's outage would stop services on all the others. Letting the replies wait on the disk would let a megabyte of calls take all of it.
@@ -22,5 +22,8 @@ So large replies can now take a full group to half of its reserve, as small ones
 `savedFormat` and `entryFormat` change.
 
 Full disks still reject: a large reply in the last half of the callee's reserve, and calls that have no room to wait. `ReplyTo` still gives a call's handler `ErrNoRoom` for its own excess, or if the service holds too many outcomes for clients.
+
+**Attacked.** The fix had a bug of its own. A client's call that was told `busy` so made its gateway take the whole service for full, and refuse all its clients for as long as the outage lasted. Such a call now has a status of its own,
+and goes back to its client at once (`TestACallWhoseReplyHasNoRoomHoldsUpNoOther`; the protocol's version changes). That a service's later calls wait behind one is [S295](S295-a-caller-waits-for-a-third-services-room.md), which is open.
 
 **Found by** an independent tester, on real processes.

@@ -219,6 +219,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
 - [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [S271](S271-each-stall-renewed-a-writers-credit.md): each stall of its destination renewed a heavy writer's credit, so its move never caught up.
+- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

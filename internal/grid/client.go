@@ -100,6 +100,8 @@ const (
 	BadStamp
 	// OverShare: as Busy, but what has no room is this session's subject. Others' calls should not wait behind it.
 	OverShare
+	// NoRoomToReply: as Busy, but what has no room is a reply that this one call gives to a service. No other call should wait behind it.
+	NoRoomToReply
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put

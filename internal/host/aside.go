@@ -10,7 +10,7 @@ import (
 // Large replies must not pile up toward a service that can't take them, and no call may be rejected for that. So a call whose
 // handler gives such a reply is undone, and set aside until there is room. It heads a line, which all joins that must stay behind
 // its caller's calls. The callee's other callers, its timers and its outcomes go on, and the line takes nothing from their share of memory.
-// A client's call is turned back instead, since its gateway can send it again.
+// A client's call is turned back instead, since its client can send it again.
 //
 // No circle can form, because room never waits for a call to run: it comes when a stream is acknowledged, when outcomes leave a
 // mailbox, which they do whatever their handlers make of them, or when a notice lapses. A line is bounded as a mailbox is, by

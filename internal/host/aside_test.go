@@ -9,6 +9,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/knownbug"
 	"meridian/internal/sandbox"
 )
 
@@ -138,7 +139,7 @@ func TestACallThatBringsAReplyWaitsForRoomAndSoDoesTheTicket(t *testing.T) {
 	}
 	noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil)
 	g.stream(1, noRoom, call(a, 1, 0, "defer"))
-	g.expect(g.client(1, g.now, "done"), "1 busy")
+	g.expect(g.client(1, g.now, "done"), "1 busy alone")
 	g.stream(2, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 7, Method: []byte("done")}).Append(nil))
 	for range 600 {
 		g.stayUp(500 * time.Millisecond)
@@ -149,4 +150,35 @@ func TestACallThatBringsAReplyWaitsForRoomAndSoDoesTheTicket(t *testing.T) {
 	g.expect(g.outcomes(), "[]")
 	g.passSeconds(2 * time.Second)
 	g.expect(slices.Sorted(slices.Values(g.outcomes())), "[1:replied 7:replied]")
+}
+
+// The caller and its callee are both healthy. Only a third service, whose reply the caller's first call brings, has no room.
+func TestACallerDoesNotWaitForTheRoomOfAThirdService(t *testing.T) {
+	if knownbug.Open(t, "S295", `the later call has not been answered`) {
+		return
+	}
+	g := newBench(t)
+	g.rows(&control.Row{Service: 4, Address: "other", Owner: 2, Epoch: 1})
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		switch string(m.Method) {
+		case "defer":
+			_, err = h.Defer()
+		case "done":
+			err = h.ReplyTo(1, make([]byte, grid.MaxBodyBytes))
+		}
+		return err
+	}
+	noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil)
+	g.stream(1, noRoom, call(a, 1, 0, "defer"))
+	g.stream(2, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 7, Method: []byte("done")}).Append(nil),
+		(&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: 4, Number: 8, After: 7, Method: []byte("read")}).Append(nil))
+	for range 60 {
+		g.stayUp(500 * time.Millisecond)
+		g.stream(1, noRoom)
+		g.acknowledgeAll(1)
+		g.acknowledgeAll(2)
+	}
+	if outcomes := g.outcomes(); !slices.Contains(outcomes, "8:replied") {
+		t.Errorf("the later call has not been answered in 30 s: %v", outcomes)
+	}
 }

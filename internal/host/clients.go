@@ -64,7 +64,7 @@ func (w *crew) refuse(message []byte, status grid.Status) {
 		if a.Route = r.Route; r.service != nil {
 			a.Wait = r.service.clientsWait()
 		}
-		if status == grid.Busy || status == grid.OverShare {
+		if status == grid.Busy || status == grid.OverShare || status == grid.NoRoomToReply {
 			w.countRefusal(c.To, control.Refused_BUSY)
 		}
 	}

@@ -221,7 +221,7 @@ func (g *bench) client(number uint64, firstSent grid.Time, method string) string
 func (g *bench) told() string {
 	names := map[grid.Status]string{
 		grid.Replied: "replied", grid.Rejected: "rejected", grid.NoReply: "no reply", grid.Expired: "expired",
-		grid.Gap: "gap", grid.Busy: "busy", grid.OverShare: "busy", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
+		grid.Gap: "gap", grid.Busy: "busy", grid.OverShare: "busy", grid.NoRoomToReply: "busy alone", grid.UnknownSession: "unknown session", grid.BadStamp: "bad stamp",
 	}
 	var told []string
 	for _, a := range g.answers {

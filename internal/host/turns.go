@@ -288,7 +288,7 @@ func (w *crew) takeMessage(s *service, client bool) (used int64) {
 	}
 	if w.noRoom && client {
 		s.drawn[fromClients] = 0
-		w.refuse(message, grid.Busy)
+		w.refuse(message, grid.NoRoomToReply)
 	} else if w.noRoom {
 		w.env.Note("call set aside")
 		w.unstowed = w.unstowed[:unstowed]

@@ -310,6 +310,8 @@ func (r *Router) turnedAway(c *call, a *grid.Answer) {
 		} else {
 			r.retryLater(c, outcome.Busy)
 		}
+	case grid.NoRoomToReply:
+		r.refuse(c, outcome.Busy)
 	case grid.Gap:
 		r.gap(c, outcome.Gap)
 	case grid.UnknownSession:

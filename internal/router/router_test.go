@@ -143,7 +143,7 @@ func TestARefusalOfAnEarlierRequestClosesNothing(t *testing.T) {
 }
 
 func TestARefusalOfAnEarlierLifeOnlyTeachesTheRoute(t *testing.T) {
-	for _, status := range []grid.Status{grid.Expired, grid.Moved, grid.Busy, grid.OverShare, grid.Gap, grid.UnknownSession, grid.BadStamp} {
+	for _, status := range []grid.Status{grid.Expired, grid.Moved, grid.Busy, grid.OverShare, grid.NoRoomToReply, grid.Gap, grid.UnknownSession, grid.BadStamp} {
 		s := newScript(t)
 		s.call("a", 5)
 		s.random = 1 << 20
@@ -197,6 +197,17 @@ func TestASubjectThatIsOverItsShareHoldsUpNoOther(t *testing.T) {
 	s.wantAttempts("0/0@1[2] 0/0@1[2 7]")
 	s.answer(0, grid.OverShare, home, 2)
 	s.wantOutcomes("2:busy")
+}
+
+func TestACallWhoseReplyHasNoRoomHoldsUpNoOther(t *testing.T) {
+	s := newScript(t)
+	s.call("a", 2)
+	s.wantAttempts("0/0@1[2]")
+	s.answer(0, grid.NoRoomToReply, home, 2)
+	s.wantOutcomes("2:busy")
+	s.Call([]Call{{Address: []byte("a"), Method: []byte("m"), Session: grid.SessionID{1}, Number: 7, Timeout: scriptTimeout}}, func(Outcome) {})
+	s.pass(0)
+	s.wantAttempts("0/0@1[7]")
 }
 
 func TestBusyIsRetriedInOrderAndEverMoreSlowly(t *testing.T) {
