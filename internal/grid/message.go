@@ -26,7 +26,7 @@ const (
 	KindStandsStill       // the answer: it can't, or waits for one that can't, for Number nanoseconds more; Body is its latest hitches
 	KindGiven             // callee to caller: I have sent the outcomes of your calls up to Number, but for those whose numbers are in Body
 	KindWhichLack         // callee to caller: I have many copies of outcomes for you, up to the place Number
-	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me
+	KindLacks             // the answer, with that Number: Body is the number of my latest call to anyone, and those whose outcomes you still owe me. After is how far its receiver has come with it
 )
 
 // HasBacklog reports whether messages of this kind carry their sender's Backlog.
@@ -115,6 +115,8 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.Uint(b, m.Status)
 	case KindInquiry, KindAskAfter, KindLost:
 		b = wire.Uint(b, m.CallersEpoch)
+	case KindLacks:
+		b = wire.Uint(b, m.After)
 	}
 	return append(b, m.Body...)
 }
@@ -138,7 +140,9 @@ func (m *Message) Decode(b []byte) error {
 		m.Status = Status(r.Uint())
 	case KindInquiry, KindAskAfter, KindLost:
 		m.CallersEpoch = Epoch(r.Uint())
-	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven, KindWhichLack, KindLacks:
+	case KindMayForget, KindForget, KindBacklog, KindInquireAgain, KindNoRoom, KindStandsStill, KindGiven, KindWhichLack:
+	case KindLacks:
+		m.After = r.Uint()
 	default:
 		r.Fail()
 	}

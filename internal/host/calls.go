@@ -142,8 +142,9 @@ func (w *crew) onMessage(s *service, message []byte) int64 {
 		w.onWhichLack(s, &m)
 	case grid.KindLacks:
 		if !w.onLacks(s, &m) { // the rest goes ahead of further calls, so those can't outrun it
-			s.mail.pushFront(slices.Clone(message))
-			s.countMail(message, +1)
+			rest := m.Append(nil)
+			s.mail.pushFront(rest)
+			s.countMail(rest, +1)
 		}
 	case grid.KindGiven:
 		w.onGiven(s, &m)

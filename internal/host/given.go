@@ -17,7 +17,7 @@ import (
 // the rest. No copy is dropped for its room: what is left is a few small ones for each caller, and about as many as were lately on their
 // way, which the streams and mailboxes bound. They outlast a delete (burial.go).
 
-// given is the places of the copies for one caller, in the order in which the outcomes were sent. The caller has been asked about those before the third.
+// given is the places of the copies for one caller, mostly in the order in which the outcomes were sent. The caller has been asked about those before the third.
 type given struct{ first, next, asked uint64 }
 
 // leastToAsk is how many new copies of small outcomes are worth a question, unless they lie in the disks' reserve.
@@ -39,16 +39,17 @@ func (w *crew) keepGiven(s *service, to *asker, status grid.Status, body []byte)
 		return
 	}
 	w.copyValue = append(wire.Uint(wire.Uint(emptied(w.copyValue), to.number), status), body...)
-	w.addGiven(s, to.service, &c)
+	w.writeGiven(s, to.service, c.next)
+	c.next++
 	s.callers.put(s, callerID(to.service), c)
 }
 
-// addGiven makes crew.copyValue a caller's newest copy.
-func (w *crew) addGiven(s *service, to grid.ServiceID, c *caller) {
-	key := w.givenKey(to, c.next)
+// writeGiven puts crew.copyValue in a free place.
+func (w *crew) writeGiven(s *service, to grid.ServiceID, place uint64) {
+	key := w.givenKey(to, place)
 	size := int64(len(key) + len(w.copyValue))
 	s.insert(key, w.copyValue)
-	c.next, s.givenBytes, w.written = c.next+1, s.givenBytes+size, w.written+size
+	s.givenBytes, w.written = s.givenBytes+size, w.written+size
 	w.charge(outcomeWork, 0) // the price of sending the body covers this
 }
 
@@ -75,30 +76,66 @@ func (w *crew) onWhichLack(s *service, m *grid.Message) {
 	w.send(&grid.Message{Kind: grid.KindLacks, To: m.From, From: s.id, Number: m.Number, Body: appendNumbers(wire.Uint(nil, s.lastCall), lacks)})
 }
 
-// onLacks drops one step's worth of the copies that were asked about, and reports whether that was all. One that is still needed goes
-// to the back. What the answer says stays true, however late it comes.
+// onLacks looks at one step's worth of the copies that were asked about, and reports whether that was all. If not, m.After is where to go on.
+// One that is still needed stays where it is, since it may be large and be needed for long. What the answer says stays true, however
+// late it comes, and of a copy in any place.
 func (w *crew) onLacks(s *service, m *grid.Message) (done bool) {
 	c, ok := s.callers.get(callerID(m.From))
 	if !ok {
 		return true
 	}
-	r, before := wire.Read(m.Body), s.givenBytes
-	latest, lacks, end := r.Uint(), readNumbers(r.Rest()), min(m.Number, c.asked, c.next)
-	for dropped := 0; c.first < end && (dropped < 2 || !w.choresDone()); dropped++ {
-		value, _ := w.store.Get(s.space, w.givenKey(m.From, c.first))
-		if number, _, _ := readGiven(value); number > latest || lacks[number] {
-			w.copyValue = append(emptied(w.copyValue), value...)
-			w.charge(0, len(value)*writeByteWork)
-			w.addGiven(s, m.From, &c)
+	r := wire.Read(m.Body)
+	latest, lacks := r.Uint(), readNumbers(r.Rest())
+	needed := func(value []byte) bool {
+		number, _, _ := readGiven(value)
+		return number > latest || lacks[number]
+	}
+	place := max(m.After, c.first)
+	for seen := 0; place < min(m.Number, c.next) && (seen < 2 || !w.choresDone()); seen++ {
+		value, _ := w.store.Get(s.space, w.givenKey(m.From, place))
+		switch size := len(value); {
+		case needed(value):
+			w.charge(outcomeWork, size*readByteWork)
+			place++
+		case place == c.first:
+			w.dropGiven(s, m.From, &c, ^uint64(0))
+			place++
+		default: // the places have no gaps, so it is the last that has to go
+			last, _ := w.store.Get(s.space, w.givenKey(m.From, c.next-1))
+			if !needed(last) {
+				c.next--
+				w.eraseGiven(s, m.From, c.next)
+				break
+			}
+			if len(last) <= max(size, 2*w.limits.SmallReplyBytes.Get()) || w.diskAllows(diskspace.Growth) {
+				w.copyValue = append(emptied(w.copyValue), last...)
+				c.next, c.asked = c.next-1, min(c.asked, place)
+				w.eraseGiven(s, m.From, c.next)
+				w.eraseGiven(s, m.From, place)
+				w.writeGiven(s, m.From, place)
+				w.charge(0, len(w.copyValue)*writeByteWork)
+			}
+			w.charge(outcomeWork, size*readByteWork)
+			place++
 		}
-		w.dropGiven(s, m.From, &c, ^uint64(0))
 	}
 	w.charge(len(lacks)*reviewWork, 0)
+	c.asked, m.After = min(c.asked, c.next), place
 	s.callers.put(s, callerID(m.From), c)
-	if s.givenBytes < before { // no further outcome may come to ask about the rest
-		w.askWhichLack(s, m.From, nil)
+	if place < min(m.Number, c.next) {
+		return false
 	}
-	return c.first >= end
+	w.askWhichLack(s, m.From, nil) // no further outcome may come to ask about the rest
+	return true
+}
+
+func (w *crew) eraseGiven(s *service, from grid.ServiceID, place uint64) {
+	key := w.givenKey(from, place)
+	value, _ := w.store.Get(s.space, key)
+	w.charge(outcomeWork, len(value)*undoByteWork)
+	sum := store.SumOf(key, value)
+	s.erase(key, sum)
+	s.givenBytes -= sum.Bytes
 }
 
 // dropGiven drops a caller's oldest copy if its number is at most this, and reports whether it did.

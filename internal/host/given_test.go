@@ -3,6 +3,8 @@ package host
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -341,4 +343,48 @@ func TestTheCopiesForACallerWhoseCallsWereSkippedAreFreed(t *testing.T) {
 	g.expect(len(g.sent), "0")
 	g.stream(1, callHaving(2, 0))
 	g.expect(g.ran, "[a:1 a:3]")
+}
+
+// The caller lacks 20 large outcomes, with a small one that it has before each. It goes on with small calls, and is one or two outcomes behind.
+func TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks(t *testing.T) {
+	const held, calls = 40, 300
+	for behind := range uint64(3) {
+		g := newBench(t)
+		lacks, size := map[uint64]bool{}, 0
+		g.handler = func(h sandbox.Host, _ *sandbox.Message) error { return h.Reply(make([]byte, size)) }
+		for n := uint64(1); n <= held; n++ {
+			if size = 10; n%2 == 0 {
+				size, lacks[n] = 300<<10, true
+			}
+			g.stream(1, callHaving(n, 0))
+			g.drain(nil)
+			g.acknowledgeAll(1)
+		}
+		g.grant(diskspace.Write, -1)
+		before := g.host.Written()
+		for n := uint64(held + 1); n <= held+calls; n++ {
+			g.sent, size, lacks[n] = nil, 10, true
+			delete(lacks, max(n-behind, held+1))
+			g.stream(1, callHaving(n, 0))
+			for i := 0; i < len(g.sent); i++ {
+				if m := g.sent[i]; m.Kind == grid.KindWhichLack {
+					g.stream(1, (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: m.Number, Body: appendNumbers(wire.Uint(nil, n), lacks)}).Append(nil))
+					g.drain(nil)
+				}
+				g.atMost("messages", len(g.sent), 5)
+			}
+			g.acknowledgeAll(1)
+			g.atMost("bytes written", int(g.host.Written()-before), calls*500)
+			c, _ := g.host.rows[a].service.callers.get(callerID(far))
+			g.atMost("copies", int(c.next-c.first), 3*held)
+		}
+		g.expectShelvesCounted()
+		for _, n := range slices.Sorted(maps.Keys(lacks)) {
+			g.sent = nil
+			g.stream(1, inquiry(n))
+			g.drain(nil)
+			g.expect(g.outcomes(), fmt.Sprintf("[%d:replied]", n))
+			g.acknowledgeAll(1)
+		}
+	}
 }
