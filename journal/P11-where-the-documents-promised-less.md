@@ -65,6 +65,10 @@ Few seeds of the simulation strip a service: 1 of 600, plain and wide, which all
 It costs space. The copies stay until their callers have their outcomes, so deleting a service that has little else frees little. Until the burial, a table that holds both kept and dropped keys is freed only by a compaction, and so are
 the outcomes and copies that have ended. Meanwhile the service is swept every 2 s, and a move of it reads through the block cache. It changes `entryFormat`, `savedFormat` and the store's format, which had all been raised since the last release.
 
+*Attacked.* On real processes with full disks, callees were deleted while their outcomes lay in a destroyed group, with power cuts, an old disk and a drain afterwards. Every outcome that was given was the true one, where the build before said `Lost`.
+But a service that had moved in could free nothing when stripped, since each of its tables also held a kept key, and its group went on refusing all calls ([S281](S281-a-stripped-service-freed-nothing.md), mended in part).
+And on full disks each small call made a callee, stripped or not, rewrite all the copies that its caller lacked, until the group had no quorum ([S280](S280-small-calls-rewrote-large-copies.md), fixed).
+
 **W10.** Three that stayed up and two that restarted get exactly the same messages in two histories. In one, the other two are dead and all disks are current. In the other, the two that restarted have old disks, and
 confirmed a call with the two that are merely cut off. Going on loses that call, with only a minority of bad disks. [The full argument](limits-of-the-guarantees.md#recovery) covers any size.
 Telling them apart takes a counter that can't be rolled back, a bound on delays, or an operator.

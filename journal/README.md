@@ -214,6 +214,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S231](S231-a-folder-wiped-under-its-replica.md): a replica whose data was wiped while it ran didn't heal.
 - [S260](S260-sessions-shut-out-after-a-long-kill.md): after a group had been killed for over 5 minutes, sessions with a call in doubt stayed shut out.
 - [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
+- [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
+- [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
+- [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ends the process, in place of being reported as damage.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

@@ -324,7 +324,7 @@ Someone who wrote none of these checked them. None had to be put back.
 
 ## Stripped services
 
-A delete on full disks no longer leaves a callee without copies ([P11](P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. This is their author's account: a second person has yet to check it.
+A delete on full disks no longer leaves a callee without copies ([P11](P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. The table is their author's account, and a second person's check follows it.
 
 | change | is it as strict as before? |
 |---|---|
@@ -334,3 +334,6 @@ A delete on full disks no longer leaves a callee without copies ([P11](P11-where
 | `TestCopiesThatDoNotFitDoNotKeepADeleteFromFreeingSpace` looks at the keys on the disk, in place of the space's number | Stricter. It also demands that nothing is charged, that the copies stay, and that the old space goes in the end. |
 | `TestServicesThatAreDeletedTogetherDoNotCountOnTheSameSpace` and `TestReplicasAgreeWhenAMoveStripsADeletedService` want a stripped service with its copies | Yes. The demands on the disks and on the replicas are the same. |
 | `TestStoreMatchesModel` drops ranges too | Stricter. Its check of the disk also used to miss the spaces outside the first part. |
+
+Someone who wrote none of these read all eight, and broke the code in eight ways. Six were caught, as their author says. Two changes around a move's burial passed the old test and the new alike.
+`TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` no longer guards the doubts, but two others do. The rest are as strict, though those in `host` count keys and not the bytes that are freed, which hid [S281](S281-a-stripped-service-freed-nothing.md).

@@ -63,9 +63,11 @@ type Intake struct {
 	space        SpaceID
 	progress     Progress
 	table        *table
-	filled       []*table // of a restore, before table and not yet ingested
+	filled       []*table // before table and not yet ingested
 	tableEnd     []byte   // of a restore, the key at which the next table must start, if any
 	tally        tally    // of a restore
+	stretch      stretch
+	cutBytes     int // of the filled tables that a stretch has ended
 	room         *room
 	cache        *cache // nil unless it is warming one
 	cachesValues bool
@@ -180,7 +182,7 @@ func (in *Intake) Add(page Page, until uint64) error {
 // StartOver erases what has been copied into a space, so that the next page is the first of a first round.
 func (in *Intake) StartOver() error {
 	return in.do(func() error {
-		in.table.discard()
+		in.discardTables()
 		in.progress = Progress{}
 		in.dropCache()
 		return in.store.ingestProgress(in.space, Progress{}, spaceRange(in.space))
@@ -284,6 +286,12 @@ func (in *Intake) add(page Page, p Progress) error {
 		} else if err := in.separateCopies(key); err != nil {
 			return err
 		}
+		if in.stretch.endsTable(in.table, key) {
+			in.cutBytes += in.table.bytes
+			if err := in.nextTable(); err != nil {
+				return err
+			}
+		}
 		if present {
 			in.table.set(key, value)
 		} else {
@@ -294,7 +302,7 @@ func (in *Intake) add(page Page, p Progress) error {
 	if err == nil && in.whole {
 		err = in.tally.reach(p.Next)
 	}
-	if err == nil && (p.Next == nil || in.table.bytes >= in.store.intakeBytes) {
+	if err == nil && (p.Next == nil || in.cutBytes+in.table.bytes >= in.store.intakeBytes) {
 		err = in.land(p)
 	}
 	if err != nil {
@@ -310,8 +318,12 @@ func (in *Intake) add(page Page, p Progress) error {
 // the pairs' table overlaps no earlier one and can go straight to the last level.
 func (in *Intake) land(p Progress) error {
 	s := in.store
-	if !in.whole {
-		return s.ingestProgress(in.space, p, pebble.KeyRange{}, in.table)
+	if in.cutBytes = 0; !in.whole {
+		err := s.ingestProgress(in.space, p, pebble.KeyRange{}, append(in.filled, in.table)...)
+		if err == nil {
+			in.filled = nil
+		}
+		return err
 	}
 	record := s.newTable(CategoryIntake)
 	defer record.discard()
@@ -344,9 +356,21 @@ func (in *Intake) separateCopies(key []byte) error {
 	} else if in.table.path != "" && (in.tableEnd == nil || bytes.Compare(key, in.tableEnd) < 0) {
 		return nil
 	}
+	in.tableEnd = s.copies.tableEnd(key)
+	return in.nextTable()
+}
+
+func (in *Intake) nextTable() error {
 	full := in.table
-	in.filled, in.table, in.tableEnd = append(in.filled, full), s.newTable(CategoryIntake), s.copies.tableEnd(key)
+	in.filled, in.table = append(in.filled, full), in.store.newTable(CategoryIntake)
 	return full.finish()
+}
+
+func (in *Intake) discardTables() {
+	for _, t := range append(in.filled, in.table) {
+		t.discard()
+	}
+	in.filled, in.cutBytes = nil, 0
 }
 
 // ingestProgress replaces the record of a space's intake, in one step with an erasure or some tables.
@@ -381,9 +405,7 @@ func (s *Store) mayTakeIn(sp SpaceID) error {
 
 // Close abandons the pages that aren't durable yet.
 func (in *Intake) Close() {
-	for _, t := range append(in.filled, in.table) {
-		t.discard()
-	}
+	in.discardTables()
 	in.dropCache()
 	in.err = ErrClosed
 }

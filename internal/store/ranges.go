@@ -55,3 +55,28 @@ func hasHoles(it *pebble.Iterator, sp SpaceID) bool {
 	it.SetBounds(holesKey(sp), appendDataKey(nil, sp, nil))
 	return it.First()
 }
+
+// longStretchBytes is about the most that a stretch shares with other keys, at each of its ends.
+const longStretchBytes = 1 << 20
+
+// A stretch is the keys of a space that have the same first byte. Ranges are dropped in whole stretches, and without a compaction
+// a table is freed only if all of it is dropped. So an intake gives a long stretch tables of its own.
+type stretch struct {
+	prefix []byte
+	start  int  // the size of the table before it
+	shares bool // the table has other keys
+}
+
+// endsTable is told each key before it is written, and reports whether that must begin a new table.
+func (s *stretch) endsTable(t *table, key []byte) bool {
+	prefix := key[:min(len(key), dataPrefixBytes+1)]
+	same, empty := bytes.Equal(prefix, s.prefix), t.path == ""
+	ends := !empty && t.bytes-s.start >= longStretchBytes && (s.shares || !same)
+	if empty || ends {
+		s.start, s.shares = 0, false
+	} else if !same {
+		s.start, s.shares = t.bytes, true
+	}
+	s.prefix = append(s.prefix[:0], prefix...)
+	return ends
+}

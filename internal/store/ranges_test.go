@@ -5,7 +5,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"meridian/internal/diskspace"
+	"meridian/internal/knownbug"
 )
 
 // There is no space for a compaction, so what is freed is freed by the checkpoint alone.
@@ -40,4 +43,75 @@ func TestADroppedRangeIsFreedOnAFullDisk(t *testing.T) {
 	if len(runs) > 4 { // the first, the last, and both ends of the drop's own
 		t.Fatalf("%d of %d tables are left", len(runs), tables)
 	}
+}
+
+const dataBytes = 16 << 20
+
+// writeAround gives a space much data between a few keys that are to be kept, in one checkpoint.
+func writeAround(t *testing.T, s *Store) {
+	s.Set(1, []byte("a"), []byte("before"))
+	for i := range dataBytes >> 16 {
+		s.Set(1, fmt.Appendf(nil, "d%03d", i), make([]byte, 1<<16))
+	}
+	s.Set(1, []byte("e"), []byte("after"))
+	checkpoint(t, s, 1)
+}
+
+// expectDataFreed drops that data when there is no space for a compaction, and counts the bytes of the files.
+func expectDataFreed(t *testing.T, s *Store, allow func(diskspace.Rank)) {
+	onDisk := func() (size int64) {
+		names, err := s.fs.List(s.dir)
+		must(t, err)
+		for _, name := range names {
+			if info, err := s.fs.Stat(s.fs.PathJoin(s.dir, name)); err == nil {
+				size += info.Size()
+			}
+		}
+		return size
+	}
+	allow(diskspace.Checkpoint)
+	before := onDisk()
+	s.DropRanges(1, []Range{{[]byte("d"), []byte("e")}})
+	checkpoint(t, s, 3)
+	if got := fmt.Sprint(readAll(t, space(s, 1))); got != "map[a:before e:after]" {
+		t.Fatalf("the space has %.100s", got)
+	}
+	must(t, s.Close()) // which waits until the tables have been removed
+	if freed := before - onDisk(); freed < dataBytes-2*longStretchBytes {
+		t.Fatalf("only %d of %d KiB were freed", freed>>10, dataBytes>>10)
+	}
+}
+
+func TestTheBytesOfADroppedRangeAreFreedAfterAMoveOrARestore(t *testing.T) {
+	source := openSmall(t, vfs.NewMem())
+	writeAround(t, source)
+	image, err := source.Pin()
+	must(t, err)
+	defer image.Close()
+	for _, how := range []string{"move", "restore"} {
+		t.Run(how, func(t *testing.T) {
+			s, allow := openRankedWith(t, Options{})
+			if how == "move" {
+				in, err := s.Intake(1)
+				must(t, err)
+				must(t, pump(in, -1, space(source, 1)))
+				s.Own(1)
+			} else {
+				in, err := s.Restore(ImageID{Pin: 1})
+				must(t, err)
+				must(t, pump(in, -1, func(from []byte) (Page, error) { return image.ReadPage(from, 1<<20) }))
+			}
+			checkpoint(t, s, 2)
+			expectDataFreed(t, s, allow)
+		})
+	}
+}
+
+func TestTheBytesOfADroppedRangeAreFreedFromACheckpointsTable(t *testing.T) {
+	if knownbug.Open(t, "S281", `KiB were freed`) {
+		return
+	}
+	s, allow := openRankedWith(t, Options{})
+	writeAround(t, s)
+	expectDataFreed(t, s, allow)
 }
