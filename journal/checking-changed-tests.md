@@ -324,7 +324,7 @@ Someone who wrote none of these checked them. None had to be put back.
 
 ## Stripped services
 
-A delete on full disks no longer leaves a callee without copies ([P11](P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. This is their author's account: a second person has yet to check it.
+A delete on full disks no longer leaves a callee without copies ([P11](P11-where-the-documents-promised-less.md), W6), and these tests demanded that it did. The table is their author's account, and a second person's check follows it.
 
 | change | is it as strict as before? |
 |---|---|
@@ -346,3 +346,6 @@ Each was read by somebody who had not written it, and some were run against plan
 | L251: group 1 acknowledges in eight tests of `host` | Yes. But in eight **others** it still didn't, so the roll call stopped the time whatever the older rules did, and two planted bugs in those went unseen. Those tests now have no roll call (`newBenchWithoutRoll`), and the same planted bugs are all caught as before. |
 | L270: a count of copies goes from 1 to 2 | Yes. That all are freed is checked as before. |
 | P111: the thief's frames are kept by their senders | Yes, by reading. |
+
+Someone who wrote none of these read all eight, and broke the code in eight ways. Six were caught, as their author says. Two changes around a move's burial passed the old test and the new alike.
+`TestRetiringAnEmptyGroupLosesNoOutcomeThatIsBeingForwarded` no longer guards the doubts, but two others do. The rest are as strict, though those in `host` count keys and not the bytes that are freed, which hid [S281](S281-a-stripped-service-freed-nothing.md).
