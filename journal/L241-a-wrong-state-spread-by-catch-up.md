@@ -12,7 +12,7 @@ A trace covers what was written, and not what the disk has made of it. A state t
 
 Each checkpoint has the sum that the host has kept of every service's space ([`store/totals.go`](../internal/store/totals.go)). The sums come before the spaces, and the receiver adds up the pairs as they
 pass, across its own restarts and changes of sender. It takes no page that ends a space with another sum, so such a catch-up never ends, and nothing of it is loaded.
-It logs an error that names the sender, and begins again with another peer, the leader if need be. That sender is asked again only when no other is left, or none has served for 15 s.
+It logs an error that names the sender if there was only one, and begins again with another peer, the leader if need be. That sender is asked again only when no other is left, or none has served for 15 s.
 
 The sender is not told, and nobody sets a state aside for this. If the sums themselves were wrong they would be so on every replica, and each would in turn give up a sound state.
 The wrong replica stays one of a minority, and is outvoted and rebuilt when it uses what is wrong.
@@ -27,5 +27,7 @@ Once, 200 seeds and 100 wide ones ran on a build that added up every space after
 ## What it costs
 
 About 30 bytes for each service in each checkpoint, and one hash of each pair in a catch-up. No disk is read again. The store's format changes.
+
+**Attacked.** One pair was cut out of the stores of a minority, in groups of three and five: the replica that caught up refused them, and took a sound state. No sound state was refused in about 200 catch-ups under load, with senders and receivers killed, full disks, moves and deletes, nor with imported, half-imported or deleted services, or stand-ins. Stripped services were only read. Reading found [L282](L282-a-sound-peer-was-blamed.md).
 
 **Found by** an independent tester, on real processes.

@@ -21,4 +21,6 @@ one state that the replica has had. This is no check, so it can't refuse a sound
 
 Longer names, and one empty file for a moment at each opening.
 
+**Attacked.** One replica was rolled back, wiped, or overlaid with backups of several branches 94 times under a checked load, and the leader and other replicas were restarted or wiped in between. No answer was wrong, and no store was a mixture that showed.
+
 **Found by** reading, in the search for siblings of [L240](L240-a-backup-over-a-replica-erased-a-service.md).

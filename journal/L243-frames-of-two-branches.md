@@ -22,4 +22,6 @@ the replica keeps what comes before it, and counts for nothing until it has caug
 
 The log's format is now 4. The bits were spare, so no frame grows.
 
+**Attacked.** Kills, power cuts and dying disks under load lost nothing, and stopped no group. But a segment of the other branch that opening skips can be reused as a spare, and at a later restart its stale tail is taken for the newest frame, so that a sound log is dropped. With that on two replicas of three the group stayed down, in 7 of 7 runs; the build from before the fix does the same. That is [L280](L280-a-spare-of-another-branch.md). Reading found [L281](L281-a-base-of-another-branch.md).
+
 **Found by** reading, in the search for siblings of [L240](L240-a-backup-over-a-replica-erased-a-service.md).

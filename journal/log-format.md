@@ -33,5 +33,5 @@ shared; the two causes have not been separated.
 - **After damage the commit index comes from the surviving prefix.** The lost frames may have replaced
   its last entries, so a later commit index could vouch for the wrong ones.
 
-The costs: 104 bytes a flush and padding to 4 KiB, and a start reads every segment. Damage to the very
+The costs: 120 bytes a flush and padding to 4 KiB, and a start reads every segment. Damage to the very
 last frame can't be told from a crash during that flush.

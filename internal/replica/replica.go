@@ -139,8 +139,12 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 		Limits: &r.cfg.Limits.Transfer, NearBytes: &r.cfg.Limits.Move.RoundsAboveBytes,
 		PageBytes: cfg.PageBytes, BytesPerSecond: cfg.CopyBytesPerSecond, Progressed: r.onCopies, Cached: r.provideMemory,
 		NeedImage: r.needImage, NeedSpace: r.onNoSpace, Failed: r.fail, Event: cfg.Event,
-		Refused: func(peer int, why error) {
-			cfg.Log.Error("a peer's state is wrong, and another's will be fetched", "peer", peer, "error", why)
+		Refused: func(peer int, alone bool, why error) {
+			if alone {
+				cfg.Log.Error("a peer's state is wrong, and another's will be fetched", "peer", peer, "error", why)
+			} else { // the operator empties the disk of a peer that is named
+				cfg.Log.Error("a state that may have come from several peers doesn't add up, and will be fetched again", "error", why)
+			}
 		},
 	}
 	r.verifier = &transfer.Verifier{

@@ -26,6 +26,7 @@ type catchUp struct {
 	renewedAt time.Duration
 	lastAsked int  // of the peers other than the sender
 	wrong     uint // the peers whose states have not added up
+	mixed     bool // the image's pages may have come from more than one peer
 
 	// While it has no image:
 	requested   bool
@@ -107,7 +108,7 @@ func (l *pull) dropImage() {
 // The sender isn't told: if the totals were at fault, every replica would in turn give up a sound state. It is outvoted once it uses what is wrong.
 func (p *Puller) refuseState(l *pull, why error) {
 	p.Event("wrong state refused")
-	p.Refused(l.replica, why)
+	p.Refused(l.replica, !l.mixed, why)
 	l.wrong |= 1 << l.replica
 	l.dueAt = p.World.Elapsed() + p.Limits.RetryInterval.Use()
 	l.dropImage()
@@ -154,6 +155,7 @@ func (p *Puller) openImage(l *pull, image store.ImageID) bool {
 	}
 	l.intake, l.image = intake, image
 	l.resume(intake.Progress())
+	l.mixed = l.at.Next != nil // the store doesn't know who sent what it has
 	return true
 }
 
@@ -206,7 +208,7 @@ func (p *Puller) changeSender(l *pull, offer page) {
 	if p.Event("catch-up changed its sender"); rewinds {
 		p.Event("catch-up rewound")
 	}
-	l.image, l.at = offer.image, l.intake.Progress()
+	l.image, l.at, l.mixed = offer.image, l.intake.Progress(), true
 	p.closeWindow(l)
 	l.dueAt, l.heardAt, l.unknownTo, l.refusals = now, now, 0, 0
 }

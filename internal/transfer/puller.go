@@ -44,8 +44,9 @@ type Puller struct {
 	Cached func()
 	// NeedSpace says that a catch-up has ended unfinished: a peer is serving its store, but the disk is too full for it.
 	NeedSpace func()
-	// Refused says that a catch-up begins again, because the state that a peer was sending is wrong.
-	Refused func(peer int, why error)
+	// Refused says that a catch-up begins again, because the state that a peer was sending is wrong. Unless that peer
+	// has sent all of it alone, the fault may be another's.
+	Refused func(peer int, alone bool, why error)
 	Failed  func(error)
 	Event   func(name string)
 

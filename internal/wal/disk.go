@@ -33,6 +33,7 @@ type Batch struct {
 	header       header
 	entries      []Entry
 	segment      *segment
+	oldest       *segment // of the log
 	offset, size int64
 	released     []*segment
 }
@@ -95,10 +96,13 @@ func (d *disk) write(b *Batch) error {
 			d.buffer = buf
 		}
 	}
-	b.header.Link = d.link
+	b.header.Link, b.header.OldestSeal = d.link, uint64(b.oldest.seal)
 	written := encodeFrame(buf[:b.size], d.secret, b.header, b.entries)
 	if err := d.writeDurably(d.tail, buf[:b.size], b.offset); err != nil {
 		return err
+	}
+	if b.offset == 0 {
+		b.segment.seal = written.Seal
 	}
 	d.last, d.link = written, written.Seal
 	d.flushed.Store(b.header.Number)

@@ -233,8 +233,8 @@ func TestLanesOnRealDisk(t *testing.T) {
 // FuzzSegment reseals the first header, so that the fuzzer gets past its checksum.
 func FuzzSegment(f *testing.F) {
 	seed := make([]byte, 512)
-	encodeFrame(seed, 0, header{Number: 1, Oldest: 1, FirstIndex: 1}, []Entry{entry(1, 9), entry(2, 0)})
-	encodeFrame(seed[256:], 0, header{Number: 2, Previous: 1, Oldest: 1, FirstIndex: 2}, []Entry{entry(2, 5)})
+	first := encodeFrame(seed, 0, header{Number: 1, Oldest: 1, FirstIndex: 1}, []Entry{entry(1, 9), entry(2, 0)})
+	encodeFrame(seed[256:], 0, header{Number: 2, Previous: 1, Link: first.Seal, Oldest: 1, OldestSeal: uint64(first.Seal), FirstIndex: 2}, []Entry{entry(2, 5)})
 	f.Add(seed)
 	f.Add(seed[:130])
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -18,7 +18,7 @@ import (
 // a frame names the one before it by a link too, which is that frame's checksum: 31 bits of it, with damaged as the lowest.
 const (
 	frameMagic       = 0x4d52_4631
-	headerBytes      = 16 + 8*12
+	headerBytes      = 16 + 8*13
 	entryHeaderBytes = 20
 
 	// frameAlignment divides the offset of every frame, whichever options it was written with.
@@ -42,16 +42,18 @@ type header struct {
 	BodyBytes  uint64
 	BodySum    uint64
 
+	OldestSeal uint64 // the Seal of the frame that the chain starts at, unless that is this one
+
 	Link uint32 // the Seal of the frame before this in the chain
 	Seal uint32 // from its checksum
 }
 
 func sealOf(frame []byte) uint32 { return le.Uint32(frame) &^ 1 }
 
-func (h *header) words() [12]*uint64 {
+func (h *header) words() [13]*uint64 {
 	return [...]*uint64{
 		&h.Number, &h.Previous, &h.Oldest, &h.Term, &h.Vote, &h.Commit, &h.Stable,
-		&h.BaseIndex, &h.BaseTerm, &h.FirstIndex, &h.BodyBytes, &h.BodySum,
+		&h.BaseIndex, &h.BaseTerm, &h.FirstIndex, &h.BodyBytes, &h.BodySum, &h.OldestSeal,
 	}
 }
 

@@ -7,6 +7,7 @@
 //
 // Frames are laid end to end in segment files, whose names mean nothing. A segment that has been
 // truncated away is overwritten as it stands, because its old frames have numbers below the chain.
+// That is known only of files that this opening has written or read, so it deletes the others.
 //
 // Only one frame is ever in flight, so a crash can tear only the newest. A chain that stops short
 // of the newest readable frame is therefore damage, and one that reaches it is whole. Damage to
@@ -100,6 +101,7 @@ type segment struct {
 	first uint64 // the number of its first frame
 	size  int64
 	name  string // chosen by the log lane when it writes the first frame
+	seal  uint32 // of that frame, and the log lane's too
 }
 
 // State returns the latest state, flushed or not.
@@ -280,6 +282,7 @@ func (l *Log) Pending() *Batch {
 		l.segments = append(l.segments, l.tail)
 	}
 	b.segment, b.offset, b.header.Oldest = l.tail, l.tail.size, l.segments[0].first
+	b.oldest = l.segments[0]
 
 	offset := b.offset + headerBytes
 	for i := range fresh {

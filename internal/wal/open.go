@@ -265,7 +265,7 @@ func (l *Log) recover(names []string, early EarlyReader) error {
 	l.disk.flushed.Store(newest.Number)
 
 	commit := l.baseIndex
-	for _, f := range chain(frames, newest.Oldest) {
+	for _, f := range chain(frames, newest) {
 		l.replay(f)
 		commit = max(commit, f.Commit)
 		if f.Term > l.state.Term { // the newest is of another branch, and no entry may be later than the log's term
@@ -282,7 +282,10 @@ func (l *Log) recover(names []string, early EarlyReader) error {
 
 // chain follows frames, sorted by number, from the oldest needed for as long as they lead on.
 // Where two follow the same frame, the later was written to step over damage, and wins.
-func chain(frames []*frame, oldest uint64) []*frame {
+//
+// The log's base is the newest frame's, which may be of another branch than these. So the chain starts only at the very frame
+// that the newest names, and ends before one that has dropped more of the log than the newest has, or replaced its base.
+func chain(frames []*frame, newest *frame) []*frame {
 	type name struct {
 		number uint64
 		seal   uint32
@@ -290,7 +293,7 @@ func chain(frames []*frame, oldest uint64) []*frame {
 	var f *frame
 	after := make(map[name]*frame, len(frames))
 	for _, candidate := range frames {
-		if candidate.Number == oldest {
+		if candidate.Number == newest.Oldest && (candidate == newest || uint64(candidate.Seal) == newest.OldestSeal) {
 			f = candidate
 		}
 		if candidate.Previous < candidate.Number {
@@ -299,6 +302,9 @@ func chain(frames []*frame, oldest uint64) []*frame {
 	}
 	var linked []*frame
 	for ; f != nil; f = after[name{f.Number, f.Seal}] {
+		if f.Oldest > newest.Oldest || len(f.slots) > 0 && f.FirstIndex <= newest.BaseIndex {
+			break
+		}
 		linked = append(linked, f)
 	}
 	return linked
@@ -306,7 +312,7 @@ func chain(frames []*frame, oldest uint64) []*frame {
 
 func (l *Log) replay(f *frame) {
 	if n := len(l.segments); n == 0 || l.segments[n-1].name != f.file {
-		l.segments = append(l.segments, &segment{first: f.Number, name: f.file})
+		l.segments = append(l.segments, &segment{first: f.Number, name: f.file, seal: f.Seal})
 	}
 	seg := l.segments[len(l.segments)-1]
 	seg.size = f.offset + f.size
@@ -315,7 +321,7 @@ func (l *Log) replay(f *frame) {
 	l.position += f.size
 
 	// Entries that don't join up followed ones that have since been replaced and truncated.
-	if len(f.slots) == 0 || f.FirstIndex <= l.baseIndex || f.FirstIndex > l.Last()+1 {
+	if len(f.slots) == 0 || f.FirstIndex > l.Last()+1 {
 		return
 	}
 	l.keep(int(f.FirstIndex - l.baseIndex - 1))
@@ -327,6 +333,9 @@ func (l *Log) replay(f *frame) {
 	l.inMemory, l.placed = len(l.slots), len(l.slots)
 }
 
+// releaseUnused makes spares of the files that were scanned, whose frames are all below the next number, and deletes the others.
+// One that begins below the chain may end above it, if a backup has brought it from another branch. Once its start had been
+// overwritten it would be scanned, and its last frame be taken for the log's newest.
 func (l *Log) releaseUnused(names []string) error {
 	used := make(map[string]bool, len(l.segments))
 	for _, s := range l.segments {
@@ -334,6 +343,12 @@ func (l *Log) releaseUnused(names []string) error {
 	}
 	for _, name := range names {
 		if used[name] {
+			continue
+		}
+		if _, scanned := l.disk.scanned.Load(name); !scanned {
+			if err := l.disk.fs.Remove(l.disk.path(name)); err != nil {
+				return err
+			}
 			continue
 		}
 		info, err := l.disk.fs.Stat(l.disk.path(name))

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"io"
 	"slices"
 	"testing"
 
@@ -30,16 +29,7 @@ func TestFramesOfTwoBranchesAreNeverOneLog(t *testing.T) {
 			grow(fs, 1, 1)
 			backup := crash(fs)
 			left, taken := grow(backup, terms[0], 4), grow(fs, terms[1], 12) // four fill a segment
-			names, err := backup.List(testDir)
-			must(t, err)
-			for _, name := range names {
-				from, err := backup.Open(testDir + "/" + name)
-				must(t, err)
-				to, err := fs.Create(testDir+"/"+name, vfs.WriteCategoryUnspecified)
-				must(t, err)
-				_, err = io.Copy(to, from)
-				must(t, err)
-			}
+			unpack(t, backup, fs)
 
 			l, early := openEarly(t, fs, 0, 100)
 			defer l.Close()
@@ -52,4 +42,127 @@ func TestFramesOfTwoBranchesAreNeverOneLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// unpack copies a backup's files over a log.
+func unpack(t *testing.T, backup, fs vfs.FS) {
+	names, err := backup.List(testDir)
+	must(t, err)
+	for _, name := range names {
+		contents, err := (&disk{fs: backup, dir: testDir}).readFile(name)
+		must(t, err)
+		must(t, (&disk{fs: fs, dir: testDir}).writeFile(name, contents))
+	}
+	must(t, syncDir(fs, testDir))
+}
+
+// L280: a segment of the branch that was left begins below the chain, and ends above it.
+func TestASegmentOfAnotherBranchLeavesNoTrap(t *testing.T) {
+	open := func(fs vfs.FS) *Log {
+		l, err := Open(fs, testDir, Options{SegmentBytes: 8 << 10})
+		must(t, err)
+		t.Cleanup(func() { l.Close() })
+		return l
+	}
+	fs := vfs.NewCrashableMem()
+	extend(t, open(fs), 1)
+	backup, fs := crash(fs), crash(fs)
+	left := open(backup)
+	must(t, left.Prepare())
+	extend(t, left, 30)
+
+	l := open(fs)
+	for range 4 {
+		l.Append([]Entry{entry(l.Last()+1, 5<<10)})
+		l.Truncate(l.Last() - 1)
+		must(t, l.Pending().Flush())
+	}
+	for l.NeedsSpare() {
+		must(t, l.Prepare())
+	}
+	want := look(t, l)
+	contents, err := left.disk.readFile(left.tail.name)
+	must(t, err)
+	must(t, l.disk.writeFile("00000099.segment", contents)) // under a name that the chain doesn't use
+	must(t, syncDir(fs, testDir))
+
+	for restart := range 8 {
+		fs = crash(fs)
+		l = open(fs)
+		if got := look(t, l); l.Damaged() || !got.equal(want) {
+			t.Fatalf("at restart %d the log is %v (damaged: %t), want %v", restart, got, l.Damaged(), want)
+		}
+		extend(t, l, 1)
+		want = look(t, l)
+	}
+}
+
+// L281: the newest frame, which gives the base, is of one branch, and the frames that can be followed are of the other.
+func TestABaseIsNotJoinedToEntriesOfAnotherBranch(t *testing.T) {
+	// Each frame gets a file of its own, so both branches give the same name to frames of the same number.
+	open := func(t *testing.T, fs vfs.FS) *Log {
+		l, err := Open(fs, testDir, Options{SegmentBytes: 1})
+		must(t, err)
+		t.Cleanup(func() { l.Close() })
+		return l
+	}
+	write := func(t *testing.T, l *Log, first, last, term, commit uint64) {
+		for i := first; i <= last; i++ {
+			l.Append([]Entry{{Index: i, Term: term}})
+		}
+		l.SetState(State{Term: term, Commit: commit})
+		must(t, l.Pending().Flush())
+	}
+	// check truncates the longer branch up to entry 4, and unpacks the other over it.
+	check := func(t *testing.T, newest *Log, fs, backup *vfs.MemFS, want ...uint64) {
+		for range 4 {
+			write(t, newest, newest.Last()+1, newest.Last()+1, 5, newest.Last())
+		}
+		newest.Truncate(4)
+		must(t, newest.Pending().Flush())
+		unpack(t, backup, fs)
+		for range 2 {
+			fs = crash(fs)
+			l := open(t, fs)
+			got := look(t, l)
+			var terms []uint64
+			for _, e := range got.entries {
+				terms = append(terms, e.Term)
+			}
+			if !l.Damaged() || got.baseIndex != 4 || got.state.Commit != 4 || !slices.Equal(terms, want) {
+				t.Fatalf("the log is %v (damaged: %t), with entries of the terms %v, want %v", got, l.Damaged(), terms, want)
+			}
+		}
+	}
+	for name, goOn := range map[string]func(*testing.T, *Log){
+		"entries were replaced from below the base": func(t *testing.T, l *Log) {
+			write(t, l, 4, 6, 3, 3)
+			write(t, l, 7, 7, 3, 3)
+		},
+		"the log was reset": func(t *testing.T, l *Log) {
+			l.Reset(6, 5)
+			write(t, l, 7, 7, 5, 7)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			l := open(t, fs)
+			write(t, l, 1, 4, 1, 3)
+			write(t, l, 5, 6, 1, 3)
+			backup := crash(fs)
+			goOn(t, open(t, backup))
+			write(t, l, 6, 6, 5, 4)
+			check(t, l, fs, backup, 1, 1)
+		})
+	}
+	t.Run("the branches parted before the oldest frame", func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		l := open(t, fs)
+		backup := crash(fs)
+		other := open(t, backup)
+		write(t, other, 1, 4, 3, 0)
+		write(t, other, 5, 6, 3, 0)
+		write(t, l, 1, 4, 2, 0)
+		check(t, l, fs, backup)
+	})
 }
