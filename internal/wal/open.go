@@ -281,7 +281,7 @@ func (l *Log) recover(names []string, early EarlyReader) error {
 }
 
 // chain follows frames, sorted by number, from the oldest needed for as long as they lead on.
-// Where two follow the same frame, the later was written to step over damage, and wins.
+// Where two follow the same frame, the one that leads to the newest wins. Failing that the later does, which was written to step over damage.
 //
 // The log's base is the newest frame's, which may be of another branch than these. So the chain starts only at the very frame
 // that the newest names, and ends before one that has dropped more of the log than the newest has, or replaced its base.
@@ -291,14 +291,18 @@ func chain(frames []*frame, newest *frame) []*frame {
 		seal   uint32
 	}
 	var f *frame
-	after := make(map[name]*frame, len(frames))
+	named, after := make(map[name]*frame, len(frames)), make(map[name]*frame, len(frames))
 	for _, candidate := range frames {
+		named[name{candidate.Number, candidate.Seal}] = candidate
 		if candidate.Number == newest.Oldest && (candidate == newest || uint64(candidate.Seal) == newest.OldestSeal) {
 			f = candidate
 		}
 		if candidate.Previous < candidate.Number {
 			after[name{candidate.Previous, candidate.Link}] = candidate
 		}
+	}
+	for f := newest; f != nil && f.Previous < f.Number; f = named[name{f.Previous, f.Link}] {
+		after[name{f.Previous, f.Link}] = f
 	}
 	var linked []*frame
 	for ; f != nil; f = after[name{f.Number, f.Seal}] {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -165,4 +166,68 @@ func TestABaseIsNotJoinedToEntriesOfAnotherBranch(t *testing.T) {
 		write(t, l, 1, 4, 2, 0)
 		check(t, l, fs, backup)
 	})
+}
+
+// L281, L283: whatever is unpacked, each entry follows the one that it was written after, only what was committed is called so, and
+// a plain restart changes nothing.
+func TestBackupsOfAnyBranchMayBeUnpackedOverALog(t *testing.T) {
+	type id struct{ index, term uint64 }
+	for seed := range uint64(300) {
+		rng, fs := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
+		follows, committed := map[id]uint64{}, map[id]bool{{}: true}
+		backups, term := []*vfs.MemFS(nil), uint64(0)
+		var want *view
+		for step := range 30 {
+			l := openSmall(t, fs)
+			at := func(index uint64) id { term, _ := l.Term(index); return id{index, term} }
+			got := look(t, l)
+			if want != nil && !got.equal(*want) {
+				t.Fatalf("seed %d, step %d: a restart made %v of %v", seed, step, got, want)
+			}
+			for _, e := range got.entries {
+				if follows[at(e.Index)] != at(e.Index-1).term {
+					t.Fatalf("seed %d, step %d: in %v, entry %d follows one of another branch", seed, step, got, e.Index)
+				}
+			}
+			commit := max(got.state.Commit, got.baseIndex)
+			if !committed[at(commit)] {
+				t.Fatalf("seed %d, step %d: in %v, entry %d was never committed", seed, step, got, commit)
+			}
+			for range 1 + rng.IntN(8) {
+				term++
+				first := l.Last() + 1
+				if n := rng.IntN(20); n == 0 {
+					commit += 1 + rng.Uint64N(5)
+					l.Reset(commit, term)
+					first, committed[at(commit)] = commit+1, true
+				} else if n < 6 {
+					first -= rng.Uint64N(first - commit)
+				}
+				for i := range 1 + rng.Uint64N(3) {
+					follows[id{first + i, term}] = at(first + i - 1).term
+					l.Append([]Entry{{Index: first + i, Term: term, Data: make([]byte, rng.IntN(1<<rng.IntN(10)))}})
+				}
+				for ; commit < l.Last() && rng.IntN(3) > 0; commit++ {
+					committed[at(commit+1)] = true
+				}
+				l.SetState(State{Term: term, Commit: commit})
+				if rng.IntN(3) == 0 {
+					l.Truncate(commit)
+					must(t, l.Prepare())
+				}
+				must(t, l.Pending().Flush())
+			}
+			got = look(t, l)
+			must(t, l.Close())
+			backups, want = append(backups, crash(fs)), nil
+			switch backup := backups[len(backups)-1-rng.IntN(min(len(backups), 6))]; {
+			case step > 0 && rng.IntN(3) == 0:
+				fs = crash(backup)
+			case step > 5 && rng.IntN(2) == 0:
+				unpack(t, backup, fs)
+			default:
+				want = &got
+			}
+		}
+	}
 }
