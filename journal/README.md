@@ -160,6 +160,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L281](L281-a-base-of-another-branch.md): the base of one branch was joined to the entries of another.
 - [L282](L282-a-sound-peer-was-blamed.md): a sound peer could be named for another's wrong state.
 - [L283](L283-a-chain-took-the-wrong-fork.md): a restart could follow the wrong fork of a log.
+- [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.

@@ -25,6 +25,14 @@ func (r *Registry) group(id uint32) *record.Group {
 	return nil
 }
 
+// GroupIDs returns every group that has been added, for the gateways to probe.
+func (r *Registry) GroupIDs() (ids []uint32) {
+	for _, g := range r.state.Groups {
+		ids = append(ids, g.Id)
+	}
+	return ids
+}
+
 // member returns a group that is part of the grid.
 func (r *Registry) member(id uint32) (*record.Group, error) {
 	g := r.group(id)

@@ -81,6 +81,11 @@ func (r *Router) askRetired(g *group, asked time.Duration, done func(retired []u
 		case err != nil:
 		case report.Error == "":
 			done(slices.DeleteFunc(append(report.Retired, report.Condemned...), func(id uint32) bool { return id >= grid.MaxGroups }))
+			for _, id := range report.Groups { // one that no gateway probes takes them for down, and stops the time of all deferred replies
+				if g.id == grid.Registry && id < grid.MaxGroups {
+					r.group(grid.GroupID(id))
+				}
+			}
 		case r.now-asked < r.cfg.Lease/renewals: // later, the next renewal asks
 			r.after(r.limits.ProbeEvery.Get(), func() { r.askRetired(g, asked, done) })
 		}

@@ -144,3 +144,22 @@ func TestAGroupThatWasOnlyAskedAfterHasNoSay(t *testing.T) {
 		t.Error("with only the registry down, no call is sent")
 	}
 }
+
+// L284: a group that no gateway probes stops the time of every deferred reply in the grid.
+func TestAGroupThatTheRegistryListsIsProbed(t *testing.T) {
+	s := newLeased(t, 1)
+	s.passKnowing(testLease, knowing{grid.Registry: nil, 0: nil})
+	for end := s.now + testLease; s.now < end; {
+		s.pass(defaults.Router.ProbeEvery.Get())
+		for _, f := range s.take(grid.FrameProbe) {
+			if f.to.Group == 7 {
+				return
+			}
+			s.lead(f.to, 0, 1)
+		}
+		for _, f := range s.take(grid.FrameAsk) {
+			s.respond(f, &control.Report{Groups: []uint32{0, 7}})
+		}
+	}
+	t.Error("the group that was added has not been probed")
+}

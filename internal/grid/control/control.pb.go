@@ -3670,6 +3670,7 @@ type Report struct {
 	Registry      []byte                 `protobuf:"bytes,6,opt,name=registry,proto3" json:"registry,omitempty"`
 	Retired       []uint32               `protobuf:"varint,8,rep,packed,name=retired,proto3" json:"retired,omitempty"`
 	Condemned     []uint32               `protobuf:"varint,9,rep,packed,name=condemned,proto3" json:"condemned,omitempty"` // with retired: those that are about to be, or were
+	Groups        []uint32               `protobuf:"varint,10,rep,packed,name=groups,proto3" json:"groups,omitempty"`      // with retired, from the registry: all that it has ever listed
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3757,6 +3758,13 @@ func (x *Report) GetRetired() []uint32 {
 func (x *Report) GetCondemned() []uint32 {
 	if x != nil {
 		return x.Condemned
+	}
+	return nil
+}
+
+func (x *Report) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -5214,7 +5222,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xea\x02\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\x82\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -5223,7 +5231,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06export\x18\x05 \x01(\v2\x1c.meridian.control.ExportPageR\x06export\x12\x1a\n" +
 	"\bregistry\x18\x06 \x01(\fR\bregistry\x12\x18\n" +
 	"\aretired\x18\b \x03(\rR\aretired\x12\x1c\n" +
-	"\tcondemned\x18\t \x03(\rR\tcondemned\x126\n" +
+	"\tcondemned\x18\t \x03(\rR\tcondemned\x12\x16\n" +
+	"\x06groups\x18\n" +
+	" \x03(\rR\x06groups\x126\n" +
 	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xbc\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
