@@ -156,6 +156,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
 - [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
 - [L272](L272-a-resend-refused-for-its-module.md): the resend of a deploy that had succeeded could hear that nothing was changed.
+- [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -219,6 +220,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S261](S261-stranded-calls-after-a-move.md): after a move, a service with calls to a down group couldn't call healthy ones.
 - [S270](S270-a-panic-that-a-request-swallowed.md): a panic of a gateway's router could leave it running, deaf and silent.
 - [S271](S271-each-stall-renewed-a-writers-credit.md): each stall of its destination renewed a heavy writer's credit, so its move never caught up.
+- [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

@@ -60,12 +60,13 @@ func (h *Host) onRollCall(m *grid.Message) {
 }
 
 // holdsUp reports whether a message for or from this group may be held up: for want of a gateway, on a stream,
-// at a frozen service, for want of a row, or by full disks.
+// at a frozen service, for want of a row or a commit, or by full disks.
 func (h *Host) holdsUp() bool {
-	if len(h.parked) > 0 && h.env.Streams.Backlog(grid.Registry) == 0 { // if the row can't come, this isn't acknowledged
+	awaitsRegistry := h.awaitsRegistry()
+	if awaitsRegistry && h.env.Streams.Backlog(grid.Registry) == 0 { // if its word can't come, this isn't acknowledged
 		h.tellRegistry(new(control.Message))
 	}
-	if h.roll.noGateway || slices.ContainsFunc(h.roll.groups, h.silent) || len(h.parked) > 0 && h.silent(grid.Registry) {
+	if h.roll.noGateway || slices.ContainsFunc(h.roll.groups, h.silent) || awaitsRegistry && h.silent(grid.Registry) {
 		return true
 	}
 	for d := range maps.Values(h.departures) {
@@ -81,6 +82,22 @@ func (h *Host) holdsUp() bool {
 		}
 	}
 	return false
+}
+
+// awaitsRegistry reports whether a message, or a service that runs nowhere, may be waiting for the registry's word. The source of a
+// move speaks too until it is told that the service has arrived, for the destination is on no roll of a group that missed the commit.
+func (h *Host) awaitsRegistry() bool {
+	for a := range maps.Values(h.arrivals) {
+		if a.stage == sealed {
+			return true
+		}
+	}
+	for old := range maps.Values(h.oldCopies) {
+		if old.freeAt == grid.Never {
+			return true
+		}
+	}
+	return len(h.parked) > 0
 }
 
 // OnlyCallsRoll reports whether a slice has nothing but roll calls and their answers, which nobody needs if its group is retired.

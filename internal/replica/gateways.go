@@ -25,6 +25,8 @@ type gateway struct {
 
 	clock   *control.Clock // its wall clock and its long waits, as it last told of them
 	clockAt time.Duration
+	// unheard is for how long the replica has run since then. It is counted in ticks, so a pause of its own adds nothing.
+	unheard time.Duration
 }
 
 // A sender is the node that a frame is from, and the path by which it came.
@@ -75,7 +77,7 @@ func (r *Replica) noteGateway(from sender, kind grid.FrameKind, content []byte) 
 		g.path = from.path
 	case grid.FrameProbe:
 		if clock := new(control.Clock); proto.Unmarshal(content, clock) == nil && clock.Followed != 0 {
-			g.clock, g.clockAt = clock, r.world.Elapsed()
+			g.clock, g.clockAt, g.unheard = clock, r.world.Elapsed(), 0
 		}
 	}
 	if r.gateways[from.Index] = g; kind == grid.FrameProbe && r.leader != nil {
@@ -98,11 +100,18 @@ func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 // hearsGateway reports whether any has lately probed this replica, as each does with or without work.
 func (r *Replica) hearsGateway() bool {
 	for _, g := range r.gateways {
-		if g.clock != nil && r.world.Elapsed()-g.clockAt <= r.cfg.Limits.Clock.ReadingLife.Get() {
+		if g.clock != nil && g.unheard <= r.cfg.Limits.Clock.ReadingLife.Get() {
 			return true
 		}
 	}
 	return false
+}
+
+func (r *Replica) tickGateways() {
+	for index, g := range r.gateways {
+		g.unheard += r.tickInterval()
+		r.gateways[index] = g
+	}
 }
 
 // gatewayWaits returns the long waits that gateways have lately told of.

@@ -494,6 +494,7 @@ func (r *Replica) tick() {
 	r.noteFitness()
 	r.state.wanted = max(r.state.wanted, r.node.Commit())
 	awaited := len(r.state.chores.Reached)+len(r.state.chores.Checks) > 0 || r.world.Elapsed()-r.state.choresAt < r.tickInterval()
+	r.tickGateways()
 	r.seekWitnesses()
 	r.fetchIfLogIsKept()
 	r.setEager(awaited)
