@@ -161,6 +161,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L282](L282-a-sound-peer-was-blamed.md): a sound peer could be named for another's wrong state.
 - [L283](L283-a-chain-took-the-wrong-fork.md): a restart could follow the wrong fork of a log.
 - [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
+- [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -227,6 +228,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ends the process, in place of being reported as damage.
+- [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
