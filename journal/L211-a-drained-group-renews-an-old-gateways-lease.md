@@ -15,4 +15,6 @@ That is true only after `--dead`. A plain retirement waits for no gateway, and i
 **Attacked.** Broken, and mended. The gateway was replaced while `retire --dead` waited for it, as the command itself advised. The new machine answered, and the old one went on confirming calls to a deleted service.
 The check now also comes after the wait (`TestAGatewayThatIsReplacedDuringARetirementDoesNotAnswerForTheOldOne`). The changed case of the older test was found as strict.
 
+**Attacked again.** The script that broke it passes, twice: `retire --dead` now fails and asks for `--erased`.
+
 **Found by** a developer, who looked for the siblings of [L210](L210-groups-deny-a-deployed-address.md).

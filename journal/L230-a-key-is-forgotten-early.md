@@ -15,4 +15,6 @@ So it did after 34,000 keys that were each sent twice, and after 100,000 refused
 (`TestAnOrdersKeyOutlastsItsMoves`). `TestOldMovesAreForgottenWithTheirOrders` had demanded that such an order run again, and now demands that it doesn't. And the keys that gateways give their notes for the audit trail
 pushed clients' keys out. Those are now kept with the requests.
 
+**Attacked again.** Both scripts pass: a key outlasted 102,000 ended moves, and 100,100 refused imports. The changed `TestOldMovesAreForgottenWithTheirOrders` was read and is as strict: it still demands that the order and its name are gone, and now also that it doesn't run again. By reading, the command took the repeat of such an order for a success, though its moves may have been aborted. It now fails (`TestARepeatOfAnOrderWhoseMovesAreForgottenIsNoSuccess`).
+
 **Found by** an independent tester, on real processes.

@@ -14,4 +14,6 @@
 and the registry refuses an upgrade if another has been made since that version (`TestAnUpgradeThatWasHeldUpOnItsWayDoesNotUndoALaterOne`). That costs an operator's upgrade one more entry.
 Other commands whose outcome is unknown, such as `pin`, can still take effect after a later one. They change no service's code or data, and a resend with the same key settles them.
 
+**Attacked again.** The script passes, and so did 20 rounds in which a gateway was cut off or paused at a random moment of a run of upgrades.
+
 **Found by** an independent tester, on real processes.

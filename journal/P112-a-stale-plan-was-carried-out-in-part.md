@@ -15,4 +15,6 @@ The check is still the command's own, so an order that another operator gives in
 **Attacked.** The fix had a bug of its own: a second run ordered a move again that an operator had cancelled while it waited. It now fails, as a first run does, and the same test shows that.
 A plan that names a group which doesn't exist has that move refused and the others made, like any order.
 
+**Attacked again.** The script passes: the second run fails, and the service stays.
+
 **Found by** an independent tester, on real processes.

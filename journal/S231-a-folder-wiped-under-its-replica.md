@@ -14,4 +14,6 @@ It also opens the disk's reserve anew, which it would have gone on counting. A n
 **Attacked.** 65 wipes of 10 kinds under a running replica all healed, with 23,694 checked calls. But an old build's log that was put under a running replica got this build's marks. The first mend missed that `Open` reports a bad log apart, as a second tester showed.
 The folder is now marked only once its log has opened, which an old one's version prevents (`TestAnOldBuildsLogUnderARunningReplicaIsNotMarked`). An empty state may be made beside it first.
 
+The second tester also found that the changed test no longer showed that the marks come back. `TestAFolderThatIsEmptiedUnderItsReplicaGetsItsMarksBack` does, on real processes.
+
 **Found by** an independent tester, on real processes.

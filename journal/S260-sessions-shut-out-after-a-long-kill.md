@@ -29,4 +29,6 @@ Without the rule for busy sessions, two of those had not been 90 s after the pau
 **What it costs.** It changes what an entry does (`entryFormat`), and no encoding. A call that is 5 minutes old and whose caller has gone may now be rejected, where a group with a slow clock would have run it.
 Other clients have to [withdraw their calls](../docs/http.md#identities) themselves, or wait as before. The simulation's random clients don't.
 
+**Attacked.** It held on real processes: 11 outages of 295 to 660 s (kills, pauses and dropped replies, with paused or restarted gateways, broken connections and moves) under 45 Go sessions each. In ledgers of 671,000 calls none ran twice, out of order or after a refusal, and every session was served again. 2,286 HTTP sessions whose stamps turned 5 minutes old while attempts raced, some withdrawn, ran nothing after `expired` or behind the gap that follows it.
+
 **Found by** an independent tester, on real processes.

@@ -181,6 +181,10 @@ func (o *ordering) conclude(ctx context.Context, r *remote, answer *apiv1.OrderR
 	if o.forecasts() {
 		return o.showForecast(r, answer)
 	}
+	if answer.Repeated && answer.Order != 0 && len(answer.Moves) == 0 {
+		return advise(fmt.Errorf("this order was given before, as number %d, and how its moves ended is no longer kept", answer.Order),
+			`Nothing was moved now. "meridian where" says where a service is.`)
+	}
 	if err := o.await(ctx, r, answer); err != nil {
 		return err
 	}

@@ -69,3 +69,26 @@ func TestAnOldBuildsLogUnderARunningReplicaIsNotMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatIsEmptiedUnderItsReplicaGetsItsMarksBack(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 3 --port 0")
+	u.run("deploy examples/counter --address visits")
+	n := u.openGrid().Group(0)[2]
+	u.must(n.Pause())
+	entries, err := os.ReadDir(n.DataDir())
+	u.must(err)
+	for _, entry := range entries {
+		u.must(os.RemoveAll(filepath.Join(n.DataDir(), entry.Name())))
+	}
+	u.must(os.Mkdir(filepath.Join(n.DataDir(), "state"), 0o700))
+	u.must(os.WriteFile(filepath.Join(n.DataDir(), "state", "000007.sst"), []byte("what it was writing"), 0o600))
+	u.must(n.Resume())
+	u.waitUntil("it is marked again", func() bool {
+		u.try(nil, "call visits add 1")
+		marks, _ := filepath.Glob(filepath.Join(n.DataDir(), "owner-*"))
+		return len(marks) > 0
+	})
+	u.waitUntil("it has healed", u.healthy)
+}
