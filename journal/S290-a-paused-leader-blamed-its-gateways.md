@@ -14,4 +14,7 @@ The roll call took that for a second outage, and stopped the time of all tickets
 
 **What it costs.** Nothing. A real outage still delays "no reply" by up to 6 s more than it lasts.
 
+**A fault of the simulation.** In plain seeds 25900241 and 25900325 a group that had been added said for ever that it heard no gateway, since no client had a call for it. A real gateway meets every group in the survey that it makes
+each second (`admin.fly`), but a simulated one is only a router. Those now meet a group when the registry has added it. No limit has changed, but seeds that add a group take another course from there.
+
 **Found by** the simulation.

@@ -98,7 +98,17 @@ func (s *simulation) query(q *request.Query, response proto.Message) {
 
 func (s *simulation) announce(g *group) {
 	add := &apiv1.AddGroupRequest{Group: uint32(g.id)}
-	s.command(&request.Command{Kind: &request.Command_AddGroup{AddGroup: add}}, nil, s.must("adding a group"))
+	s.command(&request.Command{Kind: &request.Command_AddGroup{AddGroup: add}}, nil, func(err error) {
+		s.must("adding a group")(err)
+		if int(g.id) < s.setup.groups {
+			return
+		}
+		for _, gw := range s.gateways { // a real one finds it in the survey that it makes each second, and one that starts is told
+			if gw.life != nil && !gw.life.Ended() {
+				gw.router.Meet(g.id)
+			}
+		}
+	})
 }
 
 // create deploys a service on each of these groups. They join s.services when the registry has responded.
