@@ -345,6 +345,10 @@ Each was read by somebody who had not written it, and some were run against plan
 | L211: one case of a retirement is now refused | Yes. It fails without the fix. |
 | L251: group 1 acknowledges in eight tests of `host` | Yes. But in eight **others** it still didn't, so the roll call stopped the time whatever the older rules did, and two planted bugs in those went unseen. Those tests now have no roll call (`newBenchWithoutRoll`), and the same planted bugs are all caught as before. |
 | L270: a count of copies goes from 1 to 2 | Yes. That all are freed is checked as before. |
+| L230: a forgotten order must not run again | Yes, and stricter. |
+| S231: a folder is not marked before it has opened | **No.** Nothing showed that its marks come back. A new test does. |
+| L250: two tests demand replies for rejects | Stricter, by reading. |
+| S290: simulated gateways meet a group that is added | Yes, by reading. No limit changes, and real gateways do so at each renewal of their lease (L284). |
 | P111: the thief's frames are kept by their senders | Yes, by reading. |
 
 Someone who wrote none of these read all eight, and broke the code in eight ways. Six were caught, as their author says. Two changes around a move's burial passed the old test and the new alike.
