@@ -156,6 +156,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L270](L270-a-reject-without-a-copy.md): a call that never ran could end as `Lost`.
 - [L271](L271-a-hung-disk-kept-a-token-alive.md): a gateway whose disk hung let revoked tokens go on.
 - [L272](L272-a-resend-refused-for-its-module.md): the resend of a deploy that had succeeded could hear that nothing was changed.
+- [L300](L300-an-inquiry-passed-stowed-calls.md): an inquiry passed stowed calls when their callee moved.
+- [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply runs while the call that leads to it is set aside elsewhere.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.

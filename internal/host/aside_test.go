@@ -182,3 +182,83 @@ func TestACallerDoesNotWaitForTheRoomOfAThirdService(t *testing.T) {
 		t.Errorf("the later call has not been answered in 30 s: %v", outcomes)
 	}
 }
+
+// An inquiry that was sent long before a move waits in a line, behind calls of which the last are on the disk.
+func TestAnInquiryStaysBehindStowedCallsWhenTheirCalleeLeaves(t *testing.T) {
+	const calls, size = 40, 64 << 10
+	lower(t, &defaults.Host.WaitingBytes, calls*size/4)
+	for _, ending := range []string{"commit", "abort"} {
+		g := newBench(t)
+		g.stream(1, (&grid.Message{Kind: grid.KindNoRoom, To: a, Epoch: 1, From: far}).Append(nil), call(a, 1, 0, "large"))
+		numbers := []uint64{1}
+		for n := uint64(2); n <= calls; n++ {
+			numbers = append(numbers, n)
+			g.stream(1, (&grid.Message{Kind: grid.KindCall, To: a, Epoch: 1, From: far, Number: n, After: n - 1, Method: []byte("set"), Body: make([]byte, size)}).Append(nil))
+		}
+		g.stream(1, inquiry(numbers...))
+		stowed, _ := g.host.countStowed()
+		g.expect(fmt.Sprint(stowed > 0, g.host.rows[a].service.aside.byCaller[far].len()), fmt.Sprint(true, calls+1))
+		abort := g.freezeA()
+		if ending == "abort" {
+			abort()
+			g.passSeconds(2 * time.Second)
+			g.settle()
+			g.acknowledgeAll(1)
+			outcomes := g.outcomes()
+			for i, n := range numbers {
+				g.expect(outcomes[i], fmt.Sprint(n, ":replied"))
+			}
+			g.expectNothingLeft()
+			continue
+		}
+		passed, inquiries := len(g.host.rows[a].service.leaving.copied.messages), 0
+		g.rows(&control.Row{Service: uint32(a), Address: "a", Owner: 1, Epoch: 2, Move: 1})
+		g.restart()
+		g.settle()
+		g.acknowledgeAll(1)
+		for _, m := range g.sent {
+			if m.Kind == grid.KindCall {
+				passed++
+			} else if m.Kind == grid.KindInquiry {
+				if inquiries++; passed < calls {
+					t.Errorf("the inquiry has overtaken %d calls, which the new owner will reject", calls-passed)
+				}
+			}
+		}
+		g.expect(fmt.Sprint(passed, inquiries), fmt.Sprint(calls, 1))
+		g.expectNothingLeft()
+	}
+}
+
+// The call that leads to a's call back is in a line at b, which has no ticket. All groups are up.
+func TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere(t *testing.T) {
+	if knownbug.Open(t, "L301", `while the call that leads to it was set aside`) {
+		return
+	}
+	g := newBench(t)
+	g.farIsUp = true
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		switch string(m.Method) {
+		case "defer":
+			_, err = h.Defer()
+		case "large":
+			err = errors.Join(h.Call([]byte("a"), []byte("done"), nil, nil, nil, 0), h.Reply(make([]byte, grid.MaxBodyBytes)))
+		case "done":
+			err = h.ReplyTo(1, nil)
+		}
+		return err
+	}
+	g.client(1, g.now, "defer")
+	noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: b, Epoch: 1, From: far}).Append(nil)
+	g.stream(1, noRoom, call(b, 1, 0, "large"))
+	for range 600 {
+		g.stayUp(500 * time.Millisecond)
+		g.stream(1, noRoom)
+	}
+	g.expect(g.host.rows[b].service.aside.lines.len(), "1")
+	if told := g.told(); told != "" {
+		t.Fatalf("the client was told %q while the call that leads to it was set aside", told)
+	}
+	g.passSeconds(3 * time.Second)
+	g.expect(g.told(), "1 replied")
+}

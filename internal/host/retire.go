@@ -97,6 +97,12 @@ func (w *crew) inquire(s *service, settle bool, of func(callee grid.ServiceID) b
 	}
 }
 
+// settlesCalls reports whether a message is an inquiry that rejects the calls which have not come before it.
+func settlesCalls(message []byte) bool {
+	var m grid.Message
+	return m.Decode(message) == nil && m.Kind == grid.KindInquiry && m.Number != 0
+}
+
 // knowsInquirer parks an inquiry whose answers we might route to the dead group.
 func (h *Host) knowsInquirer(from grid.ServiceID, message []byte) bool {
 	var m grid.Message

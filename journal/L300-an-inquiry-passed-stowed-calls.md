@@ -1,0 +1,18 @@
+# L300: an inquiry passed stowed calls when their callee moved
+
+**How it showed.** In a test of `host`, 40 calls waited for room for a large reply, most of them on the disk, and behind them an inquiry, as after the retirement of a dead group.
+The callee moved, and the inquiry left ahead of 31 calls. The new owner then rejects those as lost with the retired group, which never touched them, and drops them when they come.
+So the reject is true in that they never run, and none runs twice or out of order. An aborted move kept the order.
+
+**The cause.** A source forwards its service's mailbox at once, but stowed calls follow by the overflow. The [runbook](../docs/runbook.md#a-group-that-is-gone) allows such a reject if an end is moving just then.
+But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can wait in a line for as long as an outage lasts, so the move may come long after the retirement.
+
+**The fix** (`depart`, in [`host/departure.go`](../internal/host/departure.go)). If the service has an overflow, an inquiry that settles calls goes that way too.
+
+**The test** is `TestAnInquiryStaysBehindStowedCallsWhenTheirCalleeLeaves`, in `internal/host`. It has not been tried on real processes.
+
+**What it costs.** That inquiry is written to the disk, and waits for the overflow. It changes what an entry does, under the `entryFormat` that was raised since the last release.
+
+**What is left.** An inquiry that comes after the commit can still pass calls that the source has yet to send on. That is the runbook's case.
+
+**Found by** an independent tester, by reading.
