@@ -221,7 +221,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S271](S271-each-stall-renewed-a-writers-credit.md): each stall of its destination renewed a heavy writer's credit, so its move never caught up.
 - [S280](S280-small-calls-rewrote-large-copies.md): on full disks every small call rewrote all the copies that its caller lacked.
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
-- [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ends the process, in place of being reported as damage.
+- [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.

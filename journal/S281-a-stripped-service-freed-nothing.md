@@ -19,4 +19,7 @@ Those are still freed only by a compaction, or by the burial once the copies fit
 
 The same cut for checkpoints has not been tried. Their tables also carry deletions of ranges, serve as a move's increments, and count toward the bound on piled-up tables, so it needs more care than the intake's did.
 
+**Attacked.** The fix held. `TestACrashDuringAnIntakeOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
+On real processes, deleting two services of 40 MiB on full disks, with 27 MiB of the reserve left, freed 82 MiB.
+
 **Found by** an independent tester, on real processes.

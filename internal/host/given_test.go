@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -385,6 +386,74 @@ func TestSmallCallsOnFullDisksDoNotRewriteTheCopiesThatTheirCallerLacks(t *testi
 			g.drain(nil)
 			g.expect(g.outcomes(), fmt.Sprintf("[%d:replied]", n))
 			g.acknowledgeAll(1)
+		}
+	}
+}
+
+// Answers come late, twice and out of order, and take many steps. The callee restarts between those, and its disks fill and empty.
+func TestNoAnswerAboutCopiesLosesOrDoublesOneThatIsNeeded(t *testing.T) {
+	lower(t, &defaults.Host.GivenOutcomes, 3)
+	work := defaults.Host.ChoreWork.Get()
+	t.Cleanup(func() { defaults.Host.ChoreWork.Set(work) })
+	defaults.Host.ChoreWork.Set(time.Microsecond)
+	for seed := range uint64(10) {
+		g, rng := newBench(t), rand.New(rand.NewPCG(seed, 0))
+		g.handler = func(h sandbox.Host, m *sandbox.Message) error {
+			return h.Reply(append(make([]byte, rng.IntN(2)*rng.IntN(20<<10)), m.Body...))
+		}
+		var latest uint64
+		var answers [][]byte
+		lacks, given := map[uint64]bool{}, map[uint64]string{}
+		answer := func(place uint64) []byte {
+			return (&grid.Message{Kind: grid.KindLacks, To: a, Epoch: 1, From: far, Number: place, Body: appendNumbers(wire.Uint(nil, latest), lacks)}).Append(nil)
+		}
+		for range 600 {
+			waiting := slices.Sorted(maps.Keys(lacks))
+			switch n := rng.IntN(20); {
+			case n < 8:
+				latest++
+				lacks[latest] = true
+				g.stream(1, callHaving(latest, append(waiting, latest)[0]-1))
+			case n < 14 && len(waiting) > 0:
+				if number := waiting[rng.IntN(len(waiting))]; given[number] != "" {
+					delete(lacks, number)
+				}
+			case n < 17 && len(answers) > 0:
+				g.stream(1, answers[len(answers)-1-rng.IntN(1+rng.IntN(len(answers)))])
+			case n == 17:
+				g.grant(diskspace.Write, int64(rng.IntN(2))<<40-1)
+			case n == 18:
+				g.checkpoint()
+			default:
+				g.expectShelvesCounted()
+			}
+			g.acknowledgeAll(1)
+			for _, m := range g.sent {
+				if m.Kind == grid.KindWhichLack {
+					answers = append(answers, answer(m.Number))
+				} else if m.Kind == grid.KindOutcome {
+					given[m.Number] = fmt.Sprint(m.Status, string(m.Body))
+				}
+			}
+			g.sent = nil
+		}
+		g.grant(diskspace.Write, 1<<40)
+		g.stream(1, answer(latest))
+		g.drain(nil)
+		g.expectGiven(int64(len(lacks)))
+		g.expectShelvesCounted()
+		for _, number := range slices.Sorted(maps.Keys(lacks)) {
+			if given[number] == "" {
+				continue // its call ran after the last look
+			}
+			g.acknowledgeAll(1)
+			g.sent = nil
+			g.stream(1, inquiry(number))
+			g.drain(nil)
+			again := slices.DeleteFunc(g.sent, func(m grid.Message) bool { return m.Kind != grid.KindOutcome })
+			if len(again) != 1 || fmt.Sprint(again[0].Status, string(again[0].Body)) != given[number] {
+				t.Fatalf("seed %d: call %d has %d outcomes, or another one", seed, number, len(again))
+			}
 		}
 	}
 }

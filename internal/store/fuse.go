@@ -78,7 +78,11 @@ func (f fuse) syncDir() {
 }
 
 func (f fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrap(f.FS.Open(name, opts...))
+	file, err := f.wrap(f.FS.Open(name, opts...))
+	if err != nil {
+		return nil, err
+	}
+	return footedFile{file}, nil
 }
 
 func (f fuse) OpenDir(name string) (vfs.File, error) {

@@ -2,10 +2,13 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meridian/internal/diskspace"
 	"meridian/internal/knownbug"
@@ -114,4 +117,55 @@ func TestTheBytesOfADroppedRangeAreFreedFromACheckpointsTable(t *testing.T) {
 	s, allow := openRankedWith(t, Options{})
 	writeAround(t, s)
 	expectDataFreed(t, s, allow)
+}
+
+// The power goes before each sync of an intake that lands several tables at a time, and ends some in the middle of a page.
+func TestACrashDuringAnIntakeOfSeveralTablesIsHarmless(t *testing.T) {
+	t.Parallel()
+	source := openSmall(t, vfs.NewMem())
+	for first, count := range map[byte]int{'a': 1, 'b': 20, 'c': 1, 'd': 36, 'e': 1} {
+		for i := range count {
+			source.Set(1, []byte{first, byte(i)}, append(make([]byte, 1<<16), first, byte(i)))
+		}
+	}
+	checkpoint(t, source, 1)
+	want := readAll(t, space(source, 1))
+	image, err := source.Pin()
+	must(t, err)
+	defer image.Close()
+	for _, how := range []string{"move", "restore"} {
+		takeIn := func(fs vfs.FS) {
+			s, err := Open(fs, "store", Options{IntakeBytes: 5 << 19})
+			must(t, err)
+			defer s.Close()
+			if how == "move" {
+				in, err := s.Intake(1)
+				must(t, err)
+				must(t, pump(in, -1, func(from []byte) (Page, error) { return source.ReadPage(1, from, 300<<10) }))
+			} else if index, _, _ := s.Saved(); index == 0 {
+				in, err := s.Restore(ImageID{Pin: 1})
+				must(t, err)
+				must(t, pump(in, -1, func(from []byte) (Page, error) { return image.ReadPage(from, 300<<10) }))
+			}
+			if !maps.Equal(readAll(t, space(s, 1)), want) {
+				t.Fatalf("the %s is not whole", how)
+			}
+		}
+		var mu sync.Mutex
+		var crashes []vfs.FS
+		whole, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+		takeIn(errorfs.Wrap(whole, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+				mu.Lock()
+				defer mu.Unlock()
+				crashes = append(crashes, whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(crashes) % 3), RNG: rng}))
+			}
+			return nil
+		})))
+		for i, fs := range crashes {
+			takeIn(fs)
+			crashes[i] = nil
+		}
+		t.Logf("%s: %d crashes", how, len(crashes))
+	}
 }
