@@ -15,6 +15,6 @@ On full disks no copy of over 8 KiB is moved into a smaller one's place: that on
 
 **Attacked.** The fix held. `TestNoAnswerAboutCopiesLosesOrDoublesOneThatIsNeeded` gives answers late, twice, out of order and in many steps, among restarts and disks that fill and empty. Exactly the needed copies remained, and were counted rightly.
 On real processes two stripped callees, with 26 MiB of the reserve left, took a burst of calls and then 20 s of small ones. The state didn't grow, reads were answered, and all 40 outcomes that had been held up arrived in the end.
-In 150 seeds of a build that asked more often and looked at one copy a step, only one half-done answer was seen to cross a move, so that case rests mostly on reading: a copy is dropped for its number, never for its place.
+In 150 seeds of a build that asked more often and looked at one copy a step, only one half-done answer was seen to cross a move or a burial, so that case rests mostly on reading: a copy is dropped for its number, never for its place.
 
 **Found by** an independent tester, on real processes.
