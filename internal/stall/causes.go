@@ -2,8 +2,8 @@ package stall
 
 import (
 	"slices"
-	"time"
 	"sort"
+	"time"
 
 	"meridian/internal/grid"
 	"meridian/internal/timeline"
