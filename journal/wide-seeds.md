@@ -102,6 +102,9 @@ It was slow and not stuck: given more patience at that commit, it ends after 103
 Wide seed 25101021 missed its minute at `0d0c220`, and nothing was changed for it. Its limits let one move run at a time, and a live replica of the destination can't reach the source. So each of three moves in a row waits out
 `CopyGrace` twice, which is 20 s. Given more patience it ends after 99 s, with no promise broken.
 
+Ordinary seed 501 misses its minute at `95a9e25`, and nothing was changed for it. Like 75000311, it gives an entry 1 µs for handlers, and given more patience it ends after 108 s with no promise broken.
+Wide seed 26100279 missed its minute at `6d8bde0`, with cut links and three moves in a row of about 25 s each, which looks like 25101021. Its course has since changed.
+
 Wide seed 7100193 is said to have failed once, but it passes at each of the 14 commits of that hour that were tried, so its own failure was not seen again. Its setup was then played with 80 other courses, and 3 missed their limits, by a fault of the check.
 That setup has room for no saved outcome, so the check skipped the lifetime of records each second for as long as any call waited. A call whose reply is never given kept that going. Each skip deposes the leaders, and
 [an outage doesn't count](L18-deferred-reply-runs-out-in-an-outage.md) toward the 2 minutes for a reply, which so took over 3. Given more patience all three ended, with no promise broken. Now no time is skipped for such a call once it has run
