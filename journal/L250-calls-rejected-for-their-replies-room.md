@@ -28,4 +28,6 @@ and goes back to its client at once (`TestACallWhoseReplyHasNoRoomHoldsUpNoOther
 
 Otherwise it held on real processes: 39 rounds of numbered calls for replies of up to 1 MB, with the caller's group down, under moves, aborted freezes, restarts, upgrades and retirements. Each ran once, in order, and got its reply. Full disks were not tried. The two changed tests were found stricter, by reading.
 
+**Attacked again.** With 400 such calls made at once, other clients were answered as fast as before. 24 calls, half of them in sessions, were told `busy` 368 times through a kill of the leader and a move, and then each ran once.
+
 **Found by** an independent tester, on real processes.

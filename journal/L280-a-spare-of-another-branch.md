@@ -23,4 +23,6 @@ To name the segment in each frame would not have been enough: the write that beg
 
 A restart loses most of its spares, up to 32 as a rule. They are made again in the background, one at a time, as in a new log, and until the first is ready a flush grows its file. That was not measured.
 
+**Attacked.** The scripts that first showed it now pass, with one replica and with two. Under a checked load, a replica had backups of several branches unpacked over it, or was rolled back or wiped, 92 times, with 46 plain restarts between, and no answer was wrong and no restart found damage.
+
 **Found by** an independent tester, on real processes.

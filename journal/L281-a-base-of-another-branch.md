@@ -23,4 +23,6 @@ the newest has, or that replaces its base. No frame that leads to the newest doe
 
 8 bytes in each frame's header. The format stays 4, which has not been released. A log that an earlier build wrote in that format can't be read, and opens as an empty one.
 
+**Attacked.** In about 300 starts under a checked load, after kills, power cuts, partitions, dying and full disks and 16 catch-ups, no sound log was taken for damaged, and nothing was lost. That a log of one branch never meets the chain's new conditions was also checked by reading. The joining of two branches itself was not aimed at on real processes.
+
 **Found by** an independent tester, by reading.

@@ -21,4 +21,6 @@ Where two frames follow the same one, that which leads to the newest wins. So a 
 
 One more map of the frames at each opening.
 
+**Attacked.** It was in the runs of L280 and L281, in which no plain restart was seen to damage a log. The choice between two forks was only read.
+
 **Found by** that search, which was written to check the fix of L281.

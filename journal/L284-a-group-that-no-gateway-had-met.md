@@ -11,7 +11,7 @@ that it heard no gateway, and the time of all tickets stood still for good.
 
 ## The fix
 
-When the registry renews a gateway's lease it lists its groups, and the gateway probes them all. That gives a group no say in a lease.
+When the registry renews a gateway's lease it lists its groups, and the gateway probes them all. That gives a group no vote on a lease, though it is asked which groups are retired.
 The plain simulation's routers have no lease, so a plain seed that adds a group could still fail in this way. A real gateway always has one.
 
 ## The tests
@@ -21,5 +21,7 @@ The plain simulation's routers have no lease, so a plain seed that adds a group 
 ## What it costs
 
 A byte or two for each group in each renewal, in a new field of `Report`, and the probes.
+
+**Attacked.** A group was added, given a service and emptied again, and the gateway was restarted. A forgotten reply ended after 120 s.
 
 **Found by** the simulation.

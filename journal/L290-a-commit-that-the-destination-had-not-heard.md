@@ -13,4 +13,6 @@ The second is for a destination that has never had a service: it is on no roll o
 **What it costs.** If the registry goes down between a move's seal and its release, no forgotten reply ends until it is back, even if the service has arrived. While any group has tickets, both ends of such a move send the registry
 an empty message about once a second. What an entry does changes, within the `entryFormat` that L251 brought.
 
+**Attacked.** The script that first showed it now passes, also with a destination that has never had a service and a source that restarts meanwhile. A forgotten reply still ended after 120 s among 203 moves.
+
 **Found by** an independent tester, on real processes.

@@ -17,4 +17,6 @@ The roll call took that for a second outage, and stopped the time of all tickets
 **A fault of the simulation.** In plain seeds 25900241 and 25900325 a group that had been added said for ever that it heard no gateway, since no client had a call for it. A real gateway meets every group in the survey that it makes
 each second (`admin.fly`), but a simulated one is only a router. Those now meet a group when the registry has added it. No limit has changed, but seeds that add a group take another course from there.
 
+**Attacked.** A deferred reply outlasted a pause of the gateway of 150 s, and one of 200 s in which all replicas were also paused briefly every 2 s. That a forgotten reply ends among long pauses was only read.
+
 **Found by** the simulation.
