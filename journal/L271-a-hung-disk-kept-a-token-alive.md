@@ -13,4 +13,6 @@
 **Attacked.** Broken on real processes, and mended. Once any node had been replaced, the gateway waited for its disk to take the list of peers, and every handshake waited behind that. So it lost the registry,
 and took a revoked token's calls until its lease ended. A gateway now waits a second for that file, and then goes on as it does on a full disk (`TestAGatewayGoesOnMeetingNodesWhileItsDiskHangs`).
 
+**Attacked again.** With a gateway's syncs hanging, a replica of the registry or of a group was replaced, and the registry then restarted node by node. All 8 revoked tokens were refused within 1.3 s, and still were after the disk was mended and the gateway restarted without the registry.
+
 **Found by** an independent tester, by reading.

@@ -9,10 +9,12 @@ But since [L250](L250-calls-rejected-for-their-replies-room.md) an inquiry can w
 
 **The fix** (`depart`, in [`host/departure.go`](../internal/host/departure.go)). If the service has an overflow, an inquiry that settles calls goes that way too.
 
-**The test** is `TestAnInquiryStaysBehindStowedCallsWhenTheirCalleeLeaves`, in `internal/host`. It has not been tried on real processes.
+**The test** is `TestAnInquiryStaysBehindStowedCallsWhenTheirCalleeLeaves`, in `internal/host`.
 
 **What it costs.** That inquiry is written to the disk, and waits for the overflow. It changes what an entry does, under the `entryFormat` that was raised since the last release.
 
-**What is left.** An inquiry that comes after the commit can still pass calls that the source has yet to send on. That is the runbook's case.
+**What is left.** An inquiry that comes after the commit can still pass calls that the source has yet to send on. That is the runbook's case. So can the word that a lost caller's calls are given up, but that does nothing after a move.
+
+**Attacked.** On real processes (groups of one replica), 18 callers had 258 calls of 900 KB waiting in lines, some on the disk, when another group was retired as dead; then the callee moved. Without the fix some were rejected as lost, in 2 runs of 2. With it every call ran once, in order, and got its reply, in 4 runs: a plain move, one with the source killed at the commit, one with the destination killed then, and a move there and back.
 
 **Found by** an independent tester, by reading.

@@ -10,4 +10,6 @@
 
 **What it costs.** Nothing that was measured.
 
+**Attacked.** With busy CPUs, `slow` named the service with the long handler, for its own calls and a neighbour's, and never the one with the short handler. If the leader is paused in the middle of such an entry, the pause is reported rightly, but the handler's own 15 ms can go unnamed, as "applying entries".
+
 **Found by** CI, on a busy machine.

@@ -16,4 +16,6 @@ The folder is now marked only once its log has opened, which an old one's versio
 
 The second tester also found that the changed test no longer showed that the marks come back. `TestAFolderThatIsEmptiedUnderItsReplicaGetsItsMarksBack` does, on real processes.
 
+**Attacked again.** An old build's log was put under a running replica, twice. The node refused it and ended, wrote no marks, and the group's 4,802 checked additions were right. As its page says, an empty state was made beside the log. In one run with an old state put there too, the replica had not noticed after 20 s, and went on writing its tables into that folder; no answer was wrong.
+
 **Found by** an independent tester, on real processes.

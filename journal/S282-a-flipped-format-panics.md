@@ -17,4 +17,6 @@ Each time the store was opened, read and compacted. It never panicked, and gave 
 
 **What it costs.** Each read of a table compares its last eight bytes. No format changes. A change of Pebble's table format must change `tableFormat`, or every test of the store fails.
 
+**Attacked.** Bits of the format were flipped in the oldest, the newest or all tables of a stopped replica, 7 times, in a group and in the registry. Each replica reported damage and healed without a panic, and 842 reads were right; without the fix the first replica did not come back. The changed test (only read) has lost only its mark as expected to fail.
+
 **Found by** a test of the store, during another fix.
