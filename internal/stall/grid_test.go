@@ -141,15 +141,18 @@ func TestAPausedLeaderIsNamed(t *testing.T) {
 	f := start(t, 3)
 	leader, err := f.grid.Leader(f.Context(), 1)
 	f.must(err)
+	// With a follower paused too, no election can be over before a call that is slow in group 0 has come to wait for it.
+	follower := f.grid.Group(1)[(leader.ID.Index+1)%3]
 	f.must(leader.Pause())
-	request := f.drive(0) // it ends when another has been elected
+	f.must(follower.Pause())
+	request := f.driveUntil(follower.Resume) // it ends when another has been elected
 	e := f.explain(request)
-	if f.want(100*time.Millisecond, "election", "1/", "", e); len(e.Unanswered) == 0 {
+	if f.want(held/2, "election", "1/", "", e); len(e.Unanswered) == 0 {
 		t.Error("the paused leader is not among those that gave no answer")
 	}
 	f.must(leader.Resume())
 	f.must(leader.WaitReady(f.Context()))
-	f.want(100*time.Millisecond, "not running", leader.ID.String(), "paused", f.explain(request))
+	f.want(held/2, "not running", leader.ID.String(), "paused", f.explain(request))
 }
 
 func TestAPausedGatewayIsNamed(t *testing.T) {
