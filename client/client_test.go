@@ -232,10 +232,24 @@ func TestAnUnknownAddressRefusesAllItsCalls(t *testing.T) {
 	d := newDesk(t, Config{})
 	d.call("a", "b")
 	a, _ := d.next("a 0/1/0"), d.next("b 0/2/0")
-	a.answer(outcome.UnknownAddress)
+	a.answer(outcome.Busy)
+	d.next("a 0/1/0").answer(outcome.UnknownAddress) // this attempt is younger than both calls
 	d.ended("a refused unknown_address", "b refused unknown_address")
 	d.call("c")
 	d.next("c 1/1/0")
+}
+
+// L430. The service may have been deployed while the answer was on its way.
+func TestAnUnknownAddressSaysNothingOfALaterCall(t *testing.T) {
+	d := newDesk(t, Config{})
+	d.call("a")
+	a := d.next("a 0/1/0")
+	d.call("b")
+	d.next("b 0/2/0")
+	a.answer(outcome.UnknownAddress)
+	d.ended("a refused unknown_address")
+	d.next("b 1/1/0").answer(outcome.Replied)
+	d.ended("b")
 }
 
 func TestTheTimeoutTellsWhatWasSentFromWhatWasNot(t *testing.T) {

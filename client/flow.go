@@ -35,6 +35,7 @@ type flow struct {
 	address    []byte
 	generation uint64
 	name       []byte // of the session, as the grid sees it
+	made       uint64 // how many calls it has had
 	number     uint64 // the last one given out
 	expired    uint64 // the highest whose call has expired
 	closed     bool
@@ -69,6 +70,8 @@ type call struct {
 	deadline   time.Duration      // when the caller stops waiting
 	beginBy    uint64             // the caller's deadline for its beginning, in milliseconds since 1970; 0 is none
 
+	place     uint64 // its flow's made, when it was made
+	madeThen  uint64 // the same, at its latest attempt
 	number    uint64
 	firstSent int64         // in milliseconds since 1970
 	stampedAt time.Duration // the same moment, by the steady clock
@@ -117,7 +120,8 @@ func (f *flow) begin(generation uint64) {
 }
 
 func (f *flow) push(c *call) {
-	c.flow, c.prev = f, f.last
+	f.made++
+	c.flow, c.prev, c.place = f, f.last, f.made
 	if f.last == nil {
 		f.first = c
 	} else {
@@ -244,7 +248,7 @@ func (l *link) nextTag() uint64 {
 
 func (l *link) send(c *call) {
 	f := c.flow
-	c.tag, c.sentAt = l.nextTag(), l.now
+	c.tag, c.sentAt, c.madeThen = l.nextTag(), l.now, f.made
 	l.attempts[c.tag], c.acksAll = c, c == f.first && c == f.last
 	c.orphaned = c == f.first && f.expired != 0 && f.expired == c.number-1
 	// The gateway gives up a little before the caller does, so that it can say if the call never left it.
@@ -310,11 +314,12 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 
 func isGap(code outcome.Code) bool { return code == outcome.Gap || code == outcome.UnknownSession }
 
-// refuse ends a call that can never be accepted. If the address is at fault, those behind it end too.
+// refuse ends a call that can never be accepted. If the address is at fault, those behind it end too, but for any that was made
+// after its attempt: the service may have been deployed between the two.
 func (l *link) refuse(c *call, o *pipeline.Outcome) {
 	f, end := c.flow, c.next
-	if o.Code == outcome.UnknownAddress {
-		end = f.held
+	for o.Code == outcome.UnknownAddress && end != f.held && end.place <= c.madeThen {
+		end = end.next
 	}
 	var refused []*call
 	for ; c != end; c = c.next {

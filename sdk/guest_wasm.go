@@ -137,6 +137,7 @@ func (host) Next(from, to string) (key string, value []byte, ok bool) {
 	entry := make([]byte, n)
 	if uint32(n) <= room {
 		copy(entry, bytesAt(at, uint32(n)))
+		clear(bytesAt(at, uint32(n))) // free space is zero, which buffer relies on
 	} else {
 		hostNext(from, to, data(entry), uint32(n))
 	}

@@ -180,3 +180,10 @@ func TestWhatIsUnreachableIsFreed(t *testing.T) {
 		}
 	}
 }
+
+// L431.
+func TestABufferIsZeroAfterAScan(t *testing.T) {
+	if got := runCall(probe(t), "buffer", "a secret").reply; got != string(make([]byte, 64)) {
+		t.Fatalf("the buffer holds %q", got)
+	}
+}

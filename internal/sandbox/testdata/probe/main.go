@@ -33,6 +33,7 @@ func init() {
 			"world":    world,
 			"store":    store,
 			"relay":    relay,
+			"buffer":   buffer,
 		},
 		Outcomes: sdk.Outcomes{"relayed": relayed, "refuse": func(_ *context, o sdk.Outcome) error { return errors.New(string(o.Body)) }},
 		Timers: sdk.Timers{"ring": func(c *context, body []byte) error {
@@ -135,6 +136,12 @@ func store(c *context, body []byte) (reply []byte, _ error) {
 		reply = append(append(reply, key...), value...)
 	}
 	return reply, nil
+}
+
+// buffer replies with a buffer that it takes after using the store.
+func buffer(c *context, body []byte) ([]byte, error) {
+	_, err := store(c, body)
+	return c.Buffer(64)[:64], err
 }
 
 // relay calls the address in body, and replies with the outcome.
