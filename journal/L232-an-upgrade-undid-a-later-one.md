@@ -12,7 +12,7 @@
 
 **Attacked.** Broken by another path, and mended. A gateway that was cut off went on resending an upgrade whose client had hung up, and that reached the registry after a later one. Now the gateway first looks the service up,
 and the registry refuses an upgrade if another has been made since that version (`TestAnUpgradeThatWasHeldUpOnItsWayDoesNotUndoALaterOne`). That costs an operator's upgrade one more entry.
-Other commands whose outcome is unknown, such as `pin`, can still take effect after a later one. They change no service's code or data, and a resend with the same key settles them.
+Other commands whose outcome is unknown, such as `pin`, could still take effect after a later one. That is [L420](L420-a-late-command-undid-the-next.md).
 
 **Attacked again.** The script passes, and so did 20 rounds in which a gateway was cut off or paused at a random moment of a run of upgrades.
 

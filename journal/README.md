@@ -146,6 +146,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
+- [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
 - [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.

@@ -10,6 +10,9 @@ import (
 // KeyHeader holds a key that makes a request safe to send again: see grid.proto.
 const KeyHeader = "Idempotency-Key"
 
+// AsOfHeader holds a sequence that keeps a change from undoing a later one: see grid.proto.
+const AsOfHeader = "Meridian-As-Of"
+
 // Ended reports whether a move in this phase will change no more, but for the freeze in its receipt.
 func (p Phase) Ended() bool { return p == Phase_PHASE_DONE || p == Phase_PHASE_ABORTED }
 

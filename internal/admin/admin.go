@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -164,6 +165,42 @@ func WithKey(ctx context.Context, key string) context.Context {
 	return context.WithValue(ctx, requestKey{}, key)
 }
 
+type asOfKey struct{}
+
+// WithAsOf gives a request the sequence that its client read before it sent the first copy, as text. It may be empty.
+func WithAsOf(ctx context.Context, sequence string) context.Context {
+	return context.WithValue(ctx, asOfKey{}, sequence)
+}
+
+// asOf places a command among the others: see registry/overtaking.go. If its client hasn't done that, the index must be
+// read before the client gives up, and goes on to its next command.
+func (s *Server) asOf(ctx context.Context) (uint64, error) {
+	if given, _ := ctx.Value(asOfKey{}).(string); given != "" {
+		sequence, err := strconv.ParseUint(given, 10, 64)
+		if err != nil || sequence == 0 {
+			return 0, invalid("%s is the sequence of a list of moves", apiv1.AsOfHeader)
+		}
+		return sequence, nil
+	}
+	response, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: &apiv1.ListMovesRequest{Limit: 1}}}, nil, commandTimeout)
+	if err != nil || ctx.Err() != nil {
+		return 0, unavailable("the registry has not answered: see meridian status")
+	}
+	return response.Index, nil
+}
+
+// mayUndo is true of the commands of a client that can undo another.
+func mayUndo(c *request.Command) bool {
+	switch kind := c.Kind.(type) {
+	case *request.Command_Order:
+		return kind.Order.AutopilotAfter == nil
+	case *request.Command_Pin, *request.Command_Upgrade, *request.Command_Delete, *request.Command_Cancel, *request.Command_Steer,
+		*request.Command_SetAutopilot, *request.Command_Drain, *request.Command_CondemnGroup:
+		return true
+	}
+	return false
+}
+
 type holdKey struct{}
 
 // WithHold has hold called whenever a request gives the router something, and its result when the router has let go of
@@ -223,6 +260,12 @@ func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Mess
 	}
 	if size := proto.Size(c); size > maxCommandBytes {
 		return invalid("the request has %d bytes, and the most is %d", size, maxCommandBytes)
+	}
+	if mayUndo(c) {
+		var err error
+		if c.AsOf, err = s.asOf(ctx); err != nil {
+			return err
+		}
 	}
 	encoded, err := await(ctx, func(done func([]byte, error)) {
 		s.cfg.Router.Submit(grid.Registry, c.Encode(), within(ctx, timeout), done)

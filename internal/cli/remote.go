@@ -32,6 +32,7 @@ type remote struct {
 	cmd     *cobra.Command
 	client  *client.Client
 	api     apiv1connect.GridClient
+	asOf    func(context.Context) (string, error) // if set, it reads the registry's sequence
 	config  client.Config
 	dir     string      // of a local grid, or empty
 	reached atomic.Bool // a gateway has answered, so one that now doesn't is worth waiting for
@@ -81,8 +82,30 @@ func dial(cmd *cobra.Command) (r *remote, err error) {
 	if r.client, err = client.New(r.config); err != nil {
 		return nil, err
 	}
-	r.api = r.client.Grid()
+	r.api, r.asOf = r.client.Grid(), r.readSequence
 	return r, nil
+}
+
+// readSequence gives nothing to a token that may not read it. That may make no change either, and is told so in the right words.
+func (r *remote) readSequence(ctx context.Context) (string, error) {
+	list, err := askOnce(ctx, r, r.api.ListMoves, &apiv1.ListMovesRequest{Limit: 1})
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		return "", nil
+	}
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprint(list.Sequence), nil
+}
+
+// mayUndo is true of the requests that can undo another.
+func mayUndo(request any) bool {
+	switch request.(type) {
+	case *apiv1.PinRequest, *apiv1.UpgradeRequest, *apiv1.DeleteRequest, *apiv1.OrderRequest, *apiv1.MoveBackRequest,
+		*apiv1.CancelRequest, *apiv1.SteerRequest, *apiv1.SetAutopilotRequest, *apiv1.DrainRequest, *apiv1.RetireGroupRequest:
+		return true
+	}
+	return false
 }
 
 // usePass signs a token with the key in --dir, and returns where to send it.
@@ -131,12 +154,21 @@ func askOnce[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], req
 }
 
 // ask sends a request until it is answered, and says meanwhile what it waits
-// for. All copies have one key, so a change is made once, however late one arrives.
+// for. All copies have one key, so a change is made once, however late one arrives. They also
+// have one sequence, so none undoes a command that is given after this one has ended.
 func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request *Q) (*A, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 	defer cancel()
-	key := rand.Text()
-	keyed := func(ctx context.Context, request *connect.Request[Q]) (*connect.Response[A], error) {
+	key, asOf := rand.Text(), ""
+	keyed := func(ctx context.Context, request *connect.Request[Q]) (_ *connect.Response[A], err error) {
+		if r.asOf != nil && mayUndo(request.Msg) {
+			if asOf == "" {
+				if asOf, err = r.asOf(ctx); err != nil {
+					return nil, err
+				}
+			}
+			request.Header().Set(apiv1.AsOfHeader, asOf)
+		}
 		request.Header().Set(apiv1.KeyHeader, key)
 		return call(ctx, request)
 	}

@@ -66,7 +66,7 @@ func (g *Gateway) api() (string, http.Handler) {
 		g.metrics.requests.WithLabelValues(r.URL.Path[len(path):]).Inc()
 		ctx, stop := b.bind(r.Context())
 		defer stop()
-		ctx = admin.WithKey(ctx, r.Header.Get(apiv1.KeyHeader))
+		ctx = admin.WithAsOf(admin.WithKey(ctx, r.Header.Get(apiv1.KeyHeader)), r.Header.Get(apiv1.AsOfHeader))
 		r = r.WithContext(context.WithValue(admin.WithHold(admin.WithCaller(ctx, b.Claims), in.hold), apiRequestKey{}, in))
 		r.Body = in
 		handler.ServeHTTP(out, r)

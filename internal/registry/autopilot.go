@@ -35,7 +35,11 @@ func newAutopilot() *record.Autopilot {
 }
 
 func (r *Registry) setAutopilot(c *request.Command, set *apiv1.SetAutopilotRequest) (*apiv1.Autopilot, error) {
-	v := proto.CloneOf(r.state.Autopilot.View)
+	a := r.state.Autopilot
+	if err := checkAsOf(c, a.SetAsOf, "the autopilot"); err != nil {
+		return nil, err
+	}
+	v := proto.CloneOf(a.View)
 	override(&v.On, set.On)
 	override(&v.Hot, set.Hot)
 	override(&v.MovesPerHour, set.MovesPerHour)
@@ -49,7 +53,7 @@ func (r *Registry) setAutopilot(c *request.Command, set *apiv1.SetAutopilotReque
 	if !(v.Hot > 0 && v.Hot <= 1) || v.BytesPerHour < 0 || v.CoolDown.AsDuration() < 0 || v.Rest.AsDuration() < 0 {
 		return nil, invalid("hot is above 0 and at most 1, and no budget or time is negative")
 	}
-	r.state.Autopilot.View = v
+	a.View, a.SetAsOf = v, max(a.SetAsOf, c.AsOf)
 	r.audit(c, 0, "autopilot", "on=%t hot=%g moves/h=%d bytes/h=%d cool-down=%v rest=%v",
 		v.On, v.Hot, v.MovesPerHour, v.BytesPerHour, v.CoolDown.AsDuration(), v.Rest.AsDuration())
 	return r.describeAutopilot(r.env.Now), nil

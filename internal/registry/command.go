@@ -47,6 +47,7 @@ func (r *Registry) Request(in machine.Request) {
 	}) {
 		return
 	}
+	c.AsOf = min(c.AsOf, r.env.Index) // or a client could shut out all later commands
 	p := &record.Pending{Askers: []*record.Asker{asker}, Command: c}
 	if err := identify(p); err != nil {
 		r.conclude(asker, request.NewResponse(nil, err))

@@ -242,6 +242,9 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 	if err != nil {
 		return err
 	}
+	if err := checkAsOf(c, g.DrainingAsOf, "group %d", g.Id); err != nil && g.Draining == d.Undo {
+		return err
+	}
 	heirs := slices.DeleteFunc(r.openGroups(), func(heir *record.Group) bool { return heir == g })
 	switch {
 	case g.Condemned:
@@ -257,6 +260,7 @@ func (r *Registry) drain(c *request.Command, d *apiv1.DrainRequest) error {
 			r.audit(c, 0, "drain", "%d", g.Id)
 		}
 	}
+	g.DrainingAsOf = max(g.DrainingAsOf, c.AsOf)
 	if g.Draining == d.Undo {
 		g.Draining = !d.Undo
 		r.state.DirectoryVersion++

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 // A draft is an order that has been checked, move by move, and has changed nothing yet.
 type draft struct {
 	r        *Registry
+	command  *request.Command // nil in a dry run
 	rate     int64
 	sizes    map[uint32]*request.Size
 	named    map[uint32]bool
@@ -32,7 +34,7 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 		}
 		return r.orderAgain(earlier.Id)
 	}
-	d, err := r.draft(o)
+	d, err := r.draft(c, o)
 	if err == nil && o.AutopilotAfter != nil {
 		err = r.vetAutopilot(o.GetAutopilotAfter(), d.moves)
 	}
@@ -63,6 +65,10 @@ func (r *Registry) launch(c *request.Command, order *record.Order, moves []*reco
 	for _, m := range moves {
 		r.state.LastMove++
 		m.View.Id, m.View.Order = r.state.LastMove, order.Id
+		if s := r.services[m.Service-1]; c.AsOf > s.OrderedAsOf {
+			s.OrderedAsOf = c.AsOf
+			r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
+		}
 		r.queue(m)
 	}
 	r.audit(c, order.Id, "order", "%s", some(len(moves), func(i int) string {
@@ -80,7 +86,7 @@ func (r *Registry) orderAgain(id uint64) (*apiv1.OrderResponse, error) {
 }
 
 func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
-	d, err := r.draft(o)
+	d, err := r.draft(nil, o)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +97,7 @@ func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
 	return response, nil
 }
 
-func (r *Registry) draft(o *request.Order) (*draft, error) {
+func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 	wanted := o.GetRequest()
 	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
 	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "":
@@ -106,7 +112,7 @@ func (r *Registry) draft(o *request.Order) (*draft, error) {
 	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
 		return nil, err
 	}
-	d := &draft{r: r, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool), arriving: r.arriving()}
+	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool), arriving: r.arriving()}
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = size
 	}
@@ -140,7 +146,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	case d.r.backedUp(s.Owner):
 		return nil, errBackedUp(s.Owner)
 	}
-	if err := d.r.takesServices(to); err != nil {
+	if err := cmp.Or(d.r.takesServices(to), checkAsOf(d.command, s.OrderedAsOf, "%q", address)); err != nil {
 		return nil, err
 	}
 	size := d.sizes[s.Id]
@@ -256,6 +262,10 @@ func (r *Registry) cancel(c *request.Command, q *apiv1.CancelRequest) (*apiv1.Ca
 			continue
 		}
 		if undecided(m) {
+			if err := checkAsOf(c, m.SteeredAsOf, "move %d", v.Id); err != nil {
+				response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: err.Error()})
+				continue
+			}
 			r.abort(m, "cancelled by %.64s", c.Subject)
 		}
 		response.Moves = append(response.Moves, v)
@@ -281,6 +291,11 @@ func (r *Registry) steer(c *request.Command, q *apiv1.SteerRequest) (*apiv1.Stee
 			}
 			continue
 		}
+		if err := checkAsOf(c, m.SteeredAsOf, "move %d", v.Id); err != nil {
+			response.Refusals = append(response.Refusals, &apiv1.Refusal{Address: v.Address, Move: v.Id, Reason: err.Error()})
+			continue
+		}
+		m.SteeredAsOf = max(m.SteeredAsOf, c.AsOf)
 		if q.Paused != nil {
 			v.Paused, m.Admitted = q.GetPaused(), m.Admitted && !q.GetPaused()
 		}

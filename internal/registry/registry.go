@@ -11,6 +11,7 @@
 //   - A group has compiled a service's module before it owns the service or is sent its state, and keeps it for as long as
 //     it does. A deleted service needs none.
 //   - A command takes effect once, however often it is in the log, and through however many gateways (keys.go).
+//   - A command doesn't undo one that was asked for after it (overtaking.go).
 //
 // Timeouts only ever abort a move or give up on an answer, so none of these depends on a clock.
 //
@@ -36,7 +37,7 @@ import (
 	"meridian/internal/store"
 )
 
-const stateFormat = 5
+const stateFormat = 6
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{stateFormat}

@@ -20,6 +20,9 @@ func (r *Registry) condemn(c *request.Command, id uint32) error {
 	if err != nil {
 		return err
 	}
+	if err := checkAsOf(c, g.DrainingAsOf, "group %d", id); err != nil && !g.Draining {
+		return err
+	}
 	if _, err := r.heirOf(g); err != nil {
 		return err
 	}

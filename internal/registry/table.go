@@ -156,9 +156,12 @@ func (r *Registry) pin(c *request.Command, p *apiv1.PinRequest) error {
 		if services[i], err = r.live(address); err != nil {
 			return err
 		}
+		if err := checkAsOf(c, services[i].PinnedAsOf, "%q", address); err != nil && services[i].Pinned != p.Pinned {
+			return err
+		}
 	}
 	for _, s := range services {
-		s.Pinned = p.Pinned
+		s.Pinned, s.PinnedAsOf = p.Pinned, max(s.PinnedAsOf, c.AsOf)
 		r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
 	}
 	action := "unpin"

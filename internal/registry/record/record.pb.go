@@ -260,6 +260,7 @@ type Group struct {
 	Condemned     bool                   `protobuf:"varint,10,opt,name=condemned,proto3" json:"condemned,omitempty"`                                  // it is being retired as dead, or has been
 	LostServices  []uint32               `protobuf:"varint,11,rep,packed,name=lost_services,json=lostServices,proto3" json:"lost_services,omitempty"` // those that it had when it was retired as dead
 	OwnedUntil    uint64                 `protobuf:"varint,12,opt,name=owned_until,json=ownedUntil,proto3" json:"owned_until,omitempty"`              // the latest version that has changed a row which it owned
+	DrainingAsOf  uint64                 `protobuf:"varint,13,opt,name=draining_as_of,json=drainingAsOf,proto3" json:"draining_as_of,omitempty"`      // see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +375,13 @@ func (x *Group) GetLostServices() []uint32 {
 func (x *Group) GetOwnedUntil() uint64 {
 	if x != nil {
 		return x.OwnedUntil
+	}
+	return 0
+}
+
+func (x *Group) GetDrainingAsOf() uint64 {
+	if x != nil {
+		return x.DrainingAsOf
 	}
 	return 0
 }
@@ -519,9 +527,12 @@ type Service struct {
 	Version       uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"` // of the table, when any of the above last changed
 	Export        string                 `protobuf:"bytes,30,opt,name=export,proto3" json:"export,omitempty"`   // see v1.NewService
 	Pinned        bool                   `protobuf:"varint,8,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"` // a stamp
-	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                // the subject that deployed it
-	Upgraded      uint64                 `protobuf:"varint,31,opt,name=upgraded,proto3" json:"upgraded,omitempty"`             // the version of its last upgrade
+	MovedAt       int64                  `protobuf:"varint,9,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`             // a stamp
+	Creator       string                 `protobuf:"bytes,20,opt,name=creator,proto3" json:"creator,omitempty"`                            // the subject that deployed it
+	Upgraded      uint64                 `protobuf:"varint,31,opt,name=upgraded,proto3" json:"upgraded,omitempty"`                         // the version of its last upgrade
+	PinnedAsOf    uint64                 `protobuf:"varint,32,opt,name=pinned_as_of,json=pinnedAsOf,proto3" json:"pinned_as_of,omitempty"` // see registry/overtaking.go
+	ModuleAsOf    uint64                 `protobuf:"varint,33,opt,name=module_as_of,json=moduleAsOf,proto3" json:"module_as_of,omitempty"`
+	OrderedAsOf   uint64                 `protobuf:"varint,34,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +651,27 @@ func (x *Service) GetUpgraded() uint64 {
 	return 0
 }
 
+func (x *Service) GetPinnedAsOf() uint64 {
+	if x != nil {
+		return x.PinnedAsOf
+	}
+	return 0
+}
+
+func (x *Service) GetModuleAsOf() uint64 {
+	if x != nil {
+		return x.ModuleAsOf
+	}
+	return 0
+}
+
+func (x *Service) GetOrderedAsOf() uint64 {
+	if x != nil {
+		return x.OrderedAsOf
+	}
+	return 0
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          *v1.Move               `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -654,6 +686,7 @@ type Move struct {
 	BacklogBytes  int64                  `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of writes that the source has yet to send
 	Load          float64                `protobuf:"fixed64,11,opt,name=load,proto3" json:"load,omitempty"`                                    // the share of a core that the service used when the move was ordered
 	LongestWait   *v1.Explanation        `protobuf:"bytes,12,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`     // not in the view, which most lists give as it is
+	SteeredAsOf   uint64                 `protobuf:"varint,13,opt,name=steered_as_of,json=steeredAsOf,proto3" json:"steered_as_of,omitempty"`  // see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +803,13 @@ func (x *Move) GetLongestWait() *v1.Explanation {
 		return x.LongestWait
 	}
 	return nil
+}
+
+func (x *Move) GetSteeredAsOf() uint64 {
+	if x != nil {
+		return x.SteeredAsOf
+	}
+	return 0
 }
 
 // An Order's moves have consecutive ids.
@@ -1244,10 +1284,11 @@ func (x *Memo) GetUnconfirmed() *Pending {
 
 type Autopilot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          *v1.Autopilot          `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`                       // without what it has spent
-	Spent         []*Spending            `protobuf:"bytes,2,rep,name=spent,proto3" json:"spent,omitempty"`                     // in the last hour
-	Running       uint32                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`                // moves of its last order
-	EndedAt       int64                  `protobuf:"varint,4,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"` // the stamp when the last of them ended
+	View          *v1.Autopilot          `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`                         // without what it has spent
+	Spent         []*Spending            `protobuf:"bytes,2,rep,name=spent,proto3" json:"spent,omitempty"`                       // in the last hour
+	Running       uint32                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`                  // moves of its last order
+	EndedAt       int64                  `protobuf:"varint,4,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`   // the stamp when the last of them ended
+	SetAsOf       uint64                 `protobuf:"varint,5,opt,name=set_as_of,json=setAsOf,proto3" json:"set_as_of,omitempty"` // see registry/overtaking.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1347,13 @@ func (x *Autopilot) GetRunning() uint32 {
 func (x *Autopilot) GetEndedAt() int64 {
 	if x != nil {
 		return x.EndedAt
+	}
+	return 0
+}
+
+func (x *Autopilot) GetSetAsOf() uint64 {
+	if x != nil {
+		return x.SetAsOf
 	}
 	return 0
 }
@@ -1405,7 +1453,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
 	"\fdisk_reserve\x18+ \x01(\x03R\vdiskReserve\x12'\n" +
-	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\xf0\x02\n" +
+	"\x0fdisk_compaction\x18, \x01(\x03R\x0ediskCompaction\"\x96\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x1a\n" +
@@ -1422,7 +1470,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	" \x01(\bR\tcondemned\x12#\n" +
 	"\rlost_services\x18\v \x03(\rR\flostServices\x12\x1f\n" +
 	"\vowned_until\x18\f \x01(\x04R\n" +
-	"ownedUntil\"P\n" +
+	"ownedUntil\x12$\n" +
+	"\x0edraining_as_of\x18\r \x01(\x04R\fdrainingAsOf\"P\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
@@ -1431,7 +1480,7 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\asenders\x18\x04 \x03(\tR\asenders\"\xac\x02\n" +
+	"\asenders\x18\x04 \x03(\tR\asenders\"\x94\x03\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1444,7 +1493,12 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06pinned\x18\b \x01(\bR\x06pinned\x12\x19\n" +
 	"\bmoved_at\x18\t \x01(\x03R\amovedAt\x12\x18\n" +
 	"\acreator\x18\x14 \x01(\tR\acreator\x12\x1a\n" +
-	"\bupgraded\x18\x1f \x01(\x04R\bupgraded\"\xf5\x02\n" +
+	"\bupgraded\x18\x1f \x01(\x04R\bupgraded\x12 \n" +
+	"\fpinned_as_of\x18  \x01(\x04R\n" +
+	"pinnedAsOf\x12 \n" +
+	"\fmodule_as_of\x18! \x01(\x04R\n" +
+	"moduleAsOf\x12\"\n" +
+	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\"\x99\x03\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -1458,7 +1512,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\rbacklog_bytes\x18\n" +
 	" \x01(\x03R\fbacklogBytes\x12\x12\n" +
 	"\x04load\x18\v \x01(\x01R\x04load\x12;\n" +
-	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\"\xd0\x01\n" +
+	"\flongest_wait\x18\f \x01(\v2\x18.meridian.v1.ExplanationR\vlongestWait\x12\"\n" +
+	"\rsteered_as_of\x18\r \x01(\x04R\vsteeredAsOf\"\xd0\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1501,12 +1556,13 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x04Memo\x126\n" +
 	"\bresponse\x18\x01 \x01(\v2\x1a.meridian.request.ResponseR\bresponse\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12:\n" +
-	"\vunconfirmed\x18\x03 \x01(\v2\x18.meridian.record.PendingR\vunconfirmed\"\x9d\x01\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x18.meridian.record.PendingR\vunconfirmed\"\xb9\x01\n" +
 	"\tAutopilot\x12*\n" +
 	"\x04view\x18\x01 \x01(\v2\x16.meridian.v1.AutopilotR\x04view\x12/\n" +
 	"\x05spent\x18\x02 \x03(\v2\x19.meridian.record.SpendingR\x05spent\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\rR\arunning\x12\x19\n" +
-	"\bended_at\x18\x04 \x01(\x03R\aendedAt\"F\n" +
+	"\bended_at\x18\x04 \x01(\x03R\aendedAt\x12\x1a\n" +
+	"\tset_as_of\x18\x05 \x01(\x04R\asetAsOf\"F\n" +
 	"\bSpending\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05moves\x18\x02 \x01(\rR\x05moves\x12\x14\n" +

@@ -100,6 +100,7 @@ type Command struct {
 	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
 	Refusal        string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`                                            // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
 	CheckedVersion *uint64  `protobuf:"varint,32,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"` // with retire_group or upgrade: of the table that the gateway's checks rest on
+	AsOf           uint64   `protobuf:"varint,33,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`                                     // an index of the registry's log, read while the client still waited, or 0: see registry/overtaking.go
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -208,6 +209,13 @@ func (x *Command) GetRefusal() string {
 func (x *Command) GetCheckedVersion() uint64 {
 	if x != nil && x.CheckedVersion != nil {
 		return *x.CheckedVersion
+	}
+	return 0
+}
+
+func (x *Command) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
 	}
 	return 0
 }
@@ -1438,7 +1446,7 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x99\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xae\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
@@ -1448,7 +1456,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
-	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x121\n" +
+	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x13\n" +
+	"\x05as_of\x18! \x01(\x04R\x04asOf\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +

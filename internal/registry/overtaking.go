@@ -1,0 +1,20 @@
+package registry
+
+import (
+	"fmt"
+
+	"meridian/internal/registry/request"
+)
+
+// A command whose client has given up may be held up anywhere, and arrive after that client's next. So a command says as of
+// which entry it was asked for. That is read by a confirmed query, so one that is asked for later has a higher index. Whatever a
+// command can set and another undo keeps the highest that has set it, even to the value that it had, and refuses a lower one.
+// A command with none, such as the autopilot's, has no client who could have gone on, and takes no part.
+
+// checkAsOf refuses a command if a later one has set a thing.
+func checkAsOf(c *request.Command, set uint64, format string, args ...any) error {
+	if c.GetAsOf() != 0 && c.AsOf < set {
+		return conflict("a later change of %s has overtaken this one, which has changed nothing", fmt.Sprintf(format, args...))
+	}
+	return nil
+}
