@@ -11,6 +11,6 @@ address never got an outcome, nor did its later ones, and `status` said healthy.
 
 **What it costs.** Such a `retire` must be run again. The registry's commands and its state each have a new field.
 
-**Attacked.** The first case held on real processes. By reading, `drain` may say that a group is safe to retire when the registry would then refuse that.
+**Attacked.** The first case held on real processes. By reading, `drain` may say that a group is safe to retire when the registry would then refuse that. That is [P150](P150-safe-to-retire-and-refused.md).
 
 **Found by** an independent tester, on real processes.

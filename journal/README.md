@@ -296,3 +296,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
 - [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
+- [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.

@@ -194,6 +194,9 @@ func (s *Server) Drain(ctx context.Context, r *connect.Request[apiv1.DrainReques
 		return nil, err
 	}
 	response.Services, response.WaitingFor = s.keepsGroup(ctx, survey, r.Msg.Group)
+	if len(response.WaitingFor) == 0 && !slices.Contains(survey.Drained, r.Msg.Group) { // it has a deleted service, or has been opened since
+		response.WaitingFor = []string{"it to be drained again"}
+	}
 	response.Safe = len(response.WaitingFor) == 0
 	return connect.NewResponse(response), nil
 }

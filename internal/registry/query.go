@@ -117,6 +117,11 @@ func (r *Registry) survey(q *request.SurveyQuery) *request.Survey {
 	if !q.Services {
 		return s
 	}
+	for _, g := range r.state.Groups {
+		if !g.Retired && r.drained(g) {
+			s.Drained = append(s.Drained, g.Id)
+		}
+	}
 	for _, service := range r.services {
 		if service.Pinned {
 			s.Pinned = append(s.Pinned, service.Id)

@@ -107,8 +107,12 @@ func (r *Registry) flush(asker uint32) {
 	r.tell(asker, &control.Message{Kind: &control.Message_Flush{Flush: &control.Flush{Asker: asker, Groups: asked}}})
 }
 
+func (r *Registry) drained(g *record.Group) bool {
+	return g.Draining && g.Services == 0 && len(r.deletedOn(g.Id)) == 0
+}
+
 func (r *Registry) checkDrained(c *request.Command, g *record.Group) error {
-	if !g.Draining || g.Services > 0 || len(r.deletedOn(g.Id)) > 0 {
+	if !r.drained(g) {
 		return conflict("group %d has not been drained: run meridian drain %[1]d", g.Id)
 	}
 	if moves := r.movesOfGroup(g.Id); len(moves) > 0 {

@@ -1045,7 +1045,7 @@ func (x *Revocations) GetIds() []string {
 
 type SurveyQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Services      bool                   `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"` // list the pinned, resting and moving services too
+	Services      bool                   `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"` // list the pinned, resting and moving services too, and the drained groups
 	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`           // the asker's time, since an idle registry's stands still
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1108,6 +1108,7 @@ type Survey struct {
 	Pinned            []uint32               `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Resting           []uint32               `protobuf:"varint,10,rep,packed,name=resting,proto3" json:"resting,omitempty"` // moved too lately for the autopilot
 	Moving            []*Moving              `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
+	Drained           []uint32               `protobuf:"varint,12,rep,packed,name=drained,proto3" json:"drained,omitempty"` // groups that are closed, and own no service, not even a deleted one
 	Stuck             []*StuckMoves          `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1209,6 +1210,13 @@ func (x *Survey) GetResting() []uint32 {
 func (x *Survey) GetMoving() []*Moving {
 	if x != nil {
 		return x.Moving
+	}
+	return nil
+}
+
+func (x *Survey) GetDrained() []uint32 {
+	if x != nil {
+		return x.Drained
 	}
 	return nil
 }
@@ -1518,7 +1526,7 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xb2\x03\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xcc\x03\n" +
 	"\x06Survey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06groups\x18\x02 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12!\n" +
@@ -1530,7 +1538,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x06pinned\x18\t \x03(\rR\x06pinned\x12\x18\n" +
 	"\aresting\x18\n" +
 	" \x03(\rR\aresting\x120\n" +
-	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x122\n" +
+	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x12\x18\n" +
+	"\adrained\x18\f \x03(\rR\adrained\x122\n" +
 	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuckJ\x04\b\x05\x10\x06\"\x90\x01\n" +
 	"\n" +
 	"StuckMoves\x12\x16\n" +
