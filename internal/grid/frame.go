@@ -25,6 +25,7 @@ type FrameKind byte
 // Frames between any node and a replica.
 const (
 	// FrameProbe asks who leads the receiver's group. A gateway's holds a control.Clock, and a replica's nothing.
+	// To a gateway it only says that the sender's group is there.
 	FrameProbe FrameKind = iota + 1
 	// FrameLeader holds a Leadership of the sender's group. It answers a probe, or anything that was sent
 	// to a replica that doesn't lead and was therefore dropped. A new leader also announces itself so.

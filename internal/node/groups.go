@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -15,6 +16,7 @@ import (
 const (
 	registryPatience = 5 * time.Second
 	registryRetry    = 100 * time.Millisecond
+	introduceEvery   = 2 * time.Second
 )
 
 // addFirstGroups tells the registry, which starts empty, of the groups that the grid began with. Every
@@ -29,6 +31,20 @@ func (n *node) addFirstGroups(ctx context.Context, r *router.Router, groups []gr
 			if !process.Sleep(ctx, registryRetry) {
 				return
 			}
+		}
+	}
+}
+
+// introduce has a replica of a later group greet every gateway, again and again. One that was away when the group was added
+// could else hear of it only from the registry, which may be down. The address is in the certificate, so nobody's word is taken.
+func (n *node) introduce(ctx context.Context) {
+	own := n.self.ID().Group
+	if own >= grid.MaxGroups || slices.Contains(n.config.Grid.Groups()[:n.config.Grid.FirstGroups], own) {
+		return
+	}
+	for process.Sleep(ctx, introduceEvery) {
+		for _, gateway := range n.config.Grid.Group(grid.Gateways) {
+			n.transport.Send(gateway.ID(), grid.Urgent, []byte{byte(grid.FrameProbe)})
 		}
 	}
 }

@@ -117,6 +117,7 @@ func run(ctx context.Context, cancel context.CancelCauseFunc, folder topology.Fo
 	}
 	defer n.transport.Close()
 	background.Go(func() { n.follower.run(ctx) })
+	background.Go(func() { n.introduce(ctx) })
 	background.Go(func() { n.followCuts(ctx, cuts) })
 	n.timeline = process.NewTimeline(&n.clock)
 	background.Go(func() { process.Watch(ctx, n.timeline) })

@@ -1,0 +1,55 @@
+package admin_test
+
+import (
+	"errors"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	apiv1 "meridian/api/v1"
+	"meridian/internal/grid"
+	"meridian/internal/guestbuild"
+	"meridian/internal/localgrid"
+	"meridian/internal/localgrid/gridtest"
+)
+
+// S420: a gateway is down while a group is added, and the registry is down when it comes back.
+func TestAGatewayMeetsAnAddedGroupWithoutTheRegistry(t *testing.T) {
+	for name, retire := range map[string]bool{"no gateway can relay": false, "a first group has been retired meanwhile": true} {
+		t.Run(name, func(t *testing.T) {
+			g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1, Gateways: 2})
+			first, second, away := operatorAt(g, 0), operatorAt(g, 1), g.Group(grid.Gateways)[1]
+			eventually(t, "the gateway has the list of revoked tokens", func() bool {
+				_, err := second.Directory(t.Context(), connect.NewRequest(new(apiv1.DirectoryRequest)))
+				return err == nil
+			})
+			code, err := guestbuild.Dir(t.Context(), "../../examples/counter")
+			if err := errors.Join(err, away.Stop()); err != nil {
+				t.Fatal(err)
+			}
+			added, err := g.AddGroup(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if retire {
+				eventually(t, "group 1 has retired", func() bool {
+					first.Drain(t.Context(), connect.NewRequest(&apiv1.DrainRequest{Group: 1}))
+					_, err := first.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1}))
+					return err == nil
+				})
+				first.kill(t, 1)
+			}
+			ask(t, first.Deploy, &apiv1.DeployRequest{Module: &apiv1.Module{Code: code}, Services: []*apiv1.NewService{{Address: "c", Group: new(uint32(added))}}})
+			if first.kill(t, grid.Registry); !retire {
+				first.kill(t, grid.Gateways)
+			}
+			if err := away.Restart(); err != nil {
+				t.Fatal(err)
+			}
+			eventually(t, "the service can be called", func() bool {
+				_, err := second.Call(t.Context(), connect.NewRequest(&apiv1.CallRequest{Address: "c", Method: "get"}))
+				return err == nil
+			})
+		})
+	}
+}
