@@ -8,8 +8,22 @@ the service's calls until it was restarted, also after that replica had been rep
 **The fix.** A gateway holds all its routes against the registry's, 1,024 at a time, and begins again 10 s later (`checkRoutes`). The answer is confirmed by the registry's log, so a route that the gateway had before it asked,
 and that the registry has not reached, is a lie. It is replaced. No call waits for this.
 
-**Open.** The former owner is believed until the next check, and for as long as the registry is down. To end that, each call would have to ask the registry, and calls must flow without it. Nothing was built for this part.
+**Open.** The former owner is believed until the next check, and for as long as the registry is down.
 It is more than security.md granted such a key, which was its own group's traffic, so it has a test that is expected to fail: `TestAFormerOwnersKeyGetsNoCallBeforeTheNextCheck`.
+
+**What was tried.** Three changes of `checkRoutes` were built, and run against the scripted grid. None was kept.
+
+| | result |
+|---|---|
+| check every 100 ms | The marked test passes, but only because it waits for a second. The window is still there, an outage of the registry still holds it open, and the registry does 100 times the work. A watch or a push would be cheaper, and close no more |
+| if the registry is silent, take a higher epoch from two groups that agree | It finds an owner that keeps quiet. But the key need only name the true epoch or a higher one for itself, once, and it keeps the calls |
+| the same, but take a lower epoch too | It undoes those lies. But the key and one group that is behind then drew back a gateway that already knew of the move. That is worse than the bug |
+
+**Why no gateway can close it alone.** Take two runs. In one nothing moves, and the registry goes down. In the other the service moves, the registry goes down, all news of the move is late, and the key says just what its group said in the first.
+The gateway hears the same in both, and must send the call in the first. Asking the key's peers doesn't help, since one replica [can corrupt its group](../docs/security.md#what-is-not-defended).
+So either each call first waits for another group's word, or no move commits until every gateway has promised to hold that service's calls, or has let its lease lapse. The latter would work, and is a new protocol:
+a gateway that is down would delay moves by 11 s, every freeze would wait for the slowest gateway, and the groups, which renew leases without the registry, would have to carry those promises. It was not built.
+The same key could still [forge calls to that service](H30-a-replicas-key-speaks-for-any-service.md) from any other.
 
 **The tests.** `TestAFormerOwnersKeyCannotKeepAServicesCalls` and `TestAMoveThatOvertakesTheRegistrysAnswerIsNoLie`, in `internal/router`. In the simulation only the gateways of wide seeds check.
 
