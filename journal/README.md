@@ -146,6 +146,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
+- [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
 - [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
@@ -234,6 +235,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
 - [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
+- [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -297,3 +299,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
 - [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
+- [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.

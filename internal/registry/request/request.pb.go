@@ -100,6 +100,7 @@ type Command struct {
 	Down           []uint32 `protobuf:"varint,21,rep,packed,name=down,proto3" json:"down,omitempty"`                                          // groups that the gateway can't reach, and that a Deploy shouldn't choose
 	Refusal        string   `protobuf:"bytes,23,opt,name=refusal,proto3" json:"refusal,omitempty"`                                            // why the gateway's own checks forbid it. That is its key's answer, unless the key has one
 	CheckedVersion *uint64  `protobuf:"varint,32,opt,name=checked_version,json=checkedVersion,proto3,oneof" json:"checked_version,omitempty"` // with retire_group or upgrade: of the table that the gateway's checks rest on
+	AsOf           uint64   `protobuf:"varint,33,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`                                     // an index of the registry's log, read while the client still waited, or 0: see registry/overtaking.go
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Where
@@ -208,6 +209,13 @@ func (x *Command) GetRefusal() string {
 func (x *Command) GetCheckedVersion() uint64 {
 	if x != nil && x.CheckedVersion != nil {
 		return *x.CheckedVersion
+	}
+	return 0
+}
+
+func (x *Command) GetAsOf() uint64 {
+	if x != nil {
+		return x.AsOf
 	}
 	return 0
 }
@@ -1037,7 +1045,7 @@ func (x *Revocations) GetIds() []string {
 
 type SurveyQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Services      bool                   `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"` // list the pinned, resting and moving services too
+	Services      bool                   `protobuf:"varint,1,opt,name=services,proto3" json:"services,omitempty"` // list the pinned, resting and moving services too, and the drained groups
 	Now           int64                  `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`           // the asker's time, since an idle registry's stands still
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1100,6 +1108,7 @@ type Survey struct {
 	Pinned            []uint32               `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Resting           []uint32               `protobuf:"varint,10,rep,packed,name=resting,proto3" json:"resting,omitempty"` // moved too lately for the autopilot
 	Moving            []*Moving              `protobuf:"bytes,11,rep,name=moving,proto3" json:"moving,omitempty"`
+	Drained           []uint32               `protobuf:"varint,12,rep,packed,name=drained,proto3" json:"drained,omitempty"` // groups that are closed, and own no service, not even a deleted one
 	Stuck             []*StuckMoves          `protobuf:"bytes,40,rep,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1201,6 +1210,13 @@ func (x *Survey) GetResting() []uint32 {
 func (x *Survey) GetMoving() []*Moving {
 	if x != nil {
 		return x.Moving
+	}
+	return nil
+}
+
+func (x *Survey) GetDrained() []uint32 {
+	if x != nil {
+		return x.Drained
 	}
 	return nil
 }
@@ -1438,7 +1454,7 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\x99\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xae\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
@@ -1448,7 +1464,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
-	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x121\n" +
+	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x13\n" +
+	"\x05as_of\x18! \x01(\x04R\x04asOf\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1509,7 +1526,7 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
-	"\x03now\x18\x02 \x01(\x03R\x03now\"\xb2\x03\n" +
+	"\x03now\x18\x02 \x01(\x03R\x03now\"\xcc\x03\n" +
 	"\x06Survey\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\x06groups\x18\x02 \x03(\v2\x12.meridian.v1.GroupR\x06groups\x12!\n" +
@@ -1521,7 +1538,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x06pinned\x18\t \x03(\rR\x06pinned\x12\x18\n" +
 	"\aresting\x18\n" +
 	" \x03(\rR\aresting\x120\n" +
-	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x122\n" +
+	"\x06moving\x18\v \x03(\v2\x18.meridian.request.MovingR\x06moving\x12\x18\n" +
+	"\adrained\x18\f \x03(\rR\adrained\x122\n" +
 	"\x05stuck\x18( \x03(\v2\x1c.meridian.request.StuckMovesR\x05stuckJ\x04\b\x05\x10\x06\"\x90\x01\n" +
 	"\n" +
 	"StuckMoves\x12\x16\n" +
