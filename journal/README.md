@@ -146,7 +146,6 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L230](L230-a-key-is-forgotten-early.md): a command's key was forgotten far too early, and its resend ran again.
 - [L231](L231-a-header-that-a-call-ignored.md): a call ignored the header that its sender relied on, and a resend ran twice.
 - [L232](L232-an-upgrade-undid-a-later-one.md): an interrupted upgrade undid a later one that had been confirmed.
-- [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
 - [L233](L233-retire-overlaps-drain.md): a `retire` that overlapped a `drain` lost calls between services.
 - [L240](L240-a-backup-over-a-replica-erased-a-service.md): a backup that was unpacked over a replica's folder erased a service.
 - [L241](L241-a-wrong-state-spread-by-catch-up.md): a wrong state spread by catch-up.
@@ -165,6 +164,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
 - [L300](L300-an-inquiry-passed-stowed-calls.md): an inquiry passed stowed calls when their callee moved.
 - [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply runs while the call that leads to it is set aside elsewhere.
+- [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
 - [L430](L430-a-late-unknown-address.md): the Go client said `unknown_address` of a call that was made after `deploy`.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
