@@ -167,6 +167,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
 - [L430](L430-a-late-unknown-address.md): the Go client said `unknown_address` of a call that was made after `deploy`.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
+- [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -236,6 +237,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
+- [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -300,3 +302,5 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
 - [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.
+- [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
+- [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.

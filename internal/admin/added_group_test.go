@@ -53,3 +53,25 @@ func TestAGatewayMeetsAnAddedGroupWithoutTheRegistry(t *testing.T) {
 		})
 	}
 }
+
+// S430: a gateway is down while every machine of the registry is replaced, and no other gateway is left to relay for it.
+func TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown(t *testing.T) {
+	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 3, Gateways: 2})
+	first, second, away := operatorAt(g, 0), operatorAt(g, 1), g.Group(grid.Gateways)[1]
+	if err := away.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	for _, old := range g.Group(grid.Registry) {
+		if _, err := g.Replace(t.Context(), old.ID); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first.kill(t, grid.Gateways)
+	if err := away.Restart(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the gateway reaches the registry", func() bool {
+		_, err := second.Directory(t.Context(), connect.NewRequest(new(apiv1.DirectoryRequest)))
+		return err == nil
+	})
+}

@@ -168,7 +168,11 @@ func steering(cmd *cobra.Command, steer func(ctx context.Context, r *remote, ids
 		if err := r.print(answer, func(w io.Writer) { writeMoves(w, answer.GetMoves()) }); err != nil {
 			return err
 		}
-		if refused := errorOf(refusalTexts(answer.GetRefusals())); refused != nil {
+		refused := errorOf(refusalTexts(answer.GetRefusals()))
+		if refused == nil && len(answer.GetMoves()) == 0 {
+			refused = fmt.Errorf("too late: every move of order %d has ended", order)
+		}
+		if refused != nil {
 			return advise(refused, `"meridian moves" shows where each stands, and "meridian move --back ORDER" undoes those that are done.`)
 		}
 		return nil

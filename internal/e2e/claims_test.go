@@ -29,3 +29,25 @@ func TestRetiredNodesAreNotReportedAsRestarted(t *testing.T) {
 	u.prints("restart", "Restarted 2 nodes.")
 	u.mentions("up --detach", "1 group of 1")
 }
+
+// P160.
+func TestAReplicaOfARetiredGroupIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 3 --port 0")
+	u.run("drain 1")
+	u.run("retire 1")
+	u.fails("replace 1/0", "group 1 has been retired, so it needs no replacement")
+}
+
+// P161.
+func TestSteeringAnOrderThatHasEndedFails(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 2 --replicas 1 --port 0")
+	u.run("deploy examples/counter --address hits --group 0")
+	u.run("move hits --to 1")
+	for _, command := range []string{"pause", "resume", "pace --rate 1MiB"} {
+		u.fails(command+" --order 1", "too late")
+	}
+}

@@ -35,11 +35,12 @@ func (n *node) addFirstGroups(ctx context.Context, r *router.Router, groups []gr
 	}
 }
 
-// introduce has a replica of a later group greet every gateway, again and again. One that was away when the group was added
-// could else hear of it only from the registry, which may be down. The address is in the certificate, so nobody's word is taken.
+// introduce has a replica that the grid didn't begin with greet every gateway, again and again. One that was away when it came could
+// else hear of it only from the registry, which may be down, or be replaced itself. The address is in the certificate, so nobody's word is taken.
 func (n *node) introduce(ctx context.Context) {
 	own := n.self.ID().Group
-	if own >= grid.MaxGroups || slices.Contains(n.config.Grid.Groups()[:n.config.Grid.FirstGroups], own) {
+	first := own == grid.Registry || slices.Contains(n.config.Grid.Groups()[:n.config.Grid.FirstGroups], own)
+	if own == grid.Gateways || first && n.self.Generation <= 1 {
 		return
 	}
 	for process.Sleep(ctx, introduceEvery) {

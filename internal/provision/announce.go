@@ -100,6 +100,9 @@ func (p *Plan) CatchUp(listed *apiv1.DirectoryResponse, replacing ...grid.NodeID
 		}
 	}
 	for _, g := range listed.Groups {
+		if g.Retired && len(replacing) > 0 && replacing[0].Group == grid.GroupID(g.Group) {
+			return fmt.Errorf("group %d has been retired, so it needs no replacement", g.Group)
+		}
 		if len(p.Grid.Group(grid.GroupID(g.Group))) == 0 {
 			return fmt.Errorf("the grid has a group %d that this plan lacks: use the newest copy of the plan", g.Group)
 		}

@@ -335,7 +335,11 @@ func (r *Router) acknowledged(c *call) {
 
 func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
 	r.acknowledged(c)
-	r.finish(c, Outcome{Code: code, Route: a.Route, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()})
+	o := Outcome{Code: code, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()}
+	if code.Ran() { // any other answer names the present owner
+		o.Route = a.Route
+	}
+	r.finish(c, o)
 }
 
 func (r *Router) retryLater(c *call, why outcome.Code) {

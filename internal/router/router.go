@@ -139,8 +139,8 @@ func (r *Router) Receive(from grid.NodeID, frame []byte) {
 	case len(frame) == 0:
 	case grid.FrameKind(frame[0]) == grid.FrameRelay:
 		r.takeRelay(from, frame)
-	case grid.FrameKind(frame[0]) == grid.FrameProbe && from.Group < grid.MaxGroups:
-		// A group that has been added introduces itself. That gives it no vote, and doesn't show that it hears us.
+	case grid.FrameKind(frame[0]) == grid.FrameProbe && from.Group <= grid.Registry:
+		// A replacement, or a replica of a later group, introduces itself. That gives its group no vote, and doesn't show that it hears us.
 		r.do(func() { r.group(from.Group) })
 	case from.Group <= grid.Registry:
 		r.take(from, grid.Path{}, frame)

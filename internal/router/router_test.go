@@ -10,6 +10,7 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
+	"meridian/internal/outcome"
 )
 
 var (
@@ -426,4 +427,17 @@ func TestACallIsNotResentWhileAttemptsThatWereGivenUpAreBeingRefused(t *testing.
 	s.wantAttempts("0/0@1[5]")
 	s.answer(0, grid.Expired, home, 5)
 	s.wantOutcomes("5:expired")
+}
+
+// L432. An expired call may never have run, or have run before a move.
+func TestAnExpiredCallIsNotSaidToHaveRunAnywhere(t *testing.T) {
+	s := newScript(t)
+	var got []Outcome
+	s.Call([]Call{{Address: []byte("a"), Method: []byte("m"), Number: 5, Timeout: scriptTimeout}}, func(o Outcome) { got = append(got, o) })
+	s.pass(0)
+	s.attempts()
+	s.answer(0, grid.Expired, home, 5)
+	if len(got) != 1 || got[0].Code != outcome.Expired || got[0].Route != (grid.Route{}) {
+		t.Fatalf("got %+v", got)
+	}
 }

@@ -1,0 +1,13 @@
+# L432: an expired call was given a group and an epoch
+
+**How it showed.** A call that never had a turn was answered `expired`, with `Meridian-Group` and `Meridian-Epoch`. The documents say that those tell where a call ran.
+
+**The cause.** A group's refusal names the present owner, for the router's sake, and the router passed that on.
+
+**The fix.** An outcome has a route only if its code says that the call ran.
+
+**The test.** `TestAnExpiredCallIsNotSaidToHaveRunAnywhere`, in `internal/router`.
+
+**What it costs.** Nothing.
+
+**Found by** an independent tester, on real processes.

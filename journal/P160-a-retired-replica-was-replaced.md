@@ -1,0 +1,13 @@
+# P160: `replace` set a retired replica's disk aside, and then failed for ten minutes
+
+**How it showed.** On a local grid, `replace` of a replica of a retired group started a new node, and was refused by the registry until its timeout. Meanwhile `down` was refused.
+
+**The cause.** Only the registry's last word looked at whether the group was retired.
+
+**The fix.** The plan's check against the registry refuses it, before anything is touched, on any grid.
+
+**The test.** `TestAReplicaOfARetiredGroupIsNotReplaced`, in `internal/e2e`.
+
+**What it costs.** Nothing.
+
+**Found by** an independent tester, on real processes.

@@ -1,0 +1,13 @@
+# S430: a gateway that was down while the registry's machines were replaced never found it again
+
+**How it showed.** A gateway was down while each replica of the registry was replaced. Afterwards it worked only through another gateway's relay. When that one stopped, all its requests to the registry timed out, for good, and so did calls to later groups. Nothing was lost.
+
+**The cause.** It asked for the directory only at the addresses that it knew, and no replica dials a gateway that has not called.
+
+**The fix.** [S420's rule](S420-a-gateway-never-met-an-added-group.md), for every replica that the grid didn't begin with: a replacement, too, greets every gateway every 2 s. Its address is in its certificate.
+
+**The test.** `TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown`, in `internal/admin`, on real processes.
+
+**What it costs.** Those probes.
+
+**Found by** an independent tester, on real processes.
