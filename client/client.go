@@ -150,7 +150,7 @@ func parseGateway(s string) (*url.URL, error) {
 }
 
 // Grid returns the API for deploying, moving and watching. A request goes to another gateway if the first
-// can't be connected to; one that has been sent is not sent again. If its fate is unknown, the error is
+// can't be connected to; a change that has been sent is not sent again. If its fate is unknown, the error is
 // UNAVAILABLE, or else that of the caller's context.
 func (c *Client) Grid() apiv1connect.GridClient { return c.grid }
 

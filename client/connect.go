@@ -11,12 +11,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"meridian/api/v1/apiv1connect"
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 )
@@ -124,7 +126,9 @@ func (f *failover) Do(request *http.Request) (response *http.Response, err error
 	gateways, first := f.client.gateways, f.preferred.Load()
 	for turn := range int64(len(gateways)) {
 		i := (first + turn) % int64(len(gateways))
-		attempt := request.Clone(request.Context())
+		var connected atomic.Bool
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+		attempt := request.Clone(httptrace.WithClientTrace(request.Context(), trace))
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host = gateways[i].Scheme, gateways[i].Host, ""
 		attempt.Header.Set("Authorization", "Bearer "+f.client.cfg.Token)
 		if turn > 0 {
@@ -136,7 +140,10 @@ func (f *failover) Do(request *http.Request) (response *http.Response, err error
 			return response, nil
 		}
 		f.preferred.Store(i + 1)
-		if failure, ok := errors.AsType[*net.OpError](err); !ok || failure.Op != "dial" || request.GetBody == nil {
+		// Without TLS, a gateway that hangs seems to take a connection. These two only read, and commands begin with them.
+		reads := request.URL.Path == apiv1connect.GridExportProcedure || request.URL.Path == apiv1connect.GridDirectoryProcedure
+		failure, ok := errors.AsType[*net.OpError](err)
+		if unsent := !connected.Load() || ok && failure.Op == "dial"; !unsent && !reads || request.GetBody == nil || request.Context().Err() != nil {
 			break
 		}
 	}

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -74,4 +75,37 @@ func TestAGatewayFindsARegistryThatWasReplacedWhileItWasDown(t *testing.T) {
 		_, err := second.Directory(t.Context(), connect.NewRequest(new(apiv1.DirectoryRequest)))
 		return err == nil
 	})
+}
+
+// P162: a gateway starts while the registry is down, in a grid that has gained one group and lost another.
+func TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups(t *testing.T) {
+	g := gridtest.Start(t, localgrid.Options{Groups: 2, Replicas: 1})
+	o := operatorAt(g, 0)
+	if _, err := g.AddGroup(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "group 1 has retired", func() bool {
+		o.Drain(t.Context(), connect.NewRequest(&apiv1.DrainRequest{Group: 1}))
+		_, err := o.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1}))
+		return err == nil
+	})
+	eventually(t, "that is on some disk", func() bool { return g.Retired()[1] })
+	o.kill(t, grid.Registry)
+	o.kill(t, 2)
+	if err := g.Group(grid.Gateways)[0].Restart(); err != nil {
+		t.Fatal(err)
+	}
+	var listed []uint32
+	eventually(t, "there is a status", func() bool {
+		status, err := o.Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest)))
+		if err == nil {
+			for _, group := range status.Msg.Groups {
+				listed = append(listed, group.Group)
+			}
+		}
+		return err == nil
+	})
+	if !slices.Equal(listed, []uint32{0, 2, uint32(grid.Registry)}) {
+		t.Fatalf("status lists the groups %v", listed)
+	}
 }

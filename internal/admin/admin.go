@@ -96,7 +96,10 @@ type Config struct {
 	Generation func(grid.NodeID) uint32
 	// Retire, if set, is told of retired groups, again and again, so that the node can refuse them after a restart too.
 	Retire func([]grid.GroupID)
-	// Groups are those of the topology. They stand in for the registry's list until that has been heard.
+	// Known, if set, returns the groups that the node has addresses of, without those that it knows to be retired.
+	// They stand in for the registry's list until that has been heard.
+	Known func() []grid.GroupID
+	// Groups are those that the grid began with.
 	Groups   []grid.GroupID
 	Replicas int // in every group
 	// Dir, if set, keeps the records for the audit trail that the registry doesn't have yet.
@@ -125,13 +128,23 @@ func New(cfg Config) *Server {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{cfg: cfg, checks: make(chan struct{}, 2), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
-	var groups []*apiv1.Group
-	for _, g := range cfg.Groups {
-		groups = append(groups, &apiv1.Group{Group: uint32(g)})
-	}
-	s.groups.Store(&groups)
 	s.loadNotes()
 	return s
+}
+
+// lastGroups returns the grid's groups without asking the registry.
+func (s *Server) lastGroups() (groups []*apiv1.Group) {
+	if heard := s.groups.Load(); heard != nil {
+		return *heard
+	}
+	ids := s.cfg.Groups
+	if s.cfg.Known != nil {
+		ids = s.cfg.Known()
+	}
+	for _, id := range ids {
+		groups = append(groups, &apiv1.Group{Group: uint32(id)})
+	}
+	return groups
 }
 
 // Run flies the autopilot and records the moves' longest waits and the late notes, until ctx ends.

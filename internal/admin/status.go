@@ -61,7 +61,7 @@ func (s *Server) loads(ctx context.Context, groups []uint32, question func(group
 // knownGroups does without the registry if it has to, since that is when an operator most needs to look.
 func (s *Server) knownGroups(ctx context.Context) ([]*apiv1.Group, *request.Survey) {
 	survey, _ := s.survey(watching(ctx), false, glanceTimeout)
-	return *s.groups.Load(), survey
+	return s.lastGroups(), survey
 }
 
 // Status asks everyone at once, and waits for nobody for long. Package health judges the answers.

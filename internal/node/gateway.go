@@ -40,7 +40,7 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		known, _ := n.directory.Find(id)
 		return known.Generation
 	}
-	config.Retire = n.follower.retired
+	config.Retire, config.Known = n.follower.retired, n.knownGroups
 	listener, err := listen("clients", n.config.Public)
 	if err != nil {
 		return err
@@ -63,10 +63,8 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	}
 	// A router begins with the first groups. If those have all gone, only the registry could name others, and it may be down.
 	if !slices.ContainsFunc(config.Groups, func(group grid.GroupID) bool { return !n.retirees.has(group) }) {
-		for group := range grid.GroupID(grid.MaxGroups) {
-			if _, known := n.directory.Find(grid.NodeID{Group: group}); known {
-				config.Router.Meet(group)
-			}
+		for _, group := range n.knownGroups() {
+			config.Router.Meet(group)
 		}
 	}
 	n.life.Store(&life{w, config.Router})
@@ -88,6 +86,19 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)
 	defer cancelGrace()
 	return errors.Join(g.Shutdown(grace), <-served)
+}
+
+// knownGroups returns the groups that this node has an address in, but for the retired ones.
+func (n *node) knownGroups() (groups []grid.GroupID) {
+	for group := range grid.GroupID(grid.MaxGroups) {
+		for index := range uint16(n.config.Grid.Replicas) {
+			if _, known := n.directory.Find(grid.NodeID{Group: group, Index: index}); known && !n.retirees.has(group) {
+				groups = append(groups, group)
+				break
+			}
+		}
+	}
+	return groups
 }
 
 func (n *node) gatewayConfig() (gateway.Config, error) {

@@ -1,0 +1,13 @@
+# P162: without the registry, a restarted gateway's `status` listed the groups that the grid began with
+
+**How it showed.** A group had been added and another retired. The registry was down, and the gateways were restarted. `status` called the retired group `down`, and left out the one that had all the services, as did `top`.
+
+**The cause.** Until a gateway had heard the registry, the first groups stood in for its list.
+
+**The fix.** The groups that it has addresses of stand in, without those that it knows to be retired. Both lists are on its disk, and a later group [introduces itself](S420-a-gateway-never-met-an-added-group.md).
+
+**The test.** `TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups`, in `internal/admin`, on real processes.
+
+**What it costs.** Until the registry answers, a group that has been provisioned and has not joined yet is listed too.
+
+**Found by** an independent tester, on real processes.
