@@ -2,12 +2,12 @@
 
 **How it showed.** A group had been added and another retired. The registry was down, and the gateways were restarted. `status` called the retired group `down`, and left out the one that had all the services, as did `top`.
 
-**The cause.** Until a gateway had heard the registry, the first groups stood in for its list.
+**The cause.** Until a gateway had heard the registry, the first groups stood in for its list. Afterwards the last list did, though a group had been retired since.
 
-**The fix.** The groups that it has addresses of stand in, without those that it knows to be retired. Both lists are on its disk, and a later group [introduces itself](S420-a-gateway-never-met-an-added-group.md).
+**The fix.** While the registry doesn't answer, the groups that it has addresses of stand in, without those that it knows to be retired. Both lists are on its disk, and a later group [introduces itself](S420-a-gateway-never-met-an-added-group.md).
 
 **The test.** `TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups`, in `internal/admin`, on real processes.
 
-**What it costs.** Until the registry answers, a group that has been provisioned and has not joined yet is listed too.
+**What it costs.** While the registry doesn't answer, a group that has been provisioned and has not joined yet is listed too.
 
 **Found by** an independent tester, on real processes.

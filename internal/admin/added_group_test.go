@@ -89,23 +89,31 @@ func TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups(t *testing.T) {
 		_, err := o.RetireGroup(t.Context(), connect.NewRequest(&apiv1.RetireGroupRequest{Group: 1}))
 		return err == nil
 	})
-	eventually(t, "that is on some disk", func() bool { return g.Retired()[1] })
+	eventually(t, "the gateway has reached group 2", func() bool {
+		status, err := o.Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest)))
+		return err == nil && slices.ContainsFunc(status.Msg.Groups, func(s *apiv1.GroupStatus) bool { return s.Group == 2 && s.Leader != nil })
+	})
 	o.kill(t, grid.Registry)
 	o.kill(t, 2)
+	check := func(when string) {
+		var listed []uint32
+		eventually(t, "there is a status", func() bool {
+			status, err := o.Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest)))
+			if err == nil {
+				for _, group := range status.Msg.Groups {
+					listed = append(listed, group.Group)
+				}
+			}
+			return err == nil
+		})
+		if !slices.Equal(listed, []uint32{0, 2, uint32(grid.Registry)}) {
+			t.Errorf("%s status lists the groups %v", when, listed)
+		}
+	}
+	check("before the restart")
+	o.kill(t, grid.Gateways)
 	if err := g.Group(grid.Gateways)[0].Restart(); err != nil {
 		t.Fatal(err)
 	}
-	var listed []uint32
-	eventually(t, "there is a status", func() bool {
-		status, err := o.Status(t.Context(), connect.NewRequest(new(apiv1.StatusRequest)))
-		if err == nil {
-			for _, group := range status.Msg.Groups {
-				listed = append(listed, group.Group)
-			}
-		}
-		return err == nil
-	})
-	if !slices.Equal(listed, []uint32{0, 2, uint32(grid.Registry)}) {
-		t.Fatalf("status lists the groups %v", listed)
-	}
+	check("after the restart")
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -97,7 +98,7 @@ type Config struct {
 	// Retire, if set, is told of retired groups, again and again, so that the node can refuse them after a restart too.
 	Retire func([]grid.GroupID)
 	// Known, if set, returns the groups that the node has addresses of, without those that it knows to be retired.
-	// They stand in for the registry's list until that has been heard.
+	// They stand in for the registry's list while that doesn't answer.
 	Known func() []grid.GroupID
 	// Groups are those that the grid began with.
 	Groups   []grid.GroupID
@@ -128,21 +129,27 @@ func New(cfg Config) *Server {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	s := &Server{cfg: cfg, checks: make(chan struct{}, 2), explaining: make(chan struct{}, maxExplainers), lateNotes: make(chan note, maxLateNotes)}
+	var groups []*apiv1.Group
+	for _, g := range cfg.Groups {
+		groups = append(groups, &apiv1.Group{Group: uint32(g)})
+	}
+	s.groups.Store(&groups)
 	s.loadNotes()
 	return s
 }
 
-// lastGroups returns the grid's groups without asking the registry.
-func (s *Server) lastGroups() (groups []*apiv1.Group) {
-	if heard := s.groups.Load(); heard != nil {
-		return *heard
+// recallGroups is for when the registry has not answered. The node may have learned of a change since that last did.
+func (s *Server) recallGroups() (groups []*apiv1.Group) {
+	heard := *s.groups.Load()
+	if s.cfg.Known == nil {
+		return heard
 	}
-	ids := s.cfg.Groups
-	if s.cfg.Known != nil {
-		ids = s.cfg.Known()
-	}
-	for _, id := range ids {
-		groups = append(groups, &apiv1.Group{Group: uint32(id)})
+	for _, id := range s.cfg.Known() {
+		g := &apiv1.Group{Group: uint32(id)}
+		if i := slices.IndexFunc(heard, func(h *apiv1.Group) bool { return h.Group == g.Group }); i >= 0 {
+			g = heard[i]
+		}
+		groups = append(groups, g)
 	}
 	return groups
 }

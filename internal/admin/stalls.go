@@ -203,7 +203,7 @@ func (x *explainer) resolve(addresses []string) (map[string]stall.Service, error
 func (x *explainer) lookUp(addresses []string) (map[string]stall.Service, error) {
 	q := &control.Question{Kind: &control.Question_Resolve{Resolve: &control.Addresses{Addresses: addresses}}}
 	report, err := x.ask(x.ctx, grid.Registry, q, 2*glanceTimeout)
-	for groups := *x.groups.Load(); err != nil && len(groups) > 0; groups = groups[1:] {
+	for groups := x.recallGroups(); err != nil && len(groups) > 0; groups = groups[1:] {
 		report, err = x.ask(x.ctx, grid.GroupID(groups[0].Group), q, glanceTimeout)
 	}
 	if err != nil {

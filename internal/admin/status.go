@@ -60,8 +60,11 @@ func (s *Server) loads(ctx context.Context, groups []uint32, question func(group
 
 // knownGroups does without the registry if it has to, since that is when an operator most needs to look.
 func (s *Server) knownGroups(ctx context.Context) ([]*apiv1.Group, *request.Survey) {
-	survey, _ := s.survey(watching(ctx), false, glanceTimeout)
-	return s.lastGroups(), survey
+	survey, err := s.survey(watching(ctx), false, glanceTimeout)
+	if err != nil {
+		return s.recallGroups(), survey
+	}
+	return *s.groups.Load(), survey
 }
 
 // Status asks everyone at once, and waits for nobody for long. Package health judges the answers.

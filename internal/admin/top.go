@@ -88,7 +88,7 @@ func (s *Server) topLoads(ctx context.Context, q *apiv1.TopRequest, limit uint32
 
 // refusedByGroups asks the groups that have not been asked already, since a call may be refused in its caller's group.
 func (s *Server) refusedByGroups(ctx context.Context, asked map[uint32]*control.Load) []*control.Refused {
-	return slices.Concat(inParallel(s.lastGroups(), func(g *apiv1.Group) []*control.Refused {
+	return slices.Concat(inParallel(*s.groups.Load(), func(g *apiv1.Group) []*control.Refused {
 		load, ok := asked[g.Group]
 		if !ok {
 			load = s.load(ctx, g.Group, new(control.LoadQuestion), glanceTimeout)
