@@ -106,7 +106,9 @@ func deleteCommand() *cobra.Command {
 		Long: `Delete ends a service. Its state is gone, its calls are rejected, and its address is never used again.
 Every address is tried, even if some fail. A service whose group doesn't answer is deleted too, but
 may take calls until that group hears of it. So the command then fails, unless --dead says that the
-group is gone for good.`,
+group is gone for good.
+
+To keep an export, stop the service's callers first: it lacks what is confirmed after it has begun.`,
 		Example:           "  meridian export visits visits.export && meridian delete visits",
 		ValidArgsFunction: completeAddresses,
 		PreRunE: func(cmd *cobra.Command, args []string) error {
