@@ -1,14 +1,18 @@
-# L301: the time for a reply runs while the call that leads to it is set aside elsewhere
+# L301: the time for a reply ran while the call that leads to it was set aside elsewhere
 
-**How it shows.** A service has put off a reply, which is to come by a call back. The call that leads to that is [set aside](L250-calls-rejected-for-their-replies-room.md) at another service, because a large reply has no room toward a caller that is slow.
-All groups are up. After 2 minutes the client is told `no_reply`. It has been shown only in a test of `host`, in which the caller's group says for 5 minutes without a break that it has no room.
-On a real grid that word lapses after a second, and the line then moves on, so it would take a line of hundreds of large replies.
+**How it showed.** A service had put off a reply, which was to come by a call back. The call that leads to that was [set aside](L250-calls-rejected-for-their-replies-room.md) at another service, because a large reply had no room toward a caller that is slow.
+All groups were up. After 2 minutes the client was told `no_reply`. It was shown only in tests of `host`. On a real grid the word that there is no room lapses after a second, and the line then moves on, so it would take a line of hundreds of large replies.
 
-**The cause.** A service's own lines stop the time of its own tickets, and a group that is down stops that of all ([L251](L251-a-call-back-through-an-outage.md)). But `holdsUp` doesn't look at lines, so the roll call doesn't hear of this one.
+**The cause.** A service's own lines stop the time of its own tickets, and a group that is down stops that of all ([L251](L251-a-call-back-through-an-outage.md)). But `holdsUp` didn't look at lines, so the roll call didn't hear of this one.
 
-**Open.** Having `holdsUp` report any line makes the test pass, and was not kept. Lines need no fault: one service that keeps asking for more large replies than it can take would keep every forgotten reply in the grid from ending,
-and their tickets would use up other services' shares. A fix has to tell a line that stands from one that moves and is refilled.
+**The fix** (`waitsLongInLine`, in [`host/aside.go`](../internal/host/aside.go)). A group answers the roll while some call has been in a line for over a second. A line marks the messages that it has, with the time, and marks anew when those have gone. So no message needs a time of its own.
 
-**The test,** which is expected to fail, is `TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere`, in `internal/host`.
+Reporting any line would stop the time for lines in which nobody waits long. Reporting only a line whose *first* call has waited long would miss the case that a real grid can have: a long line that moves.
+
+**The tests** are in `host/aside_test.go`. `TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere` has a line that stands, and `TestADeferredReplyWaitsForACallInALongLineThatMoves` one that moves, with restarts and early calls.
+`TestAForgottenReplyEndsBesideALineInWhichNoCallWaitsLong` and `TestAForgottenReplyEndsOnceALongLineHasGone` hold the other side.
+
+**What it costs.** A service that keeps its line long keeps every forgotten reply in the grid from ending: [S400](S400-a-long-line-keeps-forgotten-replies.md). A wait in a line of under a second or two still counts, as short pauses do ([L18](L18-deferred-reply-runs-out-in-an-outage.md)).
+A group with a line looks at all its services for each roll call. `savedFormat` and `entryFormat` change.
 
 **Found by** an independent tester, by reading.

@@ -28,6 +28,11 @@ type callLine struct {
 	from  grid.ServiceID
 	needs room   // before its first is tried again
 	seed  uint64 // for that: see trials.go
+
+	// Its first so many messages have all waited since then. When they have gone, those that it then has are marked. So a long wait
+	// shows though the line moves, and a short one doesn't though the line never ends.
+	marked   int
+	markedAt grid.Time
 }
 
 // aside is a service's lines. Like its mailboxes, they are in the group's custody.
@@ -63,6 +68,21 @@ func (s *service) lacksRoom() bool {
 	return false
 }
 
+// waitsLongInLine reports whether some call has been in a line for longer than ReplyGap.
+func (h *Host) waitsLongInLine() bool {
+	if !slices.ContainsFunc(h.crews[:], func(w *crew) bool { return w.lines > 0 }) {
+		return false
+	}
+	for s := range h.services {
+		for l := range s.aside.lines.all {
+			if h.env.Now.Sub(l.markedAt) > h.limits.ReplyGap.Get() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // activeBytes is mailBytes without the lines, which may stand for as long as a group is down.
 func (s *service) activeBytes() int { return s.mailBytes - s.aside.bytes }
 
@@ -89,12 +109,13 @@ func (s *service) addLine(l *callLine) {
 		s.aside.byCaller = map[grid.ServiceID]*callLine{}
 	}
 	s.aside.byCaller[l.from] = l
+	s.crew.lines++
 	s.aside.lines.push(l)
 }
 
 // setAside begins a line with the call whose handler has just found no room.
 func (w *crew) setAside(s *service, message []byte) {
-	l := &callLine{from: w.handler.caller.service, needs: w.handler.needs, seed: s.drawn[fromMail]}
+	l := &callLine{from: w.handler.caller.service, needs: w.handler.needs, seed: s.drawn[fromMail], marked: 1, markedAt: w.env.Now}
 	s.drawn[fromMail] = 0
 	s.addLine(l)
 	s.joinLine(l, message)
@@ -153,6 +174,8 @@ func (w *crew) takeFromLine(s *service) int64 {
 		w.unstowed = w.unstowed[:unstowed]
 		l.pushFront(message)
 		s.countAside(message, +1)
+	} else if l.marked--; l.marked == 0 {
+		l.marked, l.markedAt = l.len(), w.env.Now
 	}
 	if w.cutShort {
 		return used
@@ -163,6 +186,7 @@ func (w *crew) takeFromLine(s *service) int64 {
 		s.aside.lines.push(l)
 	} else {
 		delete(s.aside.byCaller, l.from)
+		w.lines--
 	}
 	return used
 }
@@ -174,13 +198,15 @@ func (s *service) endLines() {
 			s.mail.pushFront(*l.slot(i))
 		}
 	}
+	s.crew.lines -= s.aside.lines.len()
 	s.aside = aside{}
 }
 
 func (s *service) appendAside(b []byte) []byte {
 	b = wire.Uint(wire.Uint(b, s.aside.lookAt), s.aside.lines.len())
 	for l := range s.aside.lines.all {
-		b = wire.Uint(wire.Uint(l.needs.append(wire.Uint(b, l.from)), l.seed), l.len())
+		b = wire.Uint(l.needs.append(wire.Uint(b, l.from)), l.seed)
+		b = wire.Uint(wire.Uint(wire.Uint(b, l.marked), l.markedAt), l.len())
 		for message := range l.all {
 			b = s.crew.host.appendMessage(b, message)
 		}
@@ -191,7 +217,7 @@ func (s *service) appendAside(b []byte) []byte {
 func (s *service) readAside(r *wire.Reader) {
 	s.aside.lookAt = grid.Time(r.Uint())
 	for range r.Count() {
-		l := &callLine{from: grid.ServiceID(r.Uint()), needs: s.crew.host.readRoom(r), seed: r.Uint()}
+		l := &callLine{from: grid.ServiceID(r.Uint()), needs: s.crew.host.readRoom(r), seed: r.Uint(), marked: int(r.Uint()), markedAt: grid.Time(r.Uint())}
 		for _, message := range readMessages(r) {
 			l.push(message)
 			s.countAside(message, +1)

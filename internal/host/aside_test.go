@@ -232,9 +232,6 @@ func TestAnInquiryStaysBehindStowedCallsWhenTheirCalleeLeaves(t *testing.T) {
 
 // The call that leads to a's call back is in a line at b, which has no ticket. All groups are up.
 func TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere(t *testing.T) {
-	if knownbug.Open(t, "L301", `while the call that leads to it was set aside`) {
-		return
-	}
 	g := newBench(t)
 	g.farIsUp = true
 	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
@@ -261,4 +258,91 @@ func TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere(t *testing.T) {
 	}
 	g.passSeconds(3 * time.Second)
 	g.expect(g.told(), "1 replied")
+}
+
+// withSlowCaller gives a a ticket, and has b's replies to far go one or two at a time. After those, far has no room for well under ReplyGap.
+// The function that it returns lets time pass, and keeps so many of far's calls waiting.
+func withSlowCaller(t *testing.T) (g *bench, pass func(d time.Duration, waiting int)) {
+	saved := defaults.Host
+	t.Cleanup(func() { defaults.Host = saved })
+	defaults.Host.NoticeLife.Set(200 * time.Millisecond)
+	defaults.Host.DefaultWork.Set(time.Microsecond)
+	g = newBench(t)
+	g.farIsUp = true
+	g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+		switch string(m.Method) {
+		case "defer":
+			_, err = h.Defer()
+		case "large":
+			err = h.Reply(make([]byte, 96<<10))
+		case "back":
+			err = h.Call([]byte("a"), []byte("done"), nil, nil, nil, 0)
+		case "done":
+			err = h.ReplyTo(1, nil)
+		}
+		return err
+	}
+	g.client(1, g.now, "defer")
+	noRoom, calls := (&grid.Message{Kind: grid.KindNoRoom, To: b, Epoch: 1, From: far}).Append(nil), uint64(0)
+	g.stream(1, noRoom)
+	return g, func(d time.Duration, waiting int) {
+		for end := g.now.Add(d); g.now < end; {
+			var messages [][]byte
+			if len(g.outcomes()) > 0 {
+				messages = append(messages, noRoom)
+			}
+			for range waiting - int(g.host.rows[b].service.waiting()) {
+				calls++
+				messages = append(messages, call(b, calls, calls-1, "large"))
+			}
+			g.stream(1, messages...)
+			g.stayUp(20 * time.Millisecond)
+		}
+	}
+}
+
+// No call is first in the line for long. The one that leads to the call back is the last, and may have come early.
+func TestADeferredReplyWaitsForACallInALongLineThatMoves(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		const calls = 1600
+		g, pass := withSlowCaller(t)
+		var messages [][]byte
+		for n := range uint64(calls) {
+			messages = append(messages, call(b, n+1, n, "large"))
+		}
+		if messages = append(messages, call(b, calls+1, calls, "back")); early {
+			slices.Reverse(messages)
+		}
+		g.stream(1, messages...)
+		for range 14 {
+			pass(10*time.Second, 0)
+			g.restart()
+		}
+		g.expect(fmt.Sprint(g.host.rows[b].service.aside.lines.len(), g.told()), "1")
+		pass(5*time.Minute, 0)
+		g.expect(g.told(), "1 replied")
+	}
+}
+
+func TestAForgottenReplyEndsBesideALineInWhichNoCallWaitsLong(t *testing.T) {
+	g, pass := withSlowCaller(t)
+	pass(grid.MaxReplyWait*13/12, 3)
+	g.expect(fmt.Sprint(g.host.rows[b].service.aside.lines.len(), " ", g.told()), "1 1 no reply")
+}
+
+func TestAForgottenReplyEndsOnceALongLineHasGone(t *testing.T) {
+	g, pass := withSlowCaller(t)
+	pass(grid.MaxReplyWait*13/12, 20)
+	g.expect(g.told(), "")
+	pass(grid.MaxReplyWait*14/12, 0)
+	g.expect(g.told(), "1 no reply")
+}
+
+func TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled(t *testing.T) {
+	if knownbug.Open(t, "S400", `want 1 no reply`) {
+		return
+	}
+	g, pass := withSlowCaller(t)
+	pass(3*grid.MaxReplyWait, 20)
+	g.expect(g.told(), "1 no reply")
 }

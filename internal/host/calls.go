@@ -222,6 +222,7 @@ func (s *service) releaseEarly(key earlyKey) {
 		delete(s.early, key)
 		if l := s.aside.byCaller[key.from]; l != nil {
 			l.pushFront(next)
+			l.marked++ // it has been waiting behind the line
 			s.aside.bytes += chargeFor(next)
 		} else {
 			s.mail.pushFront(next)

@@ -31,6 +31,7 @@ type crew struct {
 	turns         ring
 	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
+	lines         int        // that they have: see aside.go
 	mailBytes     int        // what those are charged: see memory.go
 	recordBytes   int
 	unanswered    int        // calls that its services have made

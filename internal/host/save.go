@@ -14,7 +14,7 @@ import (
 	"meridian/internal/wire"
 )
 
-const savedFormat = 18
+const savedFormat = 19
 
 // Formats has the version of what this package writes, for package formats.
 var Formats = []int{savedFormat}
