@@ -17,7 +17,7 @@ Asking only when a ticket is about to expire would be cheaper, but an outage of 
 Eight older tests of `host` let a reply's time run out beside a group that acknowledged nothing, which is now an outage. That group now acknowledges (`farIsUp`), and their limits are the same.
 
 **What it costs.** While any group is down and not retired, or has one of those troubles, no forgotten reply ends anywhere: its caller waits, and its ticket counts against the service's share. That includes a group which always takes over a second to acknowledge.
-A group with tickets sends each other group a small message every second or two, which is an entry for an idle one. While a group is down that message waits for it, so `status` may call the sender `degraded`, as it does any group with a stream that stands. `savedFormat`, `entryFormat` and the protocol's version change.
+A group with tickets sends each other group a small message every second or two, which is an entry for an idle one. While a group is down that message waits for it, for which `status` used to call the sender `degraded` ([P140](P140-degraded-for-a-roll-call.md)). `savedFormat`, `entryFormat` and the protocol's version change.
 
 **What is left.** A pause of under 2 or 3 s of a group that the service doesn't call may be missed, and then counts in full. That belongs to L18, which stays open.
 

@@ -293,6 +293,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P112](P112-a-stale-plan-was-carried-out-in-part.md): a plan that was out of date was carried out in part, and an interrupted one was refused.
 - [P113](P113-a-handler-unnamed-on-a-busy-machine.md): on a busy machine, `slow` didn't name the handler that a call had waited for.
 - [P114](P114-an-election-that-no-call-waited-for.md): a test planted an election that its call didn't wait for.
+- [P140](P140-degraded-for-a-roll-call.md): `status` called a sound group degraded for a roll call.
 - [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
 - [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.

@@ -92,7 +92,9 @@ func checkStreams(v *view, g *group) {
 		}
 		receiver, waited := v.find(b.Group), seconds(b.StalledNanos)
 		if receiver != nil && !receiver.HasQuorum() {
-			g.report(apiv1.Problem_PROBLEM_PEER_DOWN, "%d bytes have waited %v for %s, which is down", b.Bytes, waited, nameOf(b.Group))
+			if !b.OnlyRollCalls { // those go to every group, whether or not this one has anything for it
+				g.report(apiv1.Problem_PROBLEM_PEER_DOWN, "%d bytes have waited %v for %s, which is down", b.Bytes, waited, nameOf(b.Group))
+			}
 			continue
 		}
 		g.report(apiv1.Problem_PROBLEM_STREAM_STALLED, "%d bytes have waited %v for %s to take them", b.Bytes, waited, nameOf(b.Group))

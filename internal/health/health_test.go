@@ -39,6 +39,10 @@ func (p *pair) backlog(age, stalled int64) {
 	p.groups[0].Replicas[0].Streams = []*control.Backlog{{Group: 1, Bytes: 8 << 20, AgeNanos: age, StalledNanos: stalled}}
 }
 
+func (p *pair) rollCall(stalled int64) {
+	p.groups[0].Replicas[0].Streams = []*control.Backlog{{Group: 1, Bytes: 8, AgeNanos: stalled, StalledNanos: stalled, OnlyRollCalls: true}}
+}
+
 func (p *pair) move(stalled bool) {
 	p.survey.Stuck = []*request.StuckMoves{{Source: 0, Destination: 1, Moves: 1, Example: "move 7 waits", Stalled: stalled}}
 }
@@ -99,6 +103,8 @@ func TestJudge(t *testing.T) {
 		{"a stream between live groups", func(p *pair) { p.backlog(minute, minute) },
 			"stalled: stalled stream_stalled, stalled stream_stalled", "8388608 bytes have waited 1m0s for group 1"},
 		{"a move between live groups", func(p *pair) { p.move(true) }, "stalled: stalled move_stalled, stalled move_stalled", "move 7"},
+		{"a roll call to a dead group", func(p *pair) { p.rollCall(minute); p.kill(1) }, "down: healthy, down no_quorum", "group 1: 0 of 3"},
+		{"a roll call between live groups", func(p *pair) { p.rollCall(minute) }, "stalled: stalled stream_stalled, stalled stream_stalled", "8 bytes have waited"},
 		{"a stream and a move to a dead group", func(p *pair) { p.backlog(minute, minute); p.move(true); p.kill(1) },
 			"down: degraded peer_down, down no_quorum", "group 1: 0 of 3"},
 	} {

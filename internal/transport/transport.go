@@ -29,7 +29,7 @@ import (
 )
 
 // protocolVersion is that of all that is sent on a connection.
-const protocolVersion = 9
+const protocolVersion = 10
 
 const protocolPrefix = "meridian/"
 

@@ -4098,7 +4098,8 @@ type Backlog struct {
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	AgeNanos      int64                  `protobuf:"varint,3,opt,name=age_nanos,json=ageNanos,proto3" json:"age_nanos,omitempty"`
-	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"` // for how much of that time the group has acknowledged nothing
+	StalledNanos  int64                  `protobuf:"varint,40,opt,name=stalled_nanos,json=stalledNanos,proto3" json:"stalled_nanos,omitempty"`      // for how much of that time the group has acknowledged nothing
+	OnlyRollCalls bool                   `protobuf:"varint,41,opt,name=only_roll_calls,json=onlyRollCalls,proto3" json:"only_roll_calls,omitempty"` // no call, outcome or move is among what waits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4159,6 +4160,13 @@ func (x *Backlog) GetStalledNanos() int64 {
 		return x.StalledNanos
 	}
 	return 0
+}
+
+func (x *Backlog) GetOnlyRollCalls() bool {
+	if x != nil {
+		return x.OnlyRollCalls
+	}
+	return false
 }
 
 // Load is what a group does, over the last few seconds.
@@ -5271,12 +5279,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"long_waits\x18\x04 \x03(\v2\x1a.meridian.control.LongWaitR\tlongWaits\"S\n" +
 	"\fGatewayClock\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12-\n" +
-	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"w\n" +
+	"\x05clock\x18\x02 \x01(\v2\x17.meridian.control.ClockR\x05clock\"\x9f\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\tage_nanos\x18\x03 \x01(\x03R\bageNanos\x12#\n" +
-	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\"\x8e\a\n" +
+	"\rstalled_nanos\x18( \x01(\x03R\fstalledNanos\x12&\n" +
+	"\x0fonly_roll_calls\x18) \x01(\bR\ronlyRollCalls\"\x8e\a\n" +
 	"\x04Load\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bservices\x18\x02 \x01(\rR\bservices\x12\x14\n" +
