@@ -231,7 +231,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
 - [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
-- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
+- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service, now only beyond a bound.
 - [S400](S400-a-long-line-keeps-forgotten-replies.md): a line that is kept long keeps forgotten replies from ending.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.

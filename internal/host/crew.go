@@ -32,7 +32,8 @@ type crew struct {
 	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
 	lines         int        // that they have: see aside.go
-	mailBytes     int        // what those are charged: see memory.go
+	withheld      int        // replies: see withheld.go
+	mailBytes     int        // what the messages are charged: see memory.go
 	recordBytes   int
 	unanswered    int        // calls that its services have made
 	budget, spent int64      // of fuel, in this round

@@ -60,13 +60,13 @@ func (h *Host) onRollCall(m *grid.Message) {
 }
 
 // holdsUp reports whether a message for or from this group may be held up: for want of a gateway, on a stream,
-// at a frozen service, in a line (aside.go), for want of a row or a commit, or by full disks.
+// at a frozen service, for want of room (aside.go), a row or a commit, or by full disks.
 func (h *Host) holdsUp() bool {
 	awaitsRegistry := h.awaitsRegistry()
 	if awaitsRegistry && h.env.Streams.Backlog(grid.Registry) == 0 { // if its word can't come, this isn't acknowledged
 		h.tellRegistry(new(control.Message))
 	}
-	if h.roll.noGateway || slices.ContainsFunc(h.roll.groups, h.silent) || awaitsRegistry && h.silent(grid.Registry) || h.waitsLongInLine() {
+	if h.roll.noGateway || slices.ContainsFunc(h.roll.groups, h.silent) || awaitsRegistry && h.silent(grid.Registry) || h.waitsLongForRoom() {
 		return true
 	}
 	for d := range maps.Values(h.departures) {

@@ -55,6 +55,7 @@ type service struct {
 	unanswered     tally
 	timerBytes     int
 	clientTickets  int
+	withheld       []withheldReply
 	failedTimers   int
 	keptCharge     int                     // of its kept outcomes, in memory
 	keptBytes      int64                   // of their bodies, in the store
@@ -156,9 +157,13 @@ func (h *Host) adopt(s *service) {
 	for name, t := range s.timers.rows.all {
 		s.countTimer(name, t, +1)
 	}
-	for _, t := range s.tickets.rows.all {
-		s.countTicket(t.asker, +1)
+	for id, t := range s.tickets.rows.all {
+		if s.countTicket(t.asker, +1); t.withheld.bytes > 0 {
+			s.withheld = append(s.withheld, withheldReply{t.service, t.number, id})
+		}
 	}
+	slices.SortFunc(s.withheld, withheldReply.compare)
+	s.crew.withheld += len(s.withheld)
 	for _, k := range s.kept.rows.all {
 		s.countKept(k, +1)
 	}
