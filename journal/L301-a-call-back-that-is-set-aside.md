@@ -9,6 +9,8 @@ All groups were up. After 2 minutes the client was told `no_reply`. It was shown
 
 Reporting any line would stop the time for lines in which nobody waits long. Reporting only a line whose *first* call has waited long would miss the case that a real grid can have: a long line that moves.
 
+It had a sibling: the call back may be made by a timer or an outcome that is stopped, and tried again, for the same want of room. A group now answers while it has one of those too (`TestADeferredReplyWaitsForAHandlerThatLacksRoomElsewhere`).
+
 **The tests** are in `host/aside_test.go`. `TestADeferredReplyWaitsForACallThatIsSetAsideElsewhere` has a line that stands, and `TestADeferredReplyWaitsForACallInALongLineThatMoves` one that moves, with restarts and early calls.
 `TestAForgottenReplyEndsBesideALineInWhichNoCallWaitsLong` and `TestAForgottenReplyEndsOnceALongLineHasGone` hold the other side.
 

@@ -68,13 +68,14 @@ func (s *service) lacksRoom() bool {
 	return false
 }
 
-// waitsLongForRoom reports whether some call has been in a line, or some reply withheld, for longer than ReplyGap.
+// waitsLongForRoom reports whether some call has been in a line, or some reply withheld, for longer than ReplyGap, or a timer
+// or an outcome is to be tried again for want of room.
 func (h *Host) waitsLongForRoom() bool {
-	if !slices.ContainsFunc(h.crews[:], func(w *crew) bool { return w.lines+w.withheld > 0 }) {
+	if !slices.ContainsFunc(h.crews[:], func(w *crew) bool { return w.lines+w.withheld+w.lackedRoom > 0 }) {
 		return false
 	}
 	for s := range h.services {
-		if s.withholdsLong() {
+		if s.lackedRoom > 0 || s.withholdsLong() {
 			return true
 		}
 		for l := range s.aside.lines.all {

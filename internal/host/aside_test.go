@@ -344,3 +344,38 @@ func TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled(t *testing.T) {
 	pass(3*grid.MaxReplyWait, 20)
 	g.expect(g.told(), "1 no reply")
 }
+
+// Here it is a timer or an outcome of b's that makes the call back, and is stopped because its own large reply has no room.
+func TestADeferredReplyWaitsForAHandlerThatLacksRoomElsewhere(t *testing.T) {
+	for _, by := range []string{"timer", "outcome"} {
+		g := newBench(t)
+		g.farIsUp = true
+		g.handler = func(h sandbox.Host, m *sandbox.Message) (err error) {
+			switch string(m.Method) {
+			case "defer":
+				_, err = h.Defer()
+			case "timer":
+				err = h.SetTimer([]byte("t"), m.Now, []byte("large"), nil)
+			case "outcome":
+				err = h.Call([]byte("b"), []byte("nothing"), nil, []byte("large"), nil, 0)
+			case "large":
+				err = errors.Join(h.Call([]byte("a"), []byte("done"), nil, nil, nil, 0), h.ReplyTo(1, make([]byte, grid.MaxBodyBytes)))
+			case "done":
+				err = h.ReplyTo(1, nil)
+			}
+			return err
+		}
+		g.client(1, g.now, "defer")
+		noRoom := (&grid.Message{Kind: grid.KindNoRoom, To: b, Epoch: 1, From: far}).Append(nil)
+		g.stream(1, noRoom, call(b, 1, 0, "defer"), call(b, 2, 1, by))
+		for i := range 600 {
+			g.stayUp(500 * time.Millisecond)
+			if g.stream(1, noRoom); i == 100 {
+				g.restart()
+			}
+		}
+		g.expect(g.told(), "")
+		g.passSeconds(70 * time.Second)
+		g.expect(fmt.Sprint(g.told(), " ", g.host.holdsUp()), "1 replied false")
+	}
+}

@@ -143,6 +143,7 @@ func (w *crew) buryPage(s *service) {
 	s.sum, s.data, s.burial = b.sum.Plus(s.storedHead), store.Sum{}, nil
 	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
 	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
+	w.lackedRoom, s.lackedRoom = w.lackedRoom-s.lackedRoom, 0
 	s.chargeRecords(s.recordBytes())
 	s.sweepAt, s.unsaved = s.clock, true // which ends its deferred replies
 }

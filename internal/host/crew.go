@@ -33,6 +33,7 @@ type crew struct {
 	messages      int        // that wait for its services
 	lines         int        // that they have: see aside.go
 	withheld      int        // replies: see withheld.go
+	lackedRoom    int        // see countFailure
 	mailBytes     int        // what the messages are charged: see memory.go
 	recordBytes   int
 	unanswered    int        // calls that its services have made

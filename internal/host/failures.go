@@ -153,6 +153,15 @@ func readKeptOutcome(r *wire.Reader) keptOutcome {
 func (s *service) countKept(k keptOutcome, sign int) {
 	s.keptCharge += sign * (callBytes + len(k.note) + k.failure.charge())
 	s.keptBytes += int64(sign * k.bodyBytes)
+	s.countFailure(k.failure, sign)
+}
+
+// countFailure counts in or out a timer or an outcome that was last stopped for want of room for a reply. It may lead to a call back (rollcall.go).
+func (s *service) countFailure(f *failure, sign int) {
+	if f != nil && strings.Contains(f.reason, errNoRoom.Error()) {
+		s.lackedRoom += sign
+		s.crew.lackedRoom += sign
+	}
 }
 
 type keptSlot struct {

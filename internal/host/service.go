@@ -57,6 +57,7 @@ type service struct {
 	clientTickets  int
 	withheld       []withheldReply
 	failedTimers   int
+	lackedRoom     int                     // timers and kept outcomes: see countFailure
 	keptCharge     int                     // of its kept outcomes, in memory
 	keptBytes      int64                   // of their bodies, in the store
 	keptOrder      *btree.BTreeG[keptSlot] // or nil

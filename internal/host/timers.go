@@ -67,6 +67,7 @@ func (s *service) cancelTimer(name timerName) {
 func (s *service) countTimer(name timerName, t timer, sign int) {
 	if s.timerBytes += sign * t.charge(name); t.failure != nil {
 		s.failedTimers += sign
+		s.countFailure(t.failure, sign)
 	}
 }
 

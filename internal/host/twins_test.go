@@ -437,7 +437,7 @@ func (r *twin) describe() string {
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
 		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.unanswered, s.timerBytes, s.clientTickets, s.failedTimers, s.keptCharge, s.keptBytes,
-			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct, s.outcomeBytes, s.aside.bytes, s.nextLook(), s.crew.lines, s.crew.withheld, s.withheld)
+			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct, s.outcomeBytes, s.aside.bytes, s.nextLook(), s.crew.lines, s.crew.withheld, s.withheld, s.crew.lackedRoom, s.lackedRoom)
 	}
 	return string(b)
 }
