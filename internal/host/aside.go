@@ -10,7 +10,7 @@ import (
 // Large replies must not pile up toward a service that can't take them, and no call may be rejected for that. So a call whose
 // handler gives such a reply is undone, and set aside until there is room. It heads a line, which all joins that must stay behind
 // its caller's calls. The callee's other callers, its timers and its outcomes go on, and the line takes nothing from their share of memory.
-// A client's call is turned back instead, since its client can send it again.
+// A client's call is turned back instead, since its client can send it again. A reply that is for a third service is withheld (withheld.go).
 //
 // No circle can form, because room never waits for a call to run: it comes when a stream is acknowledged, when outcomes leave a
 // mailbox, which they do whatever their handlers make of them, or when a notice lapses. A line is bounded as a mailbox is, by
@@ -28,6 +28,11 @@ type callLine struct {
 	from  grid.ServiceID
 	needs room   // before its first is tried again
 	seed  uint64 // for that: see trials.go
+
+	// Its first so many messages have all waited since then. When they have gone, those that it then has are marked. So a long wait
+	// shows though the line moves, and a short one doesn't though the line never ends.
+	marked   int
+	markedAt grid.Time
 }
 
 // aside is a service's lines. Like its mailboxes, they are in the group's custody.
@@ -40,10 +45,10 @@ type aside struct {
 
 // hasRoomFor keeps large replies from piling up toward a group that is down, or in a mailbox. Toward a group that answers, a
 // service that has little waiting is not held up for what others have sent.
-func (s *service) hasRoomFor(r room) bool {
-	if r.toward == 0 || s.deleted {
-		return true
-	}
+func (s *service) hasRoomFor(r room) bool { return r.toward == 0 || s.deleted || s.fits(r) }
+
+// fits is hasRoomFor without the exception for a deleted service, whose lines bring no replies.
+func (s *service) fits(r room) bool {
 	w := s.crew
 	caller, streams := &w.host.rows[r.toward], &w.env.Streams
 	if caller.notice != nil && w.env.Now < caller.notice.noRoomUntil || !w.streamFits(caller.Owner, 0, r.bytes) {
@@ -58,6 +63,25 @@ func (s *service) lacksRoom() bool {
 	for l := range s.aside.lines.all {
 		if s.crew.charge(reviewWork, 0); !s.hasRoomFor(l.needs) {
 			return true
+		}
+	}
+	return false
+}
+
+// waitsLongForRoom reports whether some call has been in a line, or some reply withheld, for longer than ReplyGap, or a timer
+// or an outcome is to be tried again for want of room.
+func (h *Host) waitsLongForRoom() bool {
+	if !slices.ContainsFunc(h.crews[:], func(w *crew) bool { return w.lines+w.withheld+w.lackedRoom > 0 }) {
+		return false
+	}
+	for s := range h.services {
+		if s.lackedRoom > 0 || s.withholdsLong() {
+			return true
+		}
+		for l := range s.aside.lines.all {
+			if h.env.Now.Sub(l.markedAt) > h.limits.ReplyGap.Get() {
+				return true
+			}
 		}
 	}
 	return false
@@ -89,12 +113,13 @@ func (s *service) addLine(l *callLine) {
 		s.aside.byCaller = map[grid.ServiceID]*callLine{}
 	}
 	s.aside.byCaller[l.from] = l
+	s.crew.lines++
 	s.aside.lines.push(l)
 }
 
 // setAside begins a line with the call whose handler has just found no room.
 func (w *crew) setAside(s *service, message []byte) {
-	l := &callLine{from: w.handler.caller.service, needs: w.handler.needs, seed: s.drawn[fromMail]}
+	l := &callLine{from: w.handler.caller.service, needs: w.handler.needs, seed: s.drawn[fromMail], marked: 1, markedAt: w.env.Now}
 	s.drawn[fromMail] = 0
 	s.addLine(l)
 	s.joinLine(l, message)
@@ -116,9 +141,9 @@ func (s *service) lineFor(message []byte) *callLine {
 	return nil
 }
 
-// nextLook returns when the service's lines are next to be looked at.
+// nextLook returns when the service's lines and withheld replies are next to be looked at.
 func (s *service) nextLook() grid.Time {
-	if s.aside.lines.len() == 0 {
+	if s.aside.lines.len()+len(s.withheld) == 0 {
 		return grid.Never
 	}
 	return s.aside.lookAt
@@ -153,6 +178,8 @@ func (w *crew) takeFromLine(s *service) int64 {
 		w.unstowed = w.unstowed[:unstowed]
 		l.pushFront(message)
 		s.countAside(message, +1)
+	} else if l.marked--; l.marked == 0 {
+		l.marked, l.markedAt = l.len(), w.env.Now
 	}
 	if w.cutShort {
 		return used
@@ -163,6 +190,7 @@ func (w *crew) takeFromLine(s *service) int64 {
 		s.aside.lines.push(l)
 	} else {
 		delete(s.aside.byCaller, l.from)
+		w.lines--
 	}
 	return used
 }
@@ -174,13 +202,15 @@ func (s *service) endLines() {
 			s.mail.pushFront(*l.slot(i))
 		}
 	}
+	s.crew.lines -= s.aside.lines.len()
 	s.aside = aside{}
 }
 
 func (s *service) appendAside(b []byte) []byte {
 	b = wire.Uint(wire.Uint(b, s.aside.lookAt), s.aside.lines.len())
 	for l := range s.aside.lines.all {
-		b = wire.Uint(wire.Uint(l.needs.append(wire.Uint(b, l.from)), l.seed), l.len())
+		b = wire.Uint(l.needs.append(wire.Uint(b, l.from)), l.seed)
+		b = wire.Uint(wire.Uint(wire.Uint(b, l.marked), l.markedAt), l.len())
 		for message := range l.all {
 			b = s.crew.host.appendMessage(b, message)
 		}
@@ -191,7 +221,7 @@ func (s *service) appendAside(b []byte) []byte {
 func (s *service) readAside(r *wire.Reader) {
 	s.aside.lookAt = grid.Time(r.Uint())
 	for range r.Count() {
-		l := &callLine{from: grid.ServiceID(r.Uint()), needs: s.crew.host.readRoom(r), seed: r.Uint()}
+		l := &callLine{from: grid.ServiceID(r.Uint()), needs: s.crew.host.readRoom(r), seed: r.Uint(), marked: int(r.Uint()), markedAt: grid.Time(r.Uint())}
 		for _, message := range readMessages(r) {
 			l.push(message)
 			s.countAside(message, +1)
