@@ -174,7 +174,7 @@ func WithAsOf(ctx context.Context, sequence string) context.Context {
 
 // asOf places a command among the others: see registry/overtaking.go. If its client hasn't done that, the index must be
 // read before the client gives up, and goes on to its next command.
-func (s *Server) asOf(ctx context.Context) (uint64, error) {
+func (s *Server) asOf(ctx context.Context, c *request.Command) (uint64, error) {
 	if given, _ := ctx.Value(asOfKey{}).(string); given != "" {
 		sequence, err := strconv.ParseUint(given, 10, 64)
 		if err != nil || sequence == 0 {
@@ -182,11 +182,18 @@ func (s *Server) asOf(ctx context.Context) (uint64, error) {
 		}
 		return sequence, nil
 	}
-	response, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: &apiv1.ListMovesRequest{Limit: 1}}}, nil, commandTimeout)
-	if err != nil || ctx.Err() != nil {
-		return 0, unavailable("the registry has not answered: see meridian status")
+	index := c.AsOf
+	if c.GetUpgrade() == nil { // which has read one with its service
+		response, err := s.query(ctx, &request.Query{Kind: &request.Query_Moves{Moves: &apiv1.ListMovesRequest{Limit: 1}}}, nil, commandTimeout)
+		if err != nil {
+			return 0, err
+		}
+		index = response.Index
 	}
-	return response.Index, nil
+	if ctx.Err() != nil {
+		return 0, unavailable("the request ended before the registry was given it")
+	}
+	return index, nil
 }
 
 // mayUndo is true of the commands of a client that can undo another.
@@ -263,7 +270,7 @@ func (s *Server) submit(ctx context.Context, c *request.Command, body proto.Mess
 	}
 	if mayUndo(c) {
 		var err error
-		if c.AsOf, err = s.asOf(ctx); err != nil {
+		if c.AsOf, err = s.asOf(ctx, c); err != nil {
 			return err
 		}
 	}

@@ -80,10 +80,10 @@ func (s *Server) Upgrade(ctx context.Context, r *connect.Request[apiv1.UpgradeRe
 	if err := s.submit(ctx, &request.Command{ToChange: true, Kind: where}, seen, commandTimeout); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return nil, err
 	}
-	response := new(apiv1.UpgradeResponse)
+	asOf, response := s.seen.Load(), new(apiv1.UpgradeResponse) // that has been through the log, so this index is new
 	return respond(response, s.withModule(ctx, r.Msg.Module, "", func(hash []byte) error {
 		r.Msg.Module = &apiv1.Module{Hash: hash}
-		return s.submit(ctx, &request.Command{CheckedVersion: &seen.Version, Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout)
+		return s.submit(ctx, &request.Command{AsOf: asOf, CheckedVersion: &seen.Version, Kind: &request.Command_Upgrade{Upgrade: r.Msg}}, response, deployTimeout)
 	}))
 }
 
