@@ -15,7 +15,8 @@ A later command that is *refused*, such as a move to where the service is, sets 
 
 **The tests.** `TestACommandThatAProxyHeldUpDoesNotUndoTheNext` in `e2e`, `TestAChangeWhoseClientHasHungUpDoesNotUndoItsNext` in `admin`, and `TestACommandThatWasHeldUpDoesNotUndoALaterOne` in `registry`, which has each kind.
 
-**What it costs.** One more entry of the registry before each such change, and for the command line one more request, which counts toward its token's rate. An order writes each of its services' records once more.
+**What it costs.** One more entry of the registry before each such change, and for the command line one more request, which counts toward its token's rate. If that leaves none for the change, it waits a second (`TestATokenWithTheLowestRateCanMakeAChange`).
+An order writes each of its services' records once more.
 Of two changes of one thing at once, the first may be refused. The registry's commands and records have new fields (`entryFormat`, its `stateFormat`).
 
 **Found by** reading.

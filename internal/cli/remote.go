@@ -22,6 +22,7 @@ import (
 	"meridian/api/v1/apiv1connect"
 	"meridian/client"
 	"meridian/internal/localgrid"
+	"meridian/internal/outcome"
 	"meridian/internal/provision"
 )
 
@@ -161,16 +162,20 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 	defer cancel()
 	key, asOf := rand.Text(), ""
 	keyed := func(ctx context.Context, request *connect.Request[Q]) (_ *connect.Response[A], err error) {
-		if r.asOf != nil && mayUndo(request.Msg) {
-			if asOf == "" {
-				if asOf, err = r.asOf(ctx); err != nil {
-					return nil, err
-				}
+		reads := asOf == "" && r.asOf != nil && mayUndo(request.Msg)
+		if reads {
+			if asOf, err = r.asOf(ctx); err != nil {
+				return nil, err
 			}
+		}
+		if request.Header().Set(apiv1.KeyHeader, key); asOf != "" {
 			request.Header().Set(apiv1.AsOfHeader, asOf)
 		}
-		request.Header().Set(apiv1.KeyHeader, key)
-		return call(ctx, request)
+		response, err := call(ctx, request)
+		if reads && overRate(err) && pause(ctx, time.Second) == nil { // the reading may have used up a token's whole rate
+			return call(ctx, request)
+		}
+		return response, err
 	}
 	var waiting error
 	for {
@@ -204,6 +209,11 @@ func mayHaveHappened(err error) bool {
 func turnedAway(err error) bool {
 	code := connect.CodeOf(err)
 	return code == connect.CodeResourceExhausted || code == connect.CodeUnauthenticated || code == connect.CodeInternal
+}
+
+func overRate(err error) bool {
+	e, ok := errors.AsType[*connect.Error](err)
+	return ok && e.Meta().Get("Meridian-Code") == outcome.RateLimited.String()
 }
 
 // unreachable reports whether a request failed before it was sent.

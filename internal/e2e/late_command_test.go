@@ -50,3 +50,12 @@ func TestACommandThatAProxyHeldUpDoesNotUndoTheNext(t *testing.T) {
 		t.Errorf("the late request was answered %q, and now:\n%s", answer.Body, got)
 	}
 }
+
+// Such a change is two requests.
+func TestATokenWithTheLowestRateCanMakeAChange(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
+	slow := u.run("--token %s --endpoint %s token create ann --role operate --rate 1", g.Token(), g.Gateways()[0])
+	u.run("--token %s --endpoint %s autopilot on", strings.TrimSpace(slow), g.Gateways()[0])
+}
