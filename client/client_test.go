@@ -320,3 +320,27 @@ func TestALongAttemptIsFollowedByNoPause(t *testing.T) {
 		t.Errorf("the flow paused for %v", c.flow.pause)
 	}
 }
+
+// L434. A call that is not in doubt needn't keep a stamp which an outage has made too old.
+func TestACallThatHasOnlyBeenRefusedGetsAFreshStamp(t *testing.T) {
+	age := func(d *desk) {
+		l := d.session.client.links[0]
+		l.lock()
+		defer l.unlock()
+		for _, f := range l.flows {
+			f.first.stampedAt -= grid.OutcomeLife
+		}
+	}
+	d := newDesk(t, Config{})
+	d.call("a", "b")
+	a, _ := d.next("a 0/1/0"), d.next("b 0/2/0")
+	age(d)
+	a.answer(outcome.Unavailable)
+	a, _ = d.next("a 1/1/0"), d.next("b 1/2/0")
+
+	a.answer(outcome.Timeout) // now it may have run, and must stay as it is
+	a = d.next("a 1/1/0")
+	age(d)
+	a.answer(outcome.Unavailable)
+	d.next("a 1/1/0")
+}

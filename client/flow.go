@@ -93,6 +93,12 @@ func (l *link) withdraws(c *call) bool {
 	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeLife && (c.done == nil || c.refusal == outcome.BadStamp)
 }
 
+// needsFreshStamp reports whether a call that no attempt can run has waited so long that the grid might find it too old. A stamp belongs
+// to an identity, so it gets a new one of those.
+func (l *link) needsFreshStamp(c *call) bool {
+	return !c.mayRun() && l.now-c.stampedAt > grid.OutcomeLife/2
+}
+
 const (
 	// attemptTimeout is how long one gateway may work on a call before the client thinks again.
 	attemptTimeout = 10 * time.Second
@@ -222,6 +228,10 @@ func (l *link) takeBack(f *flow) {
 func (l *link) resend(f *flow) {
 	f.retries, f.retryAt = nil, 0
 	for c := f.first; c != f.held && c != f.hole; c = c.next {
+		if l.needsFreshStamp(c) {
+			l.unnumber(c)
+			break
+		}
 		if c.tag == 0 {
 			l.send(c)
 		}
@@ -356,6 +366,8 @@ func (l *link) unnumber(hole *call) {
 func (l *link) tryAgain(c *call) {
 	switch f := c.flow; {
 	case f.behindHole(c):
+	case l.needsFreshStamp(c):
+		l.unnumber(c)
 	case f.retryAt != 0:
 		f.retries = append(f.retries, c)
 	case l.now-c.sentAt >= longestPause && c.deadline > l.now+longestPause:

@@ -169,6 +169,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L433](L433-a-pause-turned-the-time-back.md): a pause of a leader turned its group's time back, and calls ran after their deadlines.
+- [L434](L434-a-stamp-grew-old-in-an-outage.md): a Go call that waited out a long outage was told `bad_stamp` or `expired`, though it had never left its gateway.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -309,3 +310,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
 - [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.
 - [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
+- [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.

@@ -248,18 +248,19 @@ func (x *StatusRequest) GetNow() *timestamppb.Timestamp {
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []*GroupStatus         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`    // by number, with the registry last
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the table
-	Services      uint32                 `protobuf:"varint,3,opt,name=services,proto3" json:"services,omitempty"`
-	MovesQueued   uint32                 `protobuf:"varint,4,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
-	MovesRunning  uint32                 `protobuf:"varint,5,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
-	Autopilot     bool                   `protobuf:"varint,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
-	Stuck         []string               `protobuf:"bytes,7,rep,name=stuck,proto3" json:"stuck,omitempty"`                                      // the lines of all groups, those of the worst groups first
-	Condition     Condition              `protobuf:"varint,40,opt,name=condition,proto3,enum=meridian.v1.Condition" json:"condition,omitempty"` // of the worst group
-	Refusing      []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                               // the lines of all groups
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Groups         []*GroupStatus         `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`    // by number, with the registry last
+	Version        uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the table
+	Services       uint32                 `protobuf:"varint,3,opt,name=services,proto3" json:"services,omitempty"`
+	MovesQueued    uint32                 `protobuf:"varint,4,opt,name=moves_queued,json=movesQueued,proto3" json:"moves_queued,omitempty"`
+	MovesRunning   uint32                 `protobuf:"varint,5,opt,name=moves_running,json=movesRunning,proto3" json:"moves_running,omitempty"`
+	Autopilot      bool                   `protobuf:"varint,6,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
+	Stuck          []string               `protobuf:"bytes,7,rep,name=stuck,proto3" json:"stuck,omitempty"`                                           // the lines of all groups, those of the worst groups first
+	Condition      Condition              `protobuf:"varint,40,opt,name=condition,proto3,enum=meridian.v1.Condition" json:"condition,omitempty"`      // of the worst group
+	Refusing       []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                                    // the lines of all groups
+	RegistrySilent bool                   `protobuf:"varint,42,opt,name=registry_silent,json=registrySilent,proto3" json:"registry_silent,omitempty"` // it has not answered in time, so the moves and the autopilot are unknown, and the services may be miscounted
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -353,6 +354,13 @@ func (x *StatusResponse) GetRefusing() []string {
 		return x.Refusing
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRegistrySilent() bool {
+	if x != nil {
+		return x.RegistrySilent
+	}
+	return false
 }
 
 type GroupStatus struct {
@@ -1965,7 +1973,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xc6\x02\n" +
+	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xef\x02\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1975,7 +1983,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\tautopilot\x18\x06 \x01(\bR\tautopilot\x12\x14\n" +
 	"\x05stuck\x18\a \x03(\tR\x05stuck\x124\n" +
 	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\x12\x1a\n" +
-	"\brefusing\x18) \x03(\tR\brefusing\"\xa9\x03\n" +
+	"\brefusing\x18) \x03(\tR\brefusing\x12'\n" +
+	"\x0fregistry_silent\x18* \x01(\bR\x0eregistrySilent\"\xa9\x03\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x124\n" +

@@ -112,7 +112,13 @@ func (r *remote) watch(ctx context.Context, again bool, show func() error) error
 
 func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
 	writeGroups(w, s.Groups...)
-	if s.Version > 0 || len(s.Stuck) == 0 { // or else these may be unknown, and zeros would mislead
+	if s.RegistrySilent {
+		fmt.Fprint(w, "\nThe registry has not answered, so the moves and the autopilot are unknown.")
+		if s.Version > 0 {
+			fmt.Fprintf(w, " The groups that have answered have %s at table version %d.", counted(int(s.Services), "service"), s.Version)
+		}
+		fmt.Fprintln(w)
+	} else {
 		fmt.Fprintf(w, "\n%s at table version %d; %s running, %d queued; autopilot %s\n",
 			counted(int(s.Services), "service"), s.Version, counted(int(s.MovesRunning), "move"), s.MovesQueued, onOff(s.Autopilot))
 	}

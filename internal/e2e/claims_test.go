@@ -51,3 +51,14 @@ func TestSteeringAnOrderThatHasEndedFails(t *testing.T) {
 		u.fails(command+" --order 1", "too late")
 	}
 }
+
+// P163.
+func TestStatusDoesNotGuessWhatOnlyTheRegistryKnows(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	u.run("up --detach --groups 1 --replicas 1 --port 0")
+	u.run("deploy examples/counter --address hits")
+	u.run("autopilot on")
+	u.fault("kill", "registry")
+	u.shows("status", "the moves and the autopilot are unknown")
+}

@@ -35,8 +35,10 @@ func (m *gridMetrics) Collect(out chan<- prometheus.Metric) {
 	status, all := m.current(), sample{out: out}
 	all.gauge("services", "Services in the grid.", float64(status.GetServices()))
 	all.gauge("table_version", "The version of the registry's table.", float64(status.GetVersion()))
-	all.gauge("moves_queued", "Moves that wait to begin.", float64(status.GetMovesQueued()))
-	all.gauge("moves_running", "Moves that have begun and not ended.", float64(status.GetMovesRunning()))
+	if status != nil && !status.RegistrySilent {
+		all.gauge("moves_queued", "Moves that wait to begin.", float64(status.GetMovesQueued()))
+		all.gauge("moves_running", "Moves that have begun and not ended.", float64(status.GetMovesRunning()))
+	}
 	all.gauge("stuck", "Things that `meridian status` lists as waiting.", float64(len(status.GetStuck())))
 	for _, g := range status.GetGroups() {
 		sample{out, prometheus.Labels{"group": g.Name}}.group(g)

@@ -116,7 +116,7 @@ func Judge(observed []Observation, survey *request.Survey) *apiv1.StatusResponse
 func (v *view) totals() *apiv1.StatusResponse {
 	status := &apiv1.StatusResponse{
 		Version: v.survey.GetVersion(), Autopilot: v.survey.GetAutopilot().GetOn(),
-		MovesQueued: v.survey.GetMovesQueued(), MovesRunning: v.survey.GetMovesRunning(),
+		MovesQueued: v.survey.GetMovesQueued(), MovesRunning: v.survey.GetMovesRunning(), RegistrySilent: v.survey == nil,
 	}
 	for _, g := range v.groups {
 		if v.survey == nil && g.Load != nil {

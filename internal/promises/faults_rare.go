@@ -207,7 +207,7 @@ func (t *target) addGroup() *target {
 // another so that it is left with their calls, kills it, and retires it while the operators order moves again.
 func retireDead(t *target) {
 	t.orders.Lock() // or a swap would take a bank there
-	t.awaitStatus(patience, func(s *apiv1.StatusResponse) bool { return s.MovesQueued+s.MovesRunning == 0 })
+	t.awaitStatus(patience, func(s *apiv1.StatusResponse) bool { return !s.RegistrySilent && s.MovesQueued+s.MovesRunning == 0 })
 	ctx, cancel := context.WithTimeout(t.alive, patience)
 	defer cancel()
 	spare := t.addGroup()

@@ -41,7 +41,7 @@ export function showTotals({ status, trouble }) {
     ["Refused a second", h(refused > 0 ? "span.warn" : "span", {}, count(refused))],
     ["State", size(sum(groups, measures.bytes))],
     ["Table version", count(status.version)],
-    ["Autopilot", status.autopilot ? "on" : "off"],
+    ["Autopilot", status.registrySilent ? "unknown" : status.autopilot ? "on" : "off"],
   ]));
   const stuck = status?.stuck ?? [];
   const shown = 3;

@@ -18,7 +18,7 @@ export async function fetchMoves() {
 }
 
 export function showMoves({ moves, move, status }) {
-  render("moves-count", status && `${num(status.movesRunning)} running · ${num(status.movesQueued)} queued`);
+  render("moves-count", status && (status.registrySilent ? "unknown" : `${num(status.movesRunning)} running · ${num(status.movesQueued)} queued`));
   if (!moves?.length) return render("moves", moves && empty("Nothing has moved yet. Choose some services above."));
   const orders = [...Map.groupBy(moves, (m) => m.order)];
   render("moves", h("table", {}, orders.map(([order, moves]) =>

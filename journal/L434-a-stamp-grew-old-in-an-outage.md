@@ -1,0 +1,13 @@
+# L434: a Go call that waited out a long outage was told `bad_stamp` or `expired`, though it had never left its gateway
+
+**How it showed.** A group was down for 320 s, and a call with a timeout of 15 minutes was made early in that. Every attempt was refused. When the group was back, 5 such calls of 6 were told to check the client's clock, and one that it may have run. None had run.
+
+**The cause.** The client kept a call's stamp for all its attempts, as it must for one that is in doubt. So it let the stamp grow too old.
+
+**The fix** ([`client/flow.go`](../client/flow.go)). A call that no attempt can run gets a new identity and stamp when it is over 150 s old and is to be sent again. It leaves a hole, as a call that is dropped does, so the calls behind it follow, in order.
+
+**The test.** `TestACallThatHasOnlyBeenRefusedGetsAFreshStamp`, in `client`. It also demands that a call in doubt keeps its identity.
+
+**What it costs.** Nothing. A call that *is* in doubt for over 5 minutes still ends as `expired`, which is true of it.
+
+**Found by** an independent tester, on real processes.
