@@ -1,6 +1,6 @@
 # S281: deleting a service on full disks could free nothing
 
-**Mended for tables that a move or a restore wrote, and open for the rest.**
+**Mended for data that was moved in, restored or written in bulk, and open for data that was written bit by bit.**
 
 **How it showed.** A service of 50 MiB had moved in, with 8 MB of copies of outcomes for a caller whose group was down. The disks filled until clients were told `busy`, and it was deleted. No byte came back, and the group went on refusing all calls. Nothing was lost.
 
@@ -13,13 +13,21 @@ A compaction would have freed them, but had no space. The tests counted keys and
 
 **What it costs.** Up to two more tables for each such stretch of keys. No format changes.
 
-**What is left.** A checkpoint's table holds a service's head with the data that it has just written, and a compaction's tables, of up to a sixteenth of the reserve, may hold either end of the data with kept keys.
-Those are still freed only by a compaction, or by the burial once the copies fit or have gone. That can be all of a small service, or of one that was written just now. A service of 200 MiB that was written in place freed about 180.
-`TestTheBytesOfADroppedRangeAreFreedFromACheckpointsTable` is expected to fail.
+**Checkpoints and compactions.** A checkpoint's table held a service's head with all the data that it had just written, and a compaction's tables held either end of the data with kept keys. A service of 200 MiB that was written in place freed about 180.
+Now a checkpoint cuts its tables by the intake's rule. They still land in one step. And a compaction that reads a large table of one stretch ends its own tables at both ends of that stretch, so what was apart stays apart.
+Each only chooses where a table ends, and changes no pair and no format.
 
-The same cut for checkpoints has not been tried. Their tables also carry deletions of ranges, serve as a move's increments, and count toward the bound on piled-up tables, so it needs more care than the intake's did.
+`TestTheBytesOfADroppedRangeAreFreedFromACheckpointsTable` and `TestTheBytesOfADroppedRangeAreFreedFromACompactionsTables` free nothing of 16 MiB without their halves of this. `TestACheckpointThatCutsTablesIsAllOrNothing` cuts the power before each sync.
+It costs up to two more tables, and their syncs, for each stretch of over 1 MiB in a checkpoint, and two for each such stretch in a compaction. That was not timed.
+Checkpoints stop cutting while 64 tables wait for their first compaction, so the cuts alone never make a pile (`TestLongStretchesAloneMakeNoPile`). The simulation doesn't count those tables, so its checkpoints cut none.
 
-**Attacked.** The fix held. `TestACrashDuringAnIntakeOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
+**What is left.** Data that came at less than 1 MiB a checkpoint still shares its tables, until there is enough of it to fill one of a compaction's, which have up to 32 MiB. So does what was written beyond those 64 tables, or while the service was being copied for a move, whose increment must be one table.
+That is still freed only by a compaction, or by the burial once the copies fit or have gone. `TestTheBytesOfADroppedRangeAreFreedThoughTheyWereWrittenBitByBit` is expected to fail.
+
+Cutting can't mend that: a table for each service in each checkpoint would be thousands of files. Two other ways were weighed, and not built. Letting a compaction go deeper into the reserve does nothing alone, since Pebble counts only what is left of a cut table, and so picks none for it.
+And whatever writes the kept keys anew needs room for the copies, which is just what a stripped service lacks.
+
+**Attacked.** The intake's fix held. `TestACrashDuringAnIntakeOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
 On real processes, deleting two services of 40 MiB on full disks, with 27 MiB of the reserve left, freed 82 MiB.
 
 **Found by** an independent tester, on real processes.

@@ -131,9 +131,18 @@ func (c *Checkpoint) write() error {
 			return err
 		}
 	}
+	// tableFor is told each data key, and the first key of each space. It gives a long stretch a table of its own.
+	var current stretch
+	spare := s.compactions.spareTables()
+	tableFor := func(key []byte, mayCut bool) *table {
+		if current.endsTable(tables[len(tables)-1], key) && mayCut && spare > 0 {
+			tables, spare = append(tables, s.newTable(CategoryCheckpoint)), spare-1
+		}
+		return tables[len(tables)-1]
+	}
 	own := map[SpaceID]*table{}
 	for _, sp := range c.spaces(dropped) {
-		shared := tables[len(tables)-1]
+		shared := tableFor(arrivalKey(sp), true)
 		switch _, gone := slices.BinarySearch(dropped, sp); {
 		case gone:
 			shared.deleteRange(spaceRange(sp))
@@ -142,9 +151,11 @@ func (c *Checkpoint) write() error {
 			// a new one, since the tables of one ingest must not overlap.
 			own[sp] = s.newTable(CategoryCheckpoint)
 			tables = append(tables, own[sp], s.newTable(CategoryCheckpoint))
-			c.writeChanges(own[sp], sp)
+			c.writeChanges(own[sp], sp, func([]byte) *table { return own[sp] })
 		default:
-			c.writeChanges(shared, sp)
+			// The deletion of a range may reach past a cut, and so overlap the next table.
+			mayCut := len(c.rangeDrops[sp]) == 0
+			c.writeChanges(shared, sp, func(key []byte) *table { return tableFor(key, mayCut) })
 		}
 	}
 	for _, p := range c.piles { // each has its own table, which goes when its pieces have
@@ -258,7 +269,8 @@ type sortItem struct {
 	address      address
 }
 
-func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
+// writeChanges puts a space's records in t, and each pair in the table that is given for its key.
+func (c *Checkpoint) writeChanges(t *table, sp SpaceID, tableFor func(key []byte) *table) {
 	if _, owned := slices.BinarySearch(c.owns, sp); owned {
 		t.delete(arrivalKey(sp))
 	} else if index, started := c.started[sp]; started {
@@ -278,9 +290,9 @@ func (c *Checkpoint) writeChanges(t *table, sp SpaceID) {
 			continue
 		}
 		if c.key = appendDataKey(c.key[:0], sp, r.key()); r.absent {
-			t.delete(c.key)
+			tableFor(c.key).delete(c.key)
 		} else {
-			t.set(c.key, r.value())
+			tableFor(c.key).set(c.key, r.value())
 		}
 	}
 }

@@ -60,7 +60,7 @@ func hasHoles(it *pebble.Iterator, sp SpaceID) bool {
 const longStretchBytes = 1 << 20
 
 // A stretch is the keys of a space that have the same first byte. Ranges are dropped in whole stretches, and without a compaction
-// a table is freed only if all of it is dropped. So an intake gives a long stretch tables of its own.
+// a table is freed only if all of it is dropped. So intakes and checkpoints give a long stretch tables of its own, and compactions keep it so.
 type stretch struct {
 	prefix []byte
 	start  int  // the size of the table before it
@@ -79,4 +79,40 @@ func (s *stretch) endsTable(t *table, key []byte) bool {
 	}
 	s.prefix = append(s.prefix[:0], prefix...)
 	return ends
+}
+
+// stretchEnds returns, in order, both ends of each stretch that has a large table of its own among a compaction's.
+func stretchEnds(input []pebble.LevelInfo) (ends [][]byte) {
+	const length = dataPrefixBytes + 1
+	for _, level := range input {
+		for _, t := range level.Tables {
+			first := t.Smallest.UserKey
+			sp, inSpace := spaceOfKey(first)
+			if t.Size < longStretchBytes/2 || !inSpace || len(first) < length || !bytes.HasPrefix(t.Largest.UserKey, first[:length]) {
+				continue
+			}
+			end := spaceRange(sp).End
+			if b := first[length-1]; b < 0xff {
+				end = appendDataKey(nil, sp, []byte{b + 1})
+			}
+			ends = append(ends, bytes.Clone(first[:length]), end)
+		}
+	}
+	slices.SortFunc(ends, bytes.Compare)
+	return slices.CompactFunc(ends, bytes.Equal)
+}
+
+// tableEnd returns the key before which a compaction's table that starts at a key must end, or nil if it may go on.
+func (s *Store) tableEnd(start []byte) []byte {
+	end, g := s.copies.tableEnd(start), &s.compactions
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	i, found := slices.BinarySearchFunc(g.ends, start, bytes.Compare)
+	if found {
+		i++
+	}
+	if i < len(g.ends) && (end == nil || bytes.Compare(g.ends[i], end) < 0) {
+		return g.ends[i]
+	}
+	return end
 }

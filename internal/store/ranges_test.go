@@ -111,12 +111,144 @@ func TestTheBytesOfADroppedRangeAreFreedAfterAMoveOrARestore(t *testing.T) {
 }
 
 func TestTheBytesOfADroppedRangeAreFreedFromACheckpointsTable(t *testing.T) {
+	s, allow := openRankedWith(t, Options{})
+	writeAround(t, s)
+	expectDataFreed(t, s, allow)
+}
+
+func TestTheBytesOfADroppedRangeAreFreedFromACompactionsTables(t *testing.T) {
+	const reserve = 512 << 20 // at which all of the data fits in one table
+	fs := &gauge{FS: vfs.NewMem()}
+	space := diskspace.New(fs, "store", reserve, nil)
+	allow := func(rank diskspace.Rank) {
+		fs.free.Store(diskspace.Usage{Reserve: reserve}.Only(rank))
+		space.Measure()
+	}
+	allow(diskspace.Growth)
+	s, err := Open(fs, "store", Options{Space: space})
+	must(t, err)
+	defer s.Close()
+	writeAround(t, s)
+	s.Set(1, []byte("a"), []byte("before")) // a table that overlaps all others, so that they are merged
+	s.Set(1, []byte("e"), []byte("after"))
+	checkpoint(t, s, 2)
+	must(t, s.db.Compact(t.Context(), wholeRange.Start, wholeRange.End, false))
+	must(t, s.Close()) // which waits until the old tables have been removed
+	s, err = Open(fs, "store", Options{Space: space})
+	must(t, err)
+	defer s.Close()
+	expectDataFreed(t, s, allow)
+}
+
+func TestTheBytesOfADroppedRangeAreFreedThoughTheyWereWrittenBitByBit(t *testing.T) {
 	if knownbug.Open(t, "S281", `KiB were freed`) {
 		return
 	}
 	s, allow := openRankedWith(t, Options{})
-	writeAround(t, s)
+	allow(diskspace.Checkpoint)
+	if !s.scheduler.takeIfFree() {
+		t.Fatal("a compaction is running")
+	}
+	for i := range dataBytes >> 16 {
+		s.Set(1, fmt.Appendf(nil, "d%03d", i), make([]byte, 1<<16))
+		if i%4 == 3 {
+			s.Set(1, []byte("a"), []byte("before"))
+			s.Set(1, []byte("e"), []byte("after"))
+			allow(diskspace.Checkpoint)
+			checkpoint(t, s, 1)
+		}
+	}
 	expectDataFreed(t, s, allow)
+}
+
+func TestLongStretchesAloneMakeNoPile(t *testing.T) {
+	s, _ := openRankedWith(t, Options{MaxPile: 8 * pilingShare})
+	for sp := range SpaceID(12) {
+		for i := range 20 {
+			s.Set(sp+1, []byte{'d', byte(i)}, make([]byte, 1<<16))
+		}
+	}
+	if !s.scheduler.takeIfFree() {
+		t.Fatal("a compaction is running")
+	}
+	checkpoint(t, s, 1)
+	runs, err := s.listRuns(sharedRange)
+	must(t, err)
+	if len(runs) != 2+4 { // the state's, the usual one, and half of what would be a pile
+		t.Fatalf("the checkpoint wrote %d tables", len(runs))
+	}
+}
+
+// The power goes before each sync of a checkpoint that cuts tables, beside all else that one can do to a space.
+func TestACheckpointThatCutsTablesIsAllOrNothing(t *testing.T) {
+	t.Parallel()
+	const spaces = 6
+	var mu sync.Mutex
+	var crashes []vfs.FS
+	var armed bool
+	whole, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	fs := &gauge{FS: errorfs.Wrap(whole, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if armed && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			crashes = append(crashes, whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(crashes) % 3), RNG: rng}))
+		}
+		return nil
+	}))}
+	fs.free.Store(1 << 30)
+	s, err := Open(fs, "store", Options{Space: diskspace.New(fs, "store", testReserve, nil)})
+	must(t, err)
+	defer s.Close()
+
+	var want [3][spaces]map[string]string // by index and space
+	write := func(index int, sp SpaceID, first byte, count, size int) {
+		for i := range count {
+			key, value := []byte{first, byte(i)}, append(make([]byte, size), first, byte(i), byte(index))
+			s.Set(sp, key, value)
+			want[index][sp][string(key)] = string(value)
+		}
+	}
+	for sp := range SpaceID(spaces) {
+		want[1][sp] = map[string]string{}
+		write(1, sp, 'd', 40, 1)
+		write(1, sp, 'f', 2, 1)
+		want[2][sp] = maps.Clone(want[1][sp])
+	}
+	checkpoint(t, s, 1)
+
+	s.Track([]Tracked{{Space: 4, KeepBytes: 1 << 30}})
+	for _, sp := range []SpaceID{0, 2, 3, 4} {
+		write(2, sp, 'a', 1, 1)
+		write(2, sp, 'd', 20, 1<<16)
+	}
+	s.Drop(1)
+	clear(want[2][1])
+	s.DropRanges(3, []Range{{[]byte("f"), []byte("g")}})
+	maps.DeleteFunc(want[2][3], func(key, _ string) bool { return key[0] == 'f' })
+	write(2, 5, 'a', 1, 1)
+	mu.Lock()
+	armed = true
+	mu.Unlock()
+	checkpoint(t, s, 2)
+	must(t, s.Close())
+
+	seen := map[uint64]int{}
+	for _, fs := range append(crashes, whole) {
+		s, err := Open(fs, "store", Options{})
+		must(t, err)
+		index, _, err := s.Saved()
+		must(t, err)
+		for sp := range SpaceID(spaces) {
+			if !maps.Equal(readAll(t, space(s, sp)), want[index][sp]) {
+				t.Fatalf("space %d is not as it was at checkpoint %d", sp, index)
+			}
+		}
+		seen[index]++
+		must(t, s.Close())
+	}
+	if seen[1] < 8 || seen[2] == 0 {
+		t.Fatalf("too few crashes, by the checkpoint that they left: %v", seen)
+	}
 }
 
 // The power goes before each sync of an intake that lands several tables at a time, and ends some in the middle of a page.

@@ -181,9 +181,14 @@ type compactionGate struct {
 	stuck     bool   // none has been written since
 	postponed bool   // see Store.mayPostponeCompactions
 	release   func() // gives up the slot, while the gate keeps it
+
+	ends [][]byte // at which the last compaction cuts its tables: see stretchEnds
 }
 
 func (g *compactionGate) piling() bool { return g.pile.Load() >= g.maxPile/pilingShare }
+
+// spareTables returns how many tables a checkpoint may add for long stretches. Those alone must not make a pile.
+func (g *compactionGate) spareTables() int64 { return g.maxPile/pilingShare/2 - g.pile.Load() }
 
 // rank is higher once tables pile up, since the checkpoints that it would leave space for only add to them.
 func (g *compactionGate) rank() diskspace.Rank {
@@ -212,7 +217,7 @@ func (g *compactionGate) begin(info pebble.CompactionInfo) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.input, g.deep = 0, false
+	g.input, g.deep, g.ends = 0, false, stretchEnds(info.Input)
 	for _, level := range info.Input {
 		for _, t := range level.Tables {
 			g.input, g.deep = g.input+int64(t.Size), g.deep || level.Level > 0

@@ -55,7 +55,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.Experimental.ReadSamplingMultiplier = -1 // reads never start compactions
 	p.Experimental.IngestSplit = func() bool { return true }
 	p.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, s.copies.tableEnd(start), nil
+		return pebble.SpanPolicy{}, s.tableEnd(start), nil
 	}
 	p.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for i := range p.Levels {
