@@ -116,6 +116,7 @@ type facts struct {
 
 	news        *control.Facts // for the next entry
 	agreed      map[chore]agreement
+	outwaited   map[grid.MoveID][]int    // the replicas that were not near the end of a copy when their grace for that ran out
 	frozenAt    map[uint64]time.Duration // when it first saw each move frozen
 	reported    map[grid.MoveID]int64
 	reportedAt  time.Duration
@@ -157,12 +158,13 @@ type chore struct {
 type agreement struct {
 	since  time.Duration // that a majority has done it
 	logged bool
+	late   []int // the replicas that were no longer waited for when it was logged
 }
 
 func newFacts(r *Replica) facts {
 	n := r.cfg.Replicas
 	return facts{
-		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{},
+		r: r, standings: make([]*control.Standing, n), steady: newLeaderClock(r), traces: map[uint64][]uint64{}, outwaited: map[grid.MoveID][]int{},
 		reported: map[grid.MoveID]int64{}, majorityApplied: r.node.Commit(), credits: newCredits(r), unhinderedAt: r.world.Elapsed(),
 	}
 }
@@ -235,11 +237,17 @@ func (f *facts) review() {
 			f.note().Compiled = append(f.note().Compiled, hash[:])
 		}
 	}
+	maps.DeleteFunc(f.outwaited, func(move grid.MoveID, _ []int) bool {
+		return !slices.ContainsFunc(chores.Copies, func(c host.Copy) bool { return c.Move == move })
+	})
 	for _, c := range chores.Copies {
 		stage := nextStage(c)
 		switch ok, _ := f.agree(before, chore{move: c.Move, stage: stage}, &f.r.limits.CopyGrace, reached(c.Move, stage)); {
 		case ok && stage == control.Ready_NEAR:
 			f.note().Near = append(f.note().Near, uint64(c.Move))
+			if late := f.agreed[chore{move: c.Move, stage: stage}].late; len(late) > 0 {
+				f.outwaited[c.Move] = late
+			}
 		case ok:
 			f.note().Copied = append(f.note().Copied, uint64(c.Move))
 		}
@@ -358,13 +366,13 @@ func (f *facts) chased(has func(*control.Standing) bool) bool {
 // agree reports, once, that a majority has done a chore and that the other live replicas have too, or have
 // had their time, if they are given any.
 func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duration, has func(*control.Standing) bool) (news, everyone bool) {
-	done, late := 0, 0
+	done, late := 0, make([]int, 0, grid.MaxReplicas)
 	for i, s := range f.standings {
 		switch {
 		case s != nil && s.Sound && has(s) && f.r.node.Live(i):
 			done++
-		case f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i):
-			late++
+		case f.r.node.Live(i) && (s == nil || s.Sound) && !f.slow(i) && !f.hadItsGrace(c, i):
+			late = append(late, i)
 		}
 	}
 	a, known := before[c]
@@ -378,12 +386,21 @@ func (f *facts) agree(before map[chore]agreement, c chore, grace *limits.Duratio
 			a.since = at
 		}
 	}
-	news = !a.logged && (late == 0 || grace == nil || grace.Reached(now-a.since))
+	if news = !a.logged && (len(late) == 0 || grace == nil || grace.Reached(now-a.since)); news {
+		a.late = slices.Clone(late)
+	}
 	if a.logged = a.logged || news; f.agreed == nil {
 		f.agreed = map[chore]agreement{}
 	}
 	f.agreed[c] = a
 	return news, done == len(f.standings)
+}
+
+// hadItsGrace reports whether a replica has been waited for once in a move's copy, and still has no byte of it.
+func (f *facts) hadItsGrace(c chore, index int) bool {
+	s := f.standings[index]
+	return c.stage == control.Ready_COPIED && slices.Contains(f.outwaited[c.move], index) &&
+		!slices.Contains(s.GetNear(), uint64(c.move)) && copyingBytes(s, c.move) == 0
 }
 
 // reportCopies tells the machine, and so the registry, how far a majority has got. While any copy gets
