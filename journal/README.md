@@ -237,8 +237,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S281](S281-a-stripped-service-freed-nothing.md): deleting a service on full disks could free nothing.
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
 - [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
-- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service, now only beyond a bound.
+- [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
 - [S400](S400-a-long-line-keeps-forgotten-replies.md): a line that is kept long keeps forgotten replies from ending.
+- [S410](S410-a-move-waited-twice-for-one-replica.md): a move waited twice for a replica that could fetch nothing.
 - [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
 - [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
