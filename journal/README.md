@@ -307,6 +307,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
 - [P140](P140-degraded-for-a-roll-call.md): `status` called a sound group degraded for a roll call.
+- [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.
 - [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.
 - [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
 - [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.

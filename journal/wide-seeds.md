@@ -102,7 +102,7 @@ It was slow and not stuck: given more patience at that commit, it ends after 103
 Wide seed 25101021 missed its minute at `0d0c220`, and so did 26100279 at `6d8bde0`. Their limits let one move run at a time, and a live replica of the destination can't reach the source. So each of three moves in a row waited out
 `CopyGrace` twice, which is 20 s. That was [S410](S410-a-move-waited-twice-for-one-replica.md).
 
-Ordinary seed 501 misses its minute at `95a9e25`, and nothing was changed for it. Like 75000311, it gives an entry 1 µs for handlers, and given more patience it ends after 108 s with no promise broken.
+Ordinary seed 501 missed its minute at `95a9e25`. Like 75000311, it gives an entry a few µs for handlers. That was [P145](P145-an-overrun-took-a-minute-to-repay.md).
 
 Wide seed 7100193 is said to have failed once, but it passes at each of the 14 commits of that hour that were tried, so its own failure was not seen again. Its setup was then played with 80 other courses, and 3 missed their limits, by a fault of the check.
 That setup has room for no saved outcome, so the check skipped the lifetime of records each second for as long as any call waited. A call whose reply is never given kept that going. Each skip deposes the leaders, and

@@ -10,6 +10,9 @@ import (
 	"meridian/internal/store"
 )
 
+// longestRepayment is the most entries that slow services wait for an overrun to be made up for, however small the budget is.
+const longestRepayment = 1000
+
 // post puts a message in one of a service's mailboxes. A frozen service's mailboxes are where its calls are held.
 func (h *Host) post(s *service, message []byte) {
 	box := s.mailboxFor(message)
@@ -120,7 +123,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	// Each entry makes up for a budget's worth of overrun. So those that are queued behind a long one are short.
 	h.overrun = max(h.overrun-whole, 0)
 	if over := -budget; h.isLong(over) {
-		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel)
+		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel, longestRepayment*whole)
 	}
 	wake := grid.Never
 	for _, w := range h.crews {
