@@ -344,3 +344,22 @@ func TestACallThatHasOnlyBeenRefusedGetsAFreshStamp(t *testing.T) {
 	a.answer(outcome.Unavailable)
 	d.next("a 1/1/0")
 }
+
+// S432. Calls that never reach their service keep a flow from being idle, but not the service from forgetting it.
+func TestAFlowThatItsServiceMayHaveForgottenBeginsAgain(t *testing.T) {
+	d := newDesk(t, Config{})
+	d.call("a")
+	d.next("a 0/1/0").answer(outcome.Replied)
+	d.ended("a")
+	l := d.session.client.links[0]
+	l.lock()
+	for _, f := range l.flows {
+		f.ranAt -= grid.SessionLife
+	}
+	l.unlock()
+	d.call("b")
+	d.next("b 1/1/0").answer(outcome.Replied)
+	d.ended("b")
+	d.call("c")
+	d.next("c 1/2/1")
+}

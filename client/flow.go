@@ -49,6 +49,7 @@ type flow struct {
 	overdue     int   // calls that have outlasted the timeout
 	listed      bool  // in link.busy
 	idleSince   time.Duration
+	ranAt       time.Duration // when the last call that has run was stamped
 
 	retries []*call       // those to be sent again, and some that have since left or lost their numbers
 	retryAt time.Duration // when; 0 if there are none
@@ -187,7 +188,8 @@ func (l *link) advance(f *flow) {
 	if f.held == nil || f.hole != nil || l.conn == nil || l.heldBack(f) {
 		return
 	}
-	if f.closed {
+	// The service may have forgotten a flow whose calls have long not reached it. It would hold the next number, and leave that in doubt.
+	if f.closed || f.number > 0 && f.first == f.held && l.now-f.ranAt >= flowLife {
 		if f.first != f.held {
 			return
 		}
@@ -293,6 +295,9 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	case code.Kind() != outcome.Refusal:
 		if f.pause, f.closed = 0, f.closed || !code.Ran(); code == outcome.Expired {
 			f.expired = max(f.expired, c.number)
+		}
+		if code.Ran() {
+			f.ranAt = max(f.ranAt, c.stampedAt)
 		}
 		f.owe(c, o)
 		l.report(c, o)

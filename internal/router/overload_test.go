@@ -318,6 +318,22 @@ func TestNoQueueIsRefusedForItsLengthWhileTheGatewayDrains(t *testing.T) {
 	s.wantOutcomes("30:overloaded")
 }
 
+// P164.
+func TestAMoveDoesNotLiftTheCeilingOfABacklog(t *testing.T) {
+	s := newBacklog(t)
+	s.passLed(2 * defaults.Router.StandingWait.Get() / 3)
+	s.backAt = 0
+	n := uint64(9)
+	for len(s.outcomes) == 0 {
+		n++
+		s.callWith(Call{Number: n, Patience: time.Hour})
+	}
+	s.wantOutcomes(fmt.Sprint(n, ":overloaded"))
+	s.answer(0, grid.Moved, moved, 3)
+	s.callWith(Call{Number: n, Patience: time.Hour})
+	s.wantOutcomes(fmt.Sprint(n, ":overloaded"))
+}
+
 func TestABacklogDrainsAfterAPauseWithNoRefusal(t *testing.T) {
 	for _, pause := range []int{0, 2, 10} {
 		f := flood{capacity: 1000, rate: 800, roundTrip: 5 * time.Millisecond, patience: time.Minute, pauseAt: 2, pause: pause, seconds: 8 + 6*pause}

@@ -140,7 +140,8 @@ func (r *Router) learnRoute(s *service, route grid.Route) {
 	s.group.member = true
 	// A window that is still needed keeps the new owner busy, and doubles with each round trip. But that the old
 	// owner had no room says nothing of the new one.
-	if r.measureAfresh(s); s.pause > 0 {
+	// The ceiling stays until the backlog has gone, or each move would let in a second's calls more.
+	if s.queue.Begin(r.now); s.pause > 0 {
 		s.window.Size = 0
 	}
 	r.holdAgain(s)
