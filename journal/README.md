@@ -170,6 +170,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L433](L433-a-pause-turned-the-time-back.md): a pause of a leader turned its group's time back, and calls ran after their deadlines.
 - [L434](L434-a-stamp-grew-old-in-an-outage.md): a Go call that waited out a long outage was told `bad_stamp` or `expired`, though it had never left its gateway.
+- [L440](L440-damage-to-an-erased-copy-cost-the-state.md): damage to a copy that had been erased cost a replica its whole state.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,7 +27,7 @@ const (
 	logDir     = "log"
 	stateDir   = "state"
 	damagedDir = "state.damaged" // set aside until another state has replaced it, in case it is the last copy
-	damageMark = "damage-found"
+	damageMark = "damage-found"  // has the name of the table, if the damage was in one
 )
 
 // Folders are those in a replica's folder that hold its data.
@@ -115,19 +117,21 @@ func (r *Replica) openStore() (err error) {
 	return err
 }
 
-// repairStore opens a damaged store without its damaged copies. If it has none, the damage is returned.
+// repairStore opens a damaged store without its damaged copies. If it has none, and may still use what is damaged, the damage is returned.
 func (r *Replica) repairStore(damage error) error {
 	// The mark goes first. After a crash, a mark that no copy explains would cost the whole state.
-	erased, err := store.Repair(r.cfg.FS, r.cfg.path(stateDir), r.storeOptions(), r.removeDamageMark)
+	options := r.storeOptions()
+	options.DamagedTable = r.markedTable()
+	erased, err := store.Repair(r.cfg.FS, r.cfg.path(stateDir), options, r.removeDamageMark)
 	switch {
 	case err != nil:
 		return err
 	case len(erased) > 0:
 		r.cfg.Log.Warn("erased damaged copies of arriving services, which will be fetched again", "copies", len(erased))
 		r.cfg.Event("damaged copy erased")
-	case r.cfg.Replicas > 1:
+	case r.cfg.Replicas > 1 && (options.DamagedTable == "" || !store.Lacks(r.cfg.FS, r.cfg.path(stateDir), options, options.DamagedTable)):
 		return damage
-	default: // there is no other state, so it goes on with this one as far as it can
+	default: // the damaged table has gone. Or there is no other state, so it goes on with this one as far as it can
 		if err := r.removeDamageMark(); err != nil {
 			return err
 		}
@@ -141,8 +145,26 @@ func (r *Replica) markDamage(cause error) {
 		return
 	}
 	if mark, err := r.cfg.FS.Create(r.cfg.path(damageMark), vfs.WriteCategoryUnspecified); err == nil {
+		if path := store.DamagedTable(cause); path != "" {
+			_, _ = fmt.Fprintln(mark, r.cfg.FS.PathBase(path))
+			_ = mark.Sync()
+		}
 		_ = mark.Close() // if the mark is lost, the damage is found again
 	}
+}
+
+// markedTable returns the table that the mark names, or "".
+func (r *Replica) markedTable() string {
+	mark, err := r.cfg.FS.Open(r.cfg.path(damageMark))
+	if err != nil {
+		return ""
+	}
+	defer mark.Close()
+	text, _ := io.ReadAll(io.LimitReader(mark, 256))
+	if name, whole := strings.CutSuffix(string(text), "\n"); whole {
+		return name
+	}
+	return ""
 }
 
 // removeDamageMark also makes the other changes to the replica's folder durable.

@@ -58,7 +58,7 @@ func (s *Store) merge(fsys vfs.FS, runs []run, keys pebble.KeyRange, visit func(
 			return nil
 		}
 		if err != nil {
-			return err
+			return &tableError{cursors[0].path, err}
 		}
 		if cursors[0].key == nil {
 			heap.Pop(&cursors).(*cursor).close()

@@ -2,15 +2,54 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// A tableError is a failure to read one table.
+type tableError struct {
+	path string
+	err  error
+}
+
+func (e *tableError) Error() string { return e.path + ": " + e.err.Error() }
+func (e *tableError) Unwrap() error { return e.err }
+
+// DamagedTable returns the path of the table in which a store has found damage, or "" if it has named none.
+func DamagedTable(failure error) string {
+	if e, ok := errors.AsType[*tableError](failure); ok {
+		return e.path
+	}
+	return ""
+}
+
+// Lacks reports whether a store that isn't open certainly has no use for the table with this name. A snapshot goes on reading
+// tables that have been erased, so damage may be found in one. It has not spread, since a compaction checks what it reads.
+func Lacks(fsys vfs.FS, dir string, o Options, name string) bool {
+	s, err := openDamaged(fsys, dir, o)
+	defer s.Close()
+	if err != nil {
+		return false
+	}
+	runs, err := s.listRuns(wholeRange)
+	return err == nil && !slices.ContainsFunc(runs, func(r run) bool { return fsys.PathBase(r.path) == name })
+}
+
+// openDamaged opens a store without reading its tables. The store must be closed even after an error.
+func openDamaged(fsys vfs.FS, dir string, o Options) (*Store, error) {
+	s := newStore(fsys, dir, &o)
+	options := s.pebbleOptions(o)
+	options.DisableConsistencyCheck, options.DisableTableStats = true, true // both would stop at a damaged table
+	return s, s.openTables(options, &scheduler{gate: &s.compactions})
+}
 
 // Repair reads every block of the copies in a store that isn't open, erases the copies that are damaged, and returns
 // them. If there are any, it calls found first, and changes nothing if that fails. A crash leaves each copy as it was
@@ -19,12 +58,11 @@ import (
 // No copy shares a table, so its damage touches nothing else, and the rest isn't read. If that is damaged too, it is
 // reported like any damage, when it is next used.
 func Repair(fsys vfs.FS, dir string, o Options, found func() error) (erased []SpaceID, err error) {
-	s := newStore(fsys, dir, &o)
+	s, err := openDamaged(fsys, dir, o)
 	defer s.Close()
-	options := s.pebbleOptions(o)
-	options.DisableConsistencyCheck, options.DisableTableStats = true, true // both would stop at a damaged table
-	if err = s.openTables(options, &scheduler{gate: &s.compactions}); err == nil {
-		erased, err = s.damagedCopies(o.Log)
+	if err == nil {
+		s.knownDamaged = o.DamagedTable
+		erased, err = s.damagedCopies(cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
 	}
 	if len(erased) > 0 {
 		if err = found(); err == nil {
@@ -78,7 +116,7 @@ func (s *Store) checkTables(fsys vfs.FS, runs []run, within, starts pebble.KeyRa
 	for _, r := range runs {
 		if contains(starts, r.keys.Start) && bytes.Compare(r.keys.End, within.End) <= 0 {
 			if err := s.checkTable(fsys, r.path); err != nil {
-				return fmt.Errorf("%s: %w", r.path, err)
+				return &tableError{r.path, err}
 			}
 		}
 	}
@@ -86,6 +124,9 @@ func (s *Store) checkTables(fsys vfs.FS, runs []run, within, starts pebble.KeyRa
 }
 
 func (s *Store) checkTable(fsys vfs.FS, path string) error {
+	if fsys.PathBase(path) == s.knownDamaged { // Pebble would search a large block for the flipped bit again, for up to a minute
+		return errors.New("it has been found damaged")
+	}
 	reader, err := openTable(fsys, path, s.readOptions)
 	if err != nil {
 		return err

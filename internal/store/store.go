@@ -84,6 +84,8 @@ type Options struct {
 	// OnDamage is called once, on any goroutine, if the store fails after it has opened.
 	// It must not call the store.
 	OnDamage func(error)
+	// DamagedTable, if set, is the name of a table that Repair takes for damaged without reading it.
+	DamagedTable string
 }
 
 // A Store is one replica's state.
@@ -99,6 +101,7 @@ type Store struct {
 	db           *pebble.DB
 	tableOptions sstable.WriterOptions
 	readOptions  sstable.ReaderOptions
+	knownDamaged string // see Options.DamagedTable
 	intakeBytes  int
 
 	failure  atomic.Pointer[error]
