@@ -146,7 +146,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	case d.r.backedUp(s.Owner):
 		return nil, errBackedUp(s.Owner)
 	}
-	if err := cmp.Or(d.r.takesServices(to), checkAsOf(d.command, s.OrderedAsOf, "%q", address)); err != nil {
+	if err := cmp.Or(d.r.takesServices(to), checkAsOf(d.command, d.r.placedAsOf(s), "%q", address)); err != nil {
 		return nil, err
 	}
 	size := d.sizes[s.Id]

@@ -3,6 +3,7 @@ package registry
 import (
 	"fmt"
 
+	"meridian/internal/registry/record"
 	"meridian/internal/registry/request"
 )
 
@@ -17,4 +18,16 @@ func checkAsOf(c *request.Command, set uint64, format string, args ...any) error
 		return conflict("a later change of %s has overtaken this one, which has changed nothing", fmt.Sprintf(format, args...))
 	}
 	return nil
+}
+
+// placedAsOf is the latest index that has said where a service is to be. A pin says that, and so does the end of its group's draining.
+func (r *Registry) placedAsOf(s *record.Service) uint64 {
+	asOf := s.OrderedAsOf
+	if s.Pinned {
+		asOf = max(asOf, s.PinnedAsOf)
+	}
+	if g := r.group(s.Owner); !g.GetDraining() {
+		asOf = max(asOf, g.GetDrainingAsOf())
+	}
+	return asOf
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
+	"meridian/internal/knownbug"
 	"meridian/internal/registry/request"
 )
 
@@ -46,6 +47,8 @@ func TestACommandThatWasHeldUpDoesNotUndoALaterOne(t *testing.T) {
 		"delete, upgrade":       {late: remove(), later: []command{upgrade("new")}},
 		"delete, pin":           {late: remove(), later: []command{pinOf(1, true)}},
 		"move, another move":    {late: moveOf(1, 1), later: []command{moveOf(1, 2), cancel(2)}, refusal: new(apiv1.OrderResponse)},
+		"move, pin":             {late: moveOf(1, 1), later: []command{pinOf(1, true)}, refusal: new(apiv1.OrderResponse)},
+		"a drain's move, undo":  {late: moveOf(1, 1), later: []command{{Kind: &request.Command_Drain{Drain: &apiv1.DrainRequest{Group: 0, Undo: true}}}}, refusal: new(apiv1.OrderResponse)},
 		"pause, resume":         {late: pause(true), later: []command{pause(false)}, refusal: new(apiv1.SteerResponse)},
 		"cancel, resume":        {late: cancel(1), later: []command{pause(false)}, refusal: new(apiv1.CancelResponse)},
 		"autopilot on, off":     {late: pilot(true), later: []command{pilot(false)}},
@@ -101,4 +104,22 @@ func TestAnIndexFromTheFutureShutsNobodyOut(t *testing.T) {
 	must(0, h.do(pin, nil))(t)
 	unpin.AsOf = h.listMoves(&apiv1.ListMovesRequest{Limit: 1}).Sequence
 	must(0, h.do(unpin, nil))(t)
+}
+
+// What is left of L420: a command that finds nothing to do leaves no trace.
+func TestALateOrderDoesNotMoveAServiceThatWasToldToStay(t *testing.T) {
+	if knownbug.Open(t, "L420", `the late order has moved it`) {
+		return
+	}
+	h := newHarness(t, true)
+	h.found(2, 1)
+	late, stay, answer := moveOf(1, 1), moveOf(1, 0), new(apiv1.OrderResponse)
+	for _, c := range []*request.Command{late, stay} {
+		h.apply(nil)
+		c.AsOf = h.listMoves(&apiv1.ListMovesRequest{Limit: 1}).Sequence
+	}
+	must(0, h.do(stay, nil))(t)
+	if must(0, h.do(late, answer))(t); len(answer.Moves) > 0 {
+		t.Fatal("the late order has moved it")
+	}
 }
