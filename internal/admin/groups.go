@@ -82,7 +82,7 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 		return nil, err
 	}
 	if slices.ContainsFunc(listed.Replicas, func(known *apiv1.Replica) bool { return proto.Equal(known, r.Msg.Replica) }) {
-		return connect.NewResponse(new(apiv1.SetReplicaResponse)), nil
+		return respond(new(apiv1.SetReplicaResponse), s.spread(ctx, r.Msg.Replica, listed))
 	}
 	if met := s.generationMet(r.Msg.Replica); !r.Msg.Issued && met > 1 && met >= r.Msg.Replica.GetGeneration() {
 		return nil, errorf(connect.CodeAlreadyExists, "that node has had a machine of generation %d already", met)
@@ -93,7 +93,43 @@ func (s *Server) SetReplica(ctx context.Context, r *connect.Request[apiv1.SetRep
 		return nil, unavailable("the registry has answered with an older directory than that")
 	}
 	c := &request.Command{Kind: &request.Command_SetReplica{SetReplica: r.Msg}}
-	return checked[apiv1.SetReplicaResponse](ctx, s, c, s.checkSpared(ctx, r.Msg.Replica, listed))
+	response, err := checked[apiv1.SetReplicaResponse](ctx, s, c, s.checkSpared(ctx, r.Msg.Replica, listed))
+	if err != nil {
+		return nil, err
+	}
+	return respond(response.Msg, s.spread(ctx, r.Msg.Replica, listed))
+}
+
+// spread ends a gateway's old machine, whose key is an operator's, without waiting for each node to ask the registry. Nodes take a
+// gateway's word about gateways, and it tells them ahead of any frame. So one that answers a question has heard.
+func (s *Server) spread(ctx context.Context, replica *apiv1.Replica, listed *apiv1.DirectoryResponse) error {
+	if replica.GetGroup() != grid.Gateways.String() {
+		return nil
+	}
+	// The directory has the addresses of the groups that were added.
+	if err := s.learn(&apiv1.DirectoryResponse{Replicas: append(slices.Clone(listed.Replicas), replica)}); err != nil {
+		return err
+	}
+	nodes := s.replicasOf(grid.Registry)
+	for _, g := range listed.Groups {
+		if !g.Retired {
+			nodes = append(nodes, s.replicasOf(grid.GroupID(g.Group))...)
+		}
+	}
+	for index := range s.gateways(listed) { // one that has not heard would relay for it
+		if node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self() && uint32(index) != replica.Index {
+			nodes = append(nodes, node)
+		}
+	}
+	inParallel(nodes, func(node grid.NodeID) error {
+		question := healthQuestion
+		if node.Group == grid.Gateways {
+			question = retiredQuestion // which gateways answer
+		}
+		_, err := s.askNode(ctx, node, question, glanceTimeout)
+		return err
+	})
+	return nil
 }
 
 // generationMet returns the newest generation of a node that this gateway knows of, or 0.
@@ -319,18 +355,12 @@ func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest,
 	if 2*(len(listed.Groups)-len(informed)) <= len(s.cfg.Groups) {
 		return nil
 	}
-	gateways := s.cfg.Router.Gateways()
-	for _, r := range listed.Replicas {
-		if r.Group == grid.Gateways.String() {
-			gateways = max(gateways, int(r.Index)+1)
-		}
-	}
 	if err := s.learn(listed); err != nil {
 		return err
 	}
 	waiting, cancel := context.WithTimeout(ctx, gatewayPatience)
 	defer cancel()
-	for index := range gateways {
+	for index := range s.gateways(listed) {
 		for node := (grid.NodeID{Group: grid.Gateways, Index: uint16(index)}); node != s.cfg.Router.Self(); {
 			if report, _ := s.askNode(waiting, node, retiredQuestion, glanceTimeout); slices.Contains(report.GetRetired(), id) {
 				break
@@ -340,6 +370,17 @@ func (s *Server) awaitGateways(ctx context.Context, q *apiv1.RetireGroupRequest,
 		}
 	}
 	return check() // a new machine may have answered in an old one's place
+}
+
+// gateways returns how many the grid has.
+func (s *Server) gateways(listed *apiv1.DirectoryResponse) int {
+	gateways := s.cfg.Router.Gateways()
+	for _, r := range listed.Replicas {
+		if r.Group == grid.Gateways.String() {
+			gateways = max(gateways, int(r.Index)+1)
+		}
+	}
+	return gateways
 }
 
 // gatewayPatience ends well before a command's default timeout, so that the operator is told which gateway it is.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meridian/internal/grid"
 	"meridian/internal/topology"
 )
@@ -36,9 +38,10 @@ type directory struct {
 	path     string
 	self     topology.Member
 	log      *slog.Logger
-	changed  func()        // called under mu
-	replaced func(error)   // called when self turns out to be old
-	doubts   chan struct{} // some peer is unknown or unreachable
+	notes    rate.Sometimes // or a peer that keeps raising a generation would fill the log
+	changed  func()         // called under mu
+	replaced func(error)    // called when self turns out to be old
+	doubts   chan struct{}  // some peer is unknown or unreachable
 
 	members atomic.Pointer[map[grid.NodeID]topology.Member] // read without mu, and never changed in place
 
@@ -51,7 +54,7 @@ type directory struct {
 
 func openDirectory(folder topology.Folder, configured []topology.Member, self topology.Member, log *slog.Logger) (*directory, error) {
 	d := &directory{
-		path: folder.Path(topology.PeersFile), self: self, log: log,
+		path: folder.Path(topology.PeersFile), self: self, log: log, notes: rate.Sometimes{First: 1000, Interval: 10 * time.Second},
 		doubts: make(chan struct{}, 1), learned: map[topology.Name]topology.Member{},
 	}
 	if err := topology.ReadSealed(d.path, &d.learned); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -120,7 +123,9 @@ func (d *directory) Learn(heard ...topology.Member) error {
 		if m.Generation > members[m.ID()].Generation {
 			members[m.ID()], learned[m.Node] = m, m
 			ownGroup = ownGroup || d.sharesLog(m)
-			d.log.Info("learned of a node", "peer", m.ID().String(), "generation", m.Generation, "address", m.Address)
+			d.notes.Do(func() {
+				d.log.Info("learned of a node", "peer", m.ID().String(), "generation", m.Generation, "address", m.Address)
+			})
 		}
 	}
 	err := d.save(learned)

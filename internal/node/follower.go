@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -109,9 +110,9 @@ func decodeDirectory(answer []byte) (members []topology.Member, retired []grid.G
 		return nil, nil, false
 	}
 	for _, g := range listed.Groups {
-		if g.Retired && g.Group < grid.MaxGroups {
+		if g.Retired && g.Group < grid.MaxGroups && !slices.Contains(retired, grid.GroupID(g.Group)) {
 			retired = append(retired, grid.GroupID(g.Group))
 		}
 	}
-	return provision.Listed(listed), retired, true
+	return slices.DeleteFunc(provision.Listed(listed), func(m topology.Member) bool { return !m.Possible() }), retired, true
 }

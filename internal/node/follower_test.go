@@ -47,3 +47,16 @@ func FuzzDirectory(f *testing.F) {
 		}
 	})
 }
+
+func TestTheRegistryCannotNameMembersThatNoGridHas(t *testing.T) {
+	listed := &apiv1.DirectoryResponse{
+		Groups: []*apiv1.Group{{Group: 3, Retired: true}, {Group: 3, Retired: true}},
+		Replicas: []*apiv1.Replica{
+			{Group: "0", Index: 1, Address: "b:1"}, {Group: "0", Index: 100, Address: "c:1"}, {Group: "0", Address: string(make([]byte, 60_000))},
+		},
+	}
+	members, retired, _ := decodeDirectory(control.Append(nil, &control.Report{Registry: control.Append(nil, request.NewResponse(listed, nil))}))
+	if len(members) != 1 || members[0] != member(1, 1, "b:1") || len(retired) != 1 {
+		t.Errorf("it took %d members, and the retired groups %v", len(members), retired)
+	}
+}

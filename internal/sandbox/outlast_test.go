@@ -152,3 +152,28 @@ func TestCodeThatOverflowsTheCacheCostsMoreAndTheSameEachTime(t *testing.T) {
 		t.Errorf("a call cost %d among few functions, and %d among many", each[0], each[1])
 	}
 }
+
+// An empty function has hundreds of bytes of machine code, so thousands of them overflow a real cache.
+func TestThousandsOfEmptyFunctionsOverflowTheCache(t *testing.T) {
+	var each []int64
+	for _, functions := range []uint32{500, 3000} {
+		var calls Code
+		for i := range functions {
+			calls = calls.Op(Call, funcHandle+2+i)
+		}
+		body := Code{}.Op(Loop)
+		body = append(body, calls...).Get(localScratch).I32(1).Op(I32Add).Op(LocalTee, localScratch).I32(9).Op(I32LeU).Op(BrIf, 0).Op(End)
+		got := runCall(load(t, guest(body, func(m *Module) {
+			for range functions {
+				m.AddFunc(Signature{}, nil, nil)
+			}
+		})), "m", "")
+		if got.err != "" {
+			t.Fatal(got.err)
+		}
+		each = append(each, got.used/int64(10*functions))
+	}
+	if each[0] > 50 || each[1] < FuelPerMicrosecond/10 {
+		t.Errorf("a call cost %d among few functions, and %d among many", each[0], each[1])
+	}
+}

@@ -55,6 +55,18 @@ type Member struct {
 // ID returns the node that m plays.
 func (m Member) ID() grid.NodeID { return grid.NodeID(m.Node) }
 
+// maxAddressBytes is more than a host's name and a port can have.
+const maxAddressBytes = 512
+
+// Possible reports whether any grid could have m. Nodes keep the members that they hear of for good, so they take no others.
+func (m Member) Possible() bool {
+	nodes := uint16(grid.MaxReplicas)
+	if m.Node.Group == grid.Gateways {
+		nodes = grid.MaxGroups // as many as the registry takes
+	}
+	return m.Node.Index < nodes && len(m.Address) <= maxAddressBytes
+}
+
 // A Topology is a whole grid.
 type Topology struct {
 	Replicas int `json:"replicas"` // in every group

@@ -92,7 +92,11 @@ func decodeMembers(group grid.GroupID, data []byte) (members []topology.Member, 
 			return nil, errDamaged
 		}
 		name := topology.Name{Group: group, Index: uint16(index)}
-		members = append(members, topology.Member{Node: name, Address: string(address), Generation: uint32(generation)})
+		m := topology.Member{Node: name, Address: string(address), Generation: uint32(generation)}
+		if !m.Possible() {
+			return nil, errDamaged
+		}
+		members = append(members, m)
 	}
 	return members, nil
 }

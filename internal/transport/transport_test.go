@@ -261,6 +261,26 @@ func TestAcceptingAReplacementCutsOffItsPredecessorThroughoutTheGroup(t *testing
 	b.reach(t, fresh, "at the new address")
 }
 
+// Members are kept for good, so there must be a bound on what a peer can name.
+func TestAPeerCannotNameMembersThatNoGridHas(t *testing.T) {
+	a, _ := newPair(t, peerOptions{})
+	for _, c := range []struct {
+		group        grid.GroupID
+		index        uint16
+		addressBytes int
+		taken        bool
+	}{
+		{2, grid.MaxReplicas - 1, 259, true}, {grid.Gateways, 100, 20, true},
+		{2, grid.MaxReplicas, 20, false}, {2, 0, 60_000, false}, {grid.Gateways, grid.MaxGroups, 20, false},
+	} {
+		m := topology.Member{Node: topology.Name{Group: c.group, Index: c.index}, Address: string(make([]byte, c.addressBytes)), Generation: 2}
+		err := a.learnMembers(grid.NodeID{Group: c.group}, appendMembers(nil, m))
+		if _, known := a.Find(m.ID()); known != c.taken || (err == nil) != c.taken {
+			t.Errorf("%+v: known: %v, error: %v", c, known, err)
+		}
+	}
+}
+
 func TestACutLosesFramesBothWays(t *testing.T) {
 	a, b := newPair(t, peerOptions{})
 	a.SetCut(topology.Cut{Groups: []grid.GroupID{grid.Registry}})

@@ -61,10 +61,11 @@ const (
 	codeStamps    = codeFreeUntil + 8
 	codeEnd       = codeStamps + 8*wasm.MaxFuncs
 
-	codeCache     = 512 << 10
-	sizeOfStretch = 10 // beside its price: a jump may land there
-	sizeOfBranch  = 4
-	priceFetch    = 4 // times the size
+	codeCache      = 512 << 10
+	sizeOfFunction = 256 // even an empty one has this look-up and a prologue, and is a jump to somewhere else
+	sizeOfStretch  = 10  // beside its price: a jump may land there
+	sizeOfBranch   = 4
+	priceFetch     = 4 // times the size
 )
 
 // emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.
