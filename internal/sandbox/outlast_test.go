@@ -153,10 +153,10 @@ func TestCodeThatOverflowsTheCacheCostsMoreAndTheSameEachTime(t *testing.T) {
 	}
 }
 
-// An empty function has hundreds of bytes of machine code, so thousands of them overflow a real cache.
-func TestThousandsOfEmptyFunctionsOverflowTheCache(t *testing.T) {
+// An empty function has hundreds of bytes of machine code, so a thousand of them overflow a real cache.
+func TestManyEmptyFunctionsOverflowTheCache(t *testing.T) {
 	var each []int64
-	for _, functions := range []uint32{500, 3000} {
+	for _, functions := range []uint32{500, 1000} {
 		var calls Code
 		for i := range functions {
 			calls = calls.Op(Call, funcHandle+2+i)

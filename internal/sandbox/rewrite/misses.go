@@ -61,11 +61,13 @@ const (
 	codeStamps    = codeFreeUntil + 8
 	codeEnd       = codeStamps + 8*wasm.MaxFuncs
 
-	codeCache      = 512 << 10
-	sizeOfFunction = 256 // even an empty one has this look-up and a prologue, and is a jump to somewhere else
-	sizeOfStretch  = 10  // beside its price: a jump may land there
-	sizeOfBranch   = 4
-	priceFetch     = 4 // times the size
+	codeCache     = 512 << 10
+	sizeOfStretch = 10 // beside its price: a jump may land there
+	sizeOfBranch  = 4
+	priceFetch    = 4 // times the size
+	// Even an empty function has its look-up and a prologue, and may lie in a page of its own. Adding that to every size
+	// would push honest loops out of the model.
+	leastSize = 768
 )
 
 // emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.

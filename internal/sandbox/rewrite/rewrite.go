@@ -71,7 +71,7 @@ type added struct {
 // The host needs that page to shrink it again.
 func Module(m *wasm.Module, entry string) error {
 	if m.Memory.Min > MaxMemory/wasm.PageSize {
-		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", m.Memory.Min/16, MaxMemory>>20)
+		return fmt.Errorf("it starts with %d MiB of memory, and the limit is %d", (uint64(m.Memory.Min)+15)/16, MaxMemory>>20)
 	}
 	save, restore, err := saveAndRestore(m.Globals)
 	if err != nil {
