@@ -240,6 +240,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
 - [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
+- [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.
@@ -265,6 +266,9 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [H60](H60-a-former-owners-key-keeps-calls.md): the key of a service's former group kept a gateway's calls.
 - [H61](H61-a-tokens-pings.md): a token's pings had no bound.
 - [H62](H62-a-gateway-knows-only-retired-groups.md): a gateway that restarted without the registry knew only retired groups.
+- [H80](H80-a-registry-replicas-key.md): one registry replica's stolen key ends any node for good.
+- [H81](H81-a-key-grew-other-nodes-directories.md): any replica's key grew the memory and disks of other groups' nodes.
+- [H82](H82-a-replaced-gateways-key-lived-on.md): a replaced gateway's key was an operator's for up to 90 s more.
 - [P1](P1-a-granted-pause-commits.md): a pause was granted, and the move was committed.
 - [P2](P2-an-orders-key.md): an order's key didn't hold.
 - [P3](P3-deploy-on-a-group-that-is-down.md): `deploy` reported success on a group that is down, and `import` picked one.

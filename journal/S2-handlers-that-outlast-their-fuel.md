@@ -60,7 +60,7 @@ While a group is wary, an honest handler of over 0.2 ms may take up to 2.3 times
 Waiting for a slow disk also has only its fixed price.
 
 **Attacked.** Fuel did not depend on an instance's past: 3,000 runs of two Go modules in random order, with five budgets, many ending in a trap or out of fuel, each
-gave what a fresh instance gave (`TestARunIsTheSameHoweverEarlierOnesEnded` keeps a part of that). No address reaches the models. No module was found that takes 2 s, but some take longer than the table says:
+gave what a fresh instance gave (`TestARunIsTheSameHoweverEarlierOnesEnded` keeps a part of that). No address reaches the models. No module was found that takes 2 s ([one was later](S440-empty-functions-outlast-their-fuel.md), and is priced now), but some take longer than the table says:
 
 | one message | |
 |---|---|
