@@ -49,6 +49,7 @@ type flow struct {
 	overdue     int   // calls that have outlasted the timeout
 	listed      bool  // in link.busy
 	idleSince   time.Duration
+	ranAt       time.Duration // when the last call that has run was stamped
 
 	retries []*call       // those to be sent again, and some that have since left or lost their numbers
 	retryAt time.Duration // when; 0 if there are none
@@ -91,6 +92,12 @@ func (c *call) mayRun() bool { return c.tag != 0 || c.doubted }
 // expire all before it, and it takes a gap to free the rest.
 func (l *link) withdraws(c *call) bool {
 	return c == c.flow.first && l.now-c.stampedAt > grid.OutcomeLife && (c.done == nil || c.refusal == outcome.BadStamp)
+}
+
+// needsFreshStamp reports whether a call that no attempt can run has waited so long that the grid might find it too old. A stamp belongs
+// to an identity, so it gets a new one of those.
+func (l *link) needsFreshStamp(c *call) bool {
+	return !c.mayRun() && l.now-c.stampedAt > grid.OutcomeLife/2
 }
 
 const (
@@ -181,7 +188,8 @@ func (l *link) advance(f *flow) {
 	if f.held == nil || f.hole != nil || l.conn == nil || l.heldBack(f) {
 		return
 	}
-	if f.closed {
+	// The service may have forgotten a flow whose calls have long not reached it. It would hold the next number, and leave that in doubt.
+	if f.closed || f.number > 0 && f.first == f.held && l.now-f.ranAt >= flowLife {
 		if f.first != f.held {
 			return
 		}
@@ -222,6 +230,10 @@ func (l *link) takeBack(f *flow) {
 func (l *link) resend(f *flow) {
 	f.retries, f.retryAt = nil, 0
 	for c := f.first; c != f.held && c != f.hole; c = c.next {
+		if l.needsFreshStamp(c) {
+			l.unnumber(c)
+			break
+		}
 		if c.tag == 0 {
 			l.send(c)
 		}
@@ -283,6 +295,9 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 	case code.Kind() != outcome.Refusal:
 		if f.pause, f.closed = 0, f.closed || !code.Ran(); code == outcome.Expired {
 			f.expired = max(f.expired, c.number)
+		}
+		if code.Ran() {
+			f.ranAt = max(f.ranAt, c.stampedAt)
 		}
 		f.owe(c, o)
 		l.report(c, o)
@@ -356,6 +371,8 @@ func (l *link) unnumber(hole *call) {
 func (l *link) tryAgain(c *call) {
 	switch f := c.flow; {
 	case f.behindHole(c):
+	case l.needsFreshStamp(c):
+		l.unnumber(c)
 	case f.retryAt != 0:
 		f.retries = append(f.retries, c)
 	case l.now-c.sentAt >= longestPause && c.deadline > l.now+longestPause:

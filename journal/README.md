@@ -163,12 +163,14 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L284](L284-a-group-that-no-gateway-had-met.md): a group that no gateway had met kept forgotten replies from ending.
 - [L290](L290-a-commit-that-the-destination-had-not-heard.md): a deferred reply ran out while its worker's destination had not heard of the commit.
 - [L300](L300-an-inquiry-passed-stowed-calls.md): an inquiry passed stowed calls when their callee moved.
-- [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply runs while the call that leads to it is set aside elsewhere.
+- [L301](L301-a-call-back-that-is-set-aside.md): the time for a reply ran while the call that leads to it was set aside elsewhere.
 - [L420](L420-a-late-command-undid-the-next.md): a command whose outcome was unknown undid the next, which had been confirmed.
 - [L430](L430-a-late-unknown-address.md): the Go client said `unknown_address` of a call that was made after `deploy`.
 - [L431](L431-a-buffer-with-a-scanned-entry.md): after a scan, a buffer held the last entry.
 - [L432](L432-an-expired-call-was-said-to-have-run.md): an expired call was given a group and an epoch.
 - [L433](L433-a-pause-turned-the-time-back.md): a pause of a leader turned its group's time back, and calls ran after their deadlines.
+- [L434](L434-a-stamp-grew-old-in-an-outage.md): a Go call that waited out a long outage was told `bad_stamp` or `expired`, though it had never left its gateway.
+- [L440](L440-damage-to-an-erased-copy-cost-the-state.md): damage to a copy that had been erased cost a replica its whole state.
 - [S1](S1-elections-feed-on-a-long-handler.md): one long handler started a loop of elections.
 - [S2](S2-handlers-that-outlast-their-fuel.md): handlers within their fuel lasted for 2 to 84 s.
 - [S3](S3-arriving-writes-fill-the-destination.md): the writes of an arriving service filled the destination's disks.
@@ -237,9 +239,12 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S282](S282-a-flipped-format-panics.md): one bit of a table's footer ended the process, in place of being reported as damage.
 - [S290](S290-a-paused-leader-blamed-its-gateways.md): a leader that had been paused said that its gateways were silent.
 - [S295](S295-a-caller-waits-for-a-third-services-room.md): a caller waits for the room of a third service.
+- [S400](S400-a-long-line-keeps-forgotten-replies.md): a line that is kept long keeps forgotten replies from ending.
+- [S410](S410-a-move-waited-twice-for-one-replica.md): a move waited twice for a replica that could fetch nothing.
 - [S420](S420-a-gateway-never-met-an-added-group.md): without the registry, a gateway never met a group that had been added.
 - [S430](S430-a-gateway-never-found-a-replaced-registry.md): a gateway that was down while the registry's machines were replaced never found it again.
 - [S431](S431-a-hanging-gateway-stopped-exports.md): while the first gateway hung, `export`, `replace` and `add-group` always failed.
+- [S432](S432-a-forgotten-flow-blocked-its-session.md): after ten minutes without a gateway, a Go client with a short timeout was shut out for five more.
 - [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
@@ -307,7 +312,11 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P120](P120-an-export-failed-when-its-service-moved.md): an export failed when its service moved.
 - [P121](P121-down-during-a-replacement.md): `down` during a `replace` left a node running.
 - [P122](P122-clocks-that-did-not-disagree.md): a refusal blamed clocks that were right.
+- [P140](P140-degraded-for-a-roll-call.md): `status` called a sound group degraded for a roll call.
+- [P145](P145-an-overrun-took-a-minute-to-repay.md): with a tiny budget, making up for one long handler took a minute.
 - [P150](P150-safe-to-retire-and-refused.md): `drain` called a group safe to retire, and `retire` was refused.
 - [P160](P160-a-retired-replica-was-replaced.md): `replace` set a retired replica's disk aside, and then failed for ten minutes.
 - [P161](P161-pausing-an-order-that-had-ended.md): `pause --order` exited with 0 though nothing was paused.
 - [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
+- [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
+- [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.

@@ -31,7 +31,10 @@ type crew struct {
 	turns         ring
 	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
-	mailBytes     int        // what those are charged: see memory.go
+	lines         int        // that they have: see aside.go
+	withheld      int        // replies: see withheld.go
+	lackedRoom    int        // see countFailure
+	mailBytes     int        // what the messages are charged: see memory.go
 	recordBytes   int
 	unanswered    int        // calls that its services have made
 	budget, spent int64      // of fuel, in this round

@@ -10,6 +10,9 @@ import (
 	"meridian/internal/store"
 )
 
+// longestRepayment is the most entries that slow services wait for an overrun to be made up for, however small the budget is.
+const longestRepayment = 1000
+
 // post puts a message in one of a service's mailboxes. A frozen service's mailboxes are where its calls are held.
 func (h *Host) post(s *service, message []byte) {
 	box := s.mailboxFor(message)
@@ -120,7 +123,7 @@ func (h *Host) takeTurns(budget int64) grid.Time {
 	// Each entry makes up for a budget's worth of overrun. So those that are queued behind a long one are short.
 	h.overrun = max(h.overrun-whole, 0)
 	if over := -budget; h.isLong(over) {
-		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel)
+		h.overrun = min(h.overrun+over, 2*sandbox.MaxFuel, longestRepayment*whole)
 	}
 	wake := grid.Never
 	for _, w := range h.crews {
@@ -237,8 +240,9 @@ func (s *service) clientsNext() bool {
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
 func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
-	line := w.findLine(s, clock)
-	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || s.mail.len() > 0
+	reply := w.findWithheld(s, clock)
+	line := reply < 0 && w.findLine(s, clock)
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || reply >= 0 || s.mail.len() > 0
 	kept := s.nextKept().at <= calendar
 	pulse := s.nextPulse() <= clock
 	if !pulse && !sweep && !timer && !kept && !mail && s.burial == nil {
@@ -258,6 +262,9 @@ func (w *crew) step(s *service, client bool) int64 {
 		return stepWork
 	case sweep:
 		return stepWork + w.sweep(s)
+	case reply >= 0:
+		w.sendWithheld(s, reply)
+		return stepWork
 	case !timer && !kept || mail && s.handled%2 == 1: // none may starve the others
 	case kept && (!timer || s.handled%4 < 2):
 		return stepWork + w.hearAgain(s)

@@ -47,7 +47,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 			BackgroundError: func(err error) { s.fail(err) },
 			CompactionBegin: s.compactions.begin,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				s.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+				s.fail(fmt.Errorf("%w: %w", ErrDamaged, &tableError{info.Path, info.Details}))
 			},
 		},
 	}
@@ -55,7 +55,7 @@ func (s *Store) pebbleOptions(o Options) *pebble.Options {
 	p.Experimental.ReadSamplingMultiplier = -1 // reads never start compactions
 	p.Experimental.IngestSplit = func() bool { return true }
 	p.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, s.copies.tableEnd(start), nil
+		return pebble.SpanPolicy{}, s.tableEnd(start), nil
 	}
 	p.Experimental.EnableColumnarBlocks = func() bool { return false }
 	for i := range p.Levels {
