@@ -65,6 +65,9 @@ const (
 	sizeOfStretch = 10 // beside its price: a jump may land there
 	sizeOfBranch  = 4
 	priceFetch    = 4 // times the size
+	// Even an empty function has its look-up and a prologue, and may lie in a page of its own. Adding that to every size
+	// would push honest loops out of the model.
+	leastSize = 768
 )
 
 // emptyCodeCache appends what begins a message. Until the first, the clock stands still and nothing is fetched.
