@@ -24,7 +24,7 @@ So large replies can now take a full group to half of its reserve, as small ones
 Full disks still reject: a large reply in the last half of the callee's reserve, and calls that have no room to wait. `ReplyTo` still gives a call's handler `ErrNoRoom` for its own excess, or if the service holds too many outcomes for clients.
 
 **Attacked.** The fix had a bug of its own. A client's call that was told `busy` so made its gateway take the whole service for full, and refuse all its clients for as long as the outage lasted. Such a call now has a status of its own,
-and goes back to its client at once (`TestACallWhoseReplyHasNoRoomHoldsUpNoOther`; the protocol's version changes). That a service's later calls wait behind one is [S295](S295-a-caller-waits-for-a-third-services-room.md), which is mended up to a bound.
+and goes back to its client at once (`TestACallWhoseReplyHasNoRoomHoldsUpNoOther`; the protocol's version changes). That a service's later calls wait behind one is [S295](S295-a-caller-waits-for-a-third-services-room.md), which is open.
 
 Otherwise it held on real processes: 39 rounds of numbered calls for replies of up to 1 MB, with the caller's group down, under moves, aborted freezes, restarts, upgrades and retirements. Each ran once, in order, and got its reply. Full disks were not tried. The two changed tests were found stricter, by reading.
 

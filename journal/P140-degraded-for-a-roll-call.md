@@ -10,4 +10,7 @@
 
 **What it costs.** The protocol's version changes.
 
+**Attacked.** On real processes a group with only a roll call stayed `healthy`. One whose service asks a caller in the dead group whether it may forget it is still called `degraded`, for those 6 bytes.
+That line is true, and D60 forbids only the opposite error, so it was left.
+
 **Found by** the check of the promises (D60), on real processes.

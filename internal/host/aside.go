@@ -10,7 +10,7 @@ import (
 // Large replies must not pile up toward a service that can't take them, and no call may be rejected for that. So a call whose
 // handler gives such a reply is undone, and set aside until there is room. It heads a line, which all joins that must stay behind
 // its caller's calls. The callee's other callers, its timers and its outcomes go on, and the line takes nothing from their share of memory.
-// A client's call is turned back instead, since its client can send it again. A reply that is for a third service is withheld (withheld.go).
+// A client's call is turned back instead, since its client can send it again.
 //
 // No circle can form, because room never waits for a call to run: it comes when a stream is acknowledged, when outcomes leave a
 // mailbox, which they do whatever their handlers make of them, or when a notice lapses. A line is bounded as a mailbox is, by
@@ -45,10 +45,10 @@ type aside struct {
 
 // hasRoomFor keeps large replies from piling up toward a group that is down, or in a mailbox. Toward a group that answers, a
 // service that has little waiting is not held up for what others have sent.
-func (s *service) hasRoomFor(r room) bool { return r.toward == 0 || s.deleted || s.fits(r) }
-
-// fits is hasRoomFor without the exception for a deleted service, whose lines bring no replies.
-func (s *service) fits(r room) bool {
+func (s *service) hasRoomFor(r room) bool {
+	if r.toward == 0 || s.deleted {
+		return true
+	}
 	w := s.crew
 	caller, streams := &w.host.rows[r.toward], &w.env.Streams
 	if caller.notice != nil && w.env.Now < caller.notice.noRoomUntil || !w.streamFits(caller.Owner, 0, r.bytes) {
@@ -68,14 +68,14 @@ func (s *service) lacksRoom() bool {
 	return false
 }
 
-// waitsLongForRoom reports whether some call has been in a line, or some reply withheld, for longer than ReplyGap, or a timer
+// waitsLongForRoom reports whether some call has been in a line for longer than ReplyGap, or a timer
 // or an outcome is to be tried again for want of room.
 func (h *Host) waitsLongForRoom() bool {
-	if !slices.ContainsFunc(h.crews[:], func(w *crew) bool { return w.lines+w.withheld+w.lackedRoom > 0 }) {
+	if !slices.ContainsFunc(h.crews[:], func(w *crew) bool { return w.lines+w.lackedRoom > 0 }) {
 		return false
 	}
 	for s := range h.services {
-		if s.lackedRoom > 0 || s.withholdsLong() {
+		if s.lackedRoom > 0 {
 			return true
 		}
 		for l := range s.aside.lines.all {
@@ -141,9 +141,9 @@ func (s *service) lineFor(message []byte) *callLine {
 	return nil
 }
 
-// nextLook returns when the service's lines and withheld replies are next to be looked at.
+// nextLook returns when the service's lines are next to be looked at.
 func (s *service) nextLook() grid.Time {
-	if s.aside.lines.len()+len(s.withheld) == 0 {
+	if s.aside.lines.len() == 0 {
 		return grid.Never
 	}
 	return s.aside.lookAt

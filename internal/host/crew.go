@@ -32,7 +32,6 @@ type crew struct {
 	resting       []*service // until the next entry: they sit out their turns
 	messages      int        // that wait for its services
 	lines         int        // that they have: see aside.go
-	withheld      int        // replies: see withheld.go
 	lackedRoom    int        // see countFailure
 	mailBytes     int        // what the messages are charged: see memory.go
 	recordBytes   int

@@ -15,7 +15,7 @@ import (
 //
 // One call that stays unanswered holds that number back. So a callee with many copies asks their caller which outcomes it lacks, and drops
 // the rest. No copy is dropped for its room: what is left is a few small ones for each caller, and about as many as were lately on their
-// way, which the streams and mailboxes bound, and those of withheld replies (withheld.go). They outlast a delete (burial.go).
+// way, which the streams and mailboxes bound. They outlast a delete (burial.go).
 
 // given is the places of the copies for one caller, mostly in the order in which the outcomes were sent. The caller has been asked about those before the third.
 type given struct{ first, next, asked uint64 }
@@ -33,12 +33,9 @@ func readGiven(value []byte) (number uint64, status grid.Status, body []byte) {
 	return r.Uint(), grid.Status(r.Uint()), r.Rest()
 }
 
-// keepsGiven reports whether a caller with this record gets copies.
-func keepsGiven(c caller, known bool) bool { return known && c.askAt != grid.Never }
-
 func (w *crew) keepGiven(s *service, to *asker, status grid.Status, body []byte) {
 	c, ok := s.callers.get(callerID(to.service))
-	if !keepsGiven(c, ok) {
+	if !ok || c.askAt == grid.Never {
 		return
 	}
 	w.copyValue = append(wire.Uint(wire.Uint(emptied(w.copyValue), to.number), status), body...)
@@ -116,8 +113,6 @@ func (w *crew) onLacks(s *service, m *grid.Message) (done bool) {
 				w.eraseGiven(s, m.From, c.next)
 				w.eraseGiven(s, m.From, place)
 				w.writeGiven(s, m.From, place)
-				number, _, _ := readGiven(w.copyValue)
-				s.copyMoved(m.From, number, place)
 				w.charge(0, len(w.copyValue)*writeByteWork)
 			}
 			w.charge(outcomeWork, size*readByteWork)

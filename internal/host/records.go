@@ -227,7 +227,6 @@ type (
 	ticket   struct {
 		asker
 		deadline grid.Time // by the reply clock
-		withheld withholding
 	}
 )
 
@@ -235,15 +234,11 @@ func (id ticketID) appendKey(b []byte) []byte { return wire.Uint(append(b, tagTi
 
 func (t ticket) appendValue(b []byte) []byte {
 	b = t.session.append(wire.Uint(wire.Uint(b, t.service), t.gateway))
-	b = wire.Uint(wire.Uint(wire.Uint(b, t.number), t.stamp), t.deadline)
-	return wire.Uint(wire.Uint(wire.Uint(b, t.withheld.bytes), t.withheld.place), t.withheld.since)
+	return wire.Uint(wire.Uint(wire.Uint(b, t.number), t.stamp), t.deadline)
 }
 
 func readTicket(r *wire.Reader) ticket {
-	return ticket{
-		asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint(), grid.Time(r.Uint())}, grid.Time(r.Uint()),
-		withholding{int(r.Uint()), r.Uint(), grid.Time(r.Uint())},
-	}
+	return ticket{asker{grid.ServiceID(r.Uint()), uint16(r.Uint()), readSessionID(r), r.Uint(), grid.Time(r.Uint())}, grid.Time(r.Uint())}
 }
 
 // A session is one client's numbered calls. Those above dropped and up to ran have a saved outcome.

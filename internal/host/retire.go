@@ -124,7 +124,6 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	w.charge((s.tickets.len()+len(s.early))*reviewWork, 0)
 	c, _ := s.callers.get(callerID(m.From))
 	unsettled := readNumbers(m.Body)
-	maps.DeleteFunc(unsettled, func(number uint64, _ bool) bool { return deferred[number] }) // a withheld reply has a copy, but must wait for room
 	if w.sendGiven(s, m.From, unsettled); m.Number == 0 {
 		w.send(&grid.Message{Kind: grid.KindGiven, To: m.From, From: s.id, Number: c.lastRun, Body: appendNumbers(nil, deferred)})
 		return
@@ -138,7 +137,7 @@ func (w *crew) onInquiry(s *service, m *grid.Message) {
 	for r := wire.Read(m.Body); r.More(); {
 		w.charge(outcomeWork, 0)
 		switch to := (&asker{service: m.From, number: r.Uint()}); {
-		case !unsettled[to.number]:
+		case deferred[to.number] || !unsettled[to.number]:
 		case to.number > lastRun && !s.standIn:
 			w.conclude(s, to, grid.Rejected, []byte(reasonNeverRan))
 		default:

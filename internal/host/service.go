@@ -55,7 +55,6 @@ type service struct {
 	unanswered     tally
 	timerBytes     int
 	clientTickets  int
-	withheld       []withheldReply
 	failedTimers   int
 	lackedRoom     int                     // timers and kept outcomes: see countFailure
 	keptCharge     int                     // of its kept outcomes, in memory
@@ -158,13 +157,9 @@ func (h *Host) adopt(s *service) {
 	for name, t := range s.timers.rows.all {
 		s.countTimer(name, t, +1)
 	}
-	for id, t := range s.tickets.rows.all {
-		if s.countTicket(t.asker, +1); t.withheld.bytes > 0 {
-			s.withheld = append(s.withheld, withheldReply{t.service, t.number, id})
-		}
+	for _, t := range s.tickets.rows.all {
+		s.countTicket(t.asker, +1)
 	}
-	slices.SortFunc(s.withheld, withheldReply.compare)
-	s.crew.withheld += len(s.withheld)
 	for _, k := range s.kept.rows.all {
 		s.countKept(k, +1)
 	}

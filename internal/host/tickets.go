@@ -263,7 +263,7 @@ func (s *service) afterElection() bool { return s.countedTo == s.clock+1 }
 func (s *service) addTicket(id ticketID, to asker) {
 	wait := s.crew.env.Limits.Client.MaxReplyWait.Get()
 	s.countTicket(to, +1)
-	s.tickets.put(s, id, ticket{asker: to, deadline: s.replyClock().Add(wait)})
+	s.tickets.put(s, id, ticket{to, s.replyClock().Add(wait)})
 	s.sweepBy(s.clock.Add(s.crew.limits.ReplyTick.Clamp(wait)))
 }
 
@@ -309,9 +309,6 @@ func (w *crew) expireTickets(s *service) grid.Time {
 	var waits map[ticketID]time.Duration
 	ids, next := due(s, func(yield func(ticketID, grid.Time) bool) {
 		for id, t := range s.tickets.rows.all {
-			if t.withheld.bytes > 0 {
-				continue
-			}
 			at := t.deadline.Add(s.stoodStill)
 			if at <= s.clock && waits == nil {
 				waits = w.waits(s)

@@ -118,7 +118,7 @@ func (t *handler) appendEffects(b []byte, used int64) []byte {
 		b = wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, int(c.handler)), c.deadline), c.method), c.body)
 	}
 	for _, r := range t.replies {
-		b = wire.Bool(wire.Bytes(wire.Uint(append(b, opReplyTo), r.ticket), r.body), r.withheld)
+		b = wire.Bytes(wire.Uint(append(b, opReplyTo), r.ticket), r.body)
 	}
 	for _, staged := range t.timers {
 		if staged.cancel {
@@ -147,11 +147,7 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 				r.Fail()
 			}
 		case opReplyTo:
-			reply := stagedReply{ticketID(r.Uint()), r.Bytes(), r.Bool()}
-			if waiting, _ := t.service.tickets.get(reply.ticket); waiting.withheld.bytes > 0 || reply.withheld && (waiting.service == 0 || len(reply.body) == 0) {
-				r.Fail()
-			}
-			t.replies = append(t.replies, reply)
+			t.replies = append(t.replies, stagedReply{ticketID(r.Uint()), r.Bytes()})
 		case opSetTimer:
 			name := timerName(r.Bytes())
 			t.timers = append(t.timers, stagedTimer{name: name, timer: timer{at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Bytes())}})

@@ -240,9 +240,8 @@ func (s *service) clientsNext() bool {
 // step does one piece of a service's work, and returns its cost in fuel, or 0 if there was none.
 func (w *crew) step(s *service, client bool) int64 {
 	clock, calendar := s.times()
-	reply := w.findWithheld(s, clock)
-	line := reply < 0 && w.findLine(s, clock)
-	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || reply >= 0 || s.mail.len() > 0
+	line := w.findLine(s, clock)
+	sweep, timer, mail := s.sweepAt <= clock, s.nextTimer().at <= calendar, client || line || s.mail.len() > 0
 	kept := s.nextKept().at <= calendar
 	pulse := s.nextPulse() <= clock
 	if !pulse && !sweep && !timer && !kept && !mail && s.burial == nil {
@@ -262,9 +261,6 @@ func (w *crew) step(s *service, client bool) int64 {
 		return stepWork
 	case sweep:
 		return stepWork + w.sweep(s)
-	case reply >= 0:
-		w.sendWithheld(s, reply)
-		return stepWork
 	case !timer && !kept || mail && s.handled%2 == 1: // none may starve the others
 	case kept && (!timer || s.handled%4 < 2):
 		return stepWork + w.hearAgain(s)

@@ -84,36 +84,6 @@ func TestTwinsAgreeOnServicesThatAreDeletedOnFullDisks(t *testing.T) {
 	}
 }
 
-// Here most replies are large and have little room, and those that were put off are brought by calls.
-func TestTwinsAgreeOnRepliesThatAreWithheld(t *testing.T) {
-	most := 0
-	for seed := range *twinSeeds {
-		t.Run(fmt.Sprint(*firstTwinSeed+seed), func(t *testing.T) {
-			p := newPlay(t, *firstTwinSeed+seed)
-			p.byCall = true
-			p.limits.Host.SmallReplyBytes.Set(64)
-			p.limits.Host.BacklogBytes.Set(1 << (8 + seed%6))
-			for range 1200 {
-				p.disturb()
-				g := p.groups[p.IntN(len(p.groups))]
-				if to, from := p.rows[p.IntN(playServices)], p.rows[p.IntN(playServices)]; to.Owner == uint32(g.id) && from.Owner != to.Owner {
-					for i := range g.replicas {
-						g.replicas[i].host.noticeOf(grid.ServiceID(from.Service)).noRoomUntil = g.replicas[i].host.env.Now.Add(3 * time.Second)
-					}
-				}
-				p.entry(g)
-				for s := range g.replicas[0].host.services {
-					most = max(most, len(s.withheld))
-				}
-			}
-			p.conclude()
-		})
-	}
-	if t.Log("a service withheld up to", most); most == 0 {
-		t.Fail()
-	}
-}
-
 const playGroups, playServices = 3, 5
 
 type play struct {
@@ -129,7 +99,6 @@ type play struct {
 	numbers map[[2]uint64]uint64 // of the clients' calls, by service and session
 	broken  bool                 // timers' and outcomes' handlers trap
 	calm    bool
-	byCall  bool // a reply that was put off is brought by a call
 }
 
 type playedMove struct {
@@ -437,7 +406,7 @@ func (r *twin) describe() string {
 	for s := range h.services {
 		b = fmt.Appendf(b, "%x", s.head.appendValue(nil))
 		b = fmt.Appendln(b, "", s.id, s.debt, s.inTurns, s.wokenTurns, s.mailBytes, s.unanswered, s.timerBytes, s.clientTickets, s.failedTimers, s.keptCharge, s.keptBytes,
-			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct, s.outcomeBytes, s.aside.bytes, s.nextLook(), s.crew.lines, s.crew.withheld, s.withheld, s.crew.lackedRoom, s.lackedRoom)
+			s.chargedBytes, s.nextTimer(), s.nextKept(), s.conduct, s.outcomeBytes, s.aside.bytes, s.nextLook(), s.crew.lines, s.crew.lackedRoom, s.lackedRoom)
 	}
 	return string(b)
 }
@@ -534,9 +503,6 @@ func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, er
 		_ = h.Put([]byte("latest"), nil)
 		return allowed, sandbox.ErrOutOfFuel
 	}
-	if string(m.Method) == "give" || string(m.Method) == "gave" {
-		return fuel, p.give(h, m)
-	}
 	if m.Kind == sandbox.KindCall {
 		return fuel, p.runErrand(h, m, random)
 	}
@@ -558,32 +524,13 @@ func (p *play) Run(h sandbox.Host, m *sandbox.Message, allowed int64) (int64, er
 		}
 	}
 	err := errors.Join(h.Delete(key), h.Put([]byte("latest"), m.Body[:len(m.Body)/64]))
-	if err == nil && ticket != 0 && p.byCall {
-		what := wire.Uint(wire.Uint(nil, ticket), replyBytes)
-		err = h.Call([]byte(m.Self), []byte("give"), what, []byte("gave"), what, 0)
-	} else if err == nil && ticket != 0 {
+	if err == nil && ticket != 0 {
 		if err = h.ReplyTo(ticket, make([]byte, replyBytes)); err == sandbox.ErrNoTicket {
 			p.t.Errorf("the ticket of %s has not waited for a handler of kind %d", m.Self, m.Kind)
 			err = nil
 		}
 	}
 	return fuel, err
-}
-
-// give replies in a call's handler, or in that of its outcome if the call was rejected.
-func (p *play) give(h sandbox.Host, m *sandbox.Message) error {
-	r := wire.Read(m.Body)
-	if m.Kind == sandbox.KindOutcome {
-		if r = wire.Read(m.Context); m.Status == sandbox.Replied {
-			return nil
-		}
-	}
-	err := h.ReplyTo(r.Uint(), make([]byte, r.Uint()))
-	if err == sandbox.ErrNoTicket {
-		p.t.Errorf("the ticket of %s has not waited for the call that brings its reply", m.Self)
-		return nil
-	}
-	return err
 }
 
 func (p *play) runErrand(h sandbox.Host, m *sandbox.Message, random *rand.Rand) (err error) {

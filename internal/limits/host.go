@@ -23,8 +23,7 @@ type Host struct {
 	// MaxTimers is how many timers it may have.
 	MaxTimers Count `default:"1024" draw:"1.."`
 	// MaxSavedBytes is how many bytes of outcomes it keeps for clients. Further calls are refused. Replies that were put
-	// off may take as much again, and all of it has to be copied when the service moves. It withholds replies to services only
-	// while its copies of their outcomes take less than this.
+	// off may take as much again, and all of it has to be copied when the service moves.
 	MaxSavedBytes DiskBytes `default:"128MiB" draw:"1B.."`
 	// ShelfBytes is how much it keeps on disk of outcomes that have had their time, and again of the marks of idle sessions. With
 	// more than this in copies of the outcomes that it has sent to services, it asks those which they lack.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,21 +33,20 @@ func DamagedTable(failure error) string {
 // Lacks reports whether a store that isn't open certainly has no use for the table with this name. A snapshot goes on reading
 // tables that have been erased, so damage may be found in one. It has not spread, since a compaction checks what it reads.
 func Lacks(fsys vfs.FS, dir string, o Options, name string) bool {
-	s, err := openDamaged(fsys, dir, o)
+	s := newStore(fsys, dir, &o)
 	defer s.Close()
-	if err != nil {
+	if s.openDamaged(o) != nil {
 		return false
 	}
 	runs, err := s.listRuns(wholeRange)
 	return err == nil && !slices.ContainsFunc(runs, func(r run) bool { return fsys.PathBase(r.path) == name })
 }
 
-// openDamaged opens a store without reading its tables. The store must be closed even after an error.
-func openDamaged(fsys vfs.FS, dir string, o Options) (*Store, error) {
-	s := newStore(fsys, dir, &o)
+// openDamaged opens Pebble without reading its tables.
+func (s *Store) openDamaged(o Options) error {
 	options := s.pebbleOptions(o)
 	options.DisableConsistencyCheck, options.DisableTableStats = true, true // both would stop at a damaged table
-	return s, s.openTables(options, &scheduler{gate: &s.compactions})
+	return s.openTables(options, &scheduler{gate: &s.compactions})
 }
 
 // Repair reads every block of the copies in a store that isn't open, erases the copies that are damaged, and returns
@@ -58,11 +56,11 @@ func openDamaged(fsys vfs.FS, dir string, o Options) (*Store, error) {
 // No copy shares a table, so its damage touches nothing else, and the rest isn't read. If that is damaged too, it is
 // reported like any damage, when it is next used.
 func Repair(fsys vfs.FS, dir string, o Options, found func() error) (erased []SpaceID, err error) {
-	s, err := openDamaged(fsys, dir, o)
+	s := newStore(fsys, dir, &o)
 	defer s.Close()
-	if err == nil {
+	if err = s.openDamaged(o); err == nil {
 		s.knownDamaged = o.DamagedTable
-		erased, err = s.damagedCopies(cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
+		erased, err = s.damagedCopies(o.Log)
 	}
 	if len(erased) > 0 {
 		if err = found(); err == nil {
