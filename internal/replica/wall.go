@@ -69,9 +69,9 @@ func (f *facts) takeClocks(from int, s *control.Standing) {
 	}
 	w.readings[from] = time.Duration(s.Clock) - f.heardAt[from]
 	// That is early by however long the standing was on its way. The replica's steady time lags the leader's, so the difference of its
-	// two clocks is late, but by no delay of this standing's. A kept time that lies between the two has not been shown to be wrong.
-	if w.kept != 0 && s.SteadyTime != 0 && w.kept <= time.Duration(s.Clock-s.SteadyTime) {
-		w.readings[from] = max(w.readings[from], w.kept+f.steady.offset)
+	// two clocks is late, but by no delay of this standing's. The reading is the time between the two that is nearest to the kept one.
+	if w.kept != 0 && s.SteadyTime != 0 {
+		w.readings[from] = max(w.readings[from], min(w.kept, time.Duration(s.Clock-s.SteadyTime))+f.steady.offset)
 	}
 	f.readClocks()
 }

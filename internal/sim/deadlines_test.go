@@ -60,19 +60,26 @@ func TestOrderIsKeptAroundACallThatMissesItsDeadline(t *testing.T) {
 
 // L433. The followers' readings of their clocks wait for the leader too, and are old when it takes them.
 func TestAPauseOfTheLeaderDoesNotTurnTheTimeBack(t *testing.T) {
-	story(t, calm(1, 3), func(s *simulation) {
-		callee := s.deployOn(0)[0]
-		client := s.newSession(callee)
-		s.expectMissed(s.performBy(s.TrueTime().Add(time.Minute), client, witness.Task{}), false)
-		for range 40 {
-			s.pass(s.Between(500*time.Millisecond, time.Second))
-			resume := s.pause(s.awaitLeader(s.groups[0]))
-			s.pass(200 * time.Millisecond)
-			resume()
-			s.pass(10 * time.Millisecond)
-			s.expectMissed(s.performBy(s.TrueTime().Add(-50*time.Millisecond), client, witness.Task{}), true)
-		}
-	})
+	for _, step := range []time.Duration{0, -15 * time.Millisecond} {
+		t.Run(fmt.Sprint("clocks step by ", step), func(t *testing.T) {
+			story(t, calm(1, 3), func(s *simulation) {
+				callee, g := s.deployOn(0)[0], s.groups[0]
+				client := s.newSession(callee)
+				s.expectMissed(s.performBy(s.TrueTime().Add(time.Minute), client, witness.Task{}), false)
+				for range 40 {
+					s.setClocks(0, clocksOf(g.members...)...)
+					s.pass(s.Between(1500*time.Millisecond, 2*time.Second))
+					s.expectMissed(s.performBy(s.TrueTime().Add(time.Minute), client, witness.Task{}), false)
+					s.setClocks(step, clocksOf(g.members...)...)
+					resume := s.pause(s.awaitLeader(g))
+					s.pass(200 * time.Millisecond)
+					resume()
+					s.pass(10 * time.Millisecond)
+					s.expectMissed(s.performBy(s.TrueTime().Add(-50*time.Millisecond), client, witness.Task{}), true)
+				}
+			})
+		})
+	}
 }
 
 func TestADeadlinePassesDuringAMove(t *testing.T) {
