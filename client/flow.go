@@ -253,8 +253,10 @@ func (l *link) resendRefused(f *flow) {
 	l.advance(f)
 }
 
+func tagAfter(tag uint64) uint64 { return tag%(1<<pipeline.TagBits-1) + 1 }
+
 func (l *link) nextTag() uint64 {
-	l.tag = l.tag%(1<<pipeline.TagBits-1) + 1
+	l.tag = tagAfter(l.tag)
 	return l.tag
 }
 

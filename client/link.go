@@ -324,7 +324,7 @@ func (l *link) takeFrame(frame []byte) error {
 	l.lock()
 	defer l.unlock()
 	var o pipeline.Outcome
-	gaveUp := false
+	gaveUp, lastTag := false, l.tag
 	for r := wire.Read(frame); r.More(); {
 		if o.Read(&r); r.Err() != nil {
 			return r.Err()
@@ -342,6 +342,13 @@ func (l *link) takeFrame(frame []byte) error {
 		}
 	}
 	if gaveUp && len(l.client.gateways) > 1 && l.now-l.fruitful >= barrenLimit {
+		// The attempts that this frame has brought are still in the batch. If they never leave, they cause no doubt.
+		l.conn, l.batch = nil, pipeline.Batch{}
+		for lastTag != l.tag {
+			if lastTag = tagAfter(lastTag); l.attempts[lastTag] != nil {
+				l.forgetAttempt(l.attempts[lastTag])
+			}
+		}
 		return errBarren
 	}
 	return nil

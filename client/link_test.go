@@ -3,6 +3,7 @@ package client
 import (
 	"net"
 	"testing"
+	"time"
 
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
@@ -55,4 +56,25 @@ func FuzzOutcomes(f *testing.F) {
 			t.Errorf("the callers were told %v times", told)
 		}
 	})
+}
+
+// L434. The resend that a refusal brings is not written if that refusal also ends the connection.
+func TestLeavingAGatewayThatHasRefusedACallPutsItInNoDoubt(t *testing.T) {
+	c, err := New(Config{Gateways: []string{"http://localhost:1", "http://localhost:2"}, Connections: 1, Timeout: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	socket, _ := net.Pipe()
+	l := c.links[0]
+	l.started, l.conn = true, &connection{Conn: socket, socket: socket} // the test plays the link's goroutines
+	c.session.Go("a", "method", nil, func(Reply, error) {})
+	call := l.attempts[1]
+	l.batch, l.fruitful, call.sentAt = pipeline.Batch{}, -attemptTimeout, -attemptTimeout
+
+	err = l.takeFrame((&pipeline.Outcome{Tag: 1, Code: outcome.Unavailable}).Append(nil))
+	unwritten := l.batch.Len()
+	if l.disconnected(err); err != errBarren || unwritten > 0 || call.mayRun() {
+		t.Fatalf("%v; %d bytes could still be written, and the call may run: %v", err, unwritten, call.mayRun())
+	}
 }

@@ -16,8 +16,10 @@ The service then moves, whole. `TestALateOrderDoesNotMoveAServiceThatWasToldToSt
 
 **The tests.** `TestACommandThatAProxyHeldUpDoesNotUndoTheNext` in `e2e`, `TestAChangeWhoseClientHasHungUpDoesNotUndoItsNext` in `admin`, and `TestACommandThatWasHeldUpDoesNotUndoALaterOne` in `registry`, which has each kind.
 
-**What it costs.** One more entry of the registry before each such change, and for the command line one more request, which counts toward its token's rate. If that leaves none for the change, it waits a second (`TestATokenWithTheLowestRateCanMakeAChange`).
+**What it costs.** One more entry of the registry before each such change, and for the command line one more request, which counts toward its token's rate. It waits for that rate, where it used to fail (`TestATokenWithTheLowestRateCanMakeAChange`).
 An order writes each of its services' records once more.
 Of two changes of one thing at once, the first may be refused. The registry's commands and records have new fields (`entryFormat`, its `stateFormat`).
+
+**Attacked.** On real processes, a proxy held each kind of command past a later one, or lost its answer, and every late command was refused where the later one had set the same thing, and every resend took effect once. A late order still emptied a group after `drain --undo`, moved services that had been pinned since, and undid a `move --plan` that had found its service in place. The extra request also made some commands fail for tokens with a rate of 2 to 5. All but the plan are mended.
 
 **Found by** reading.

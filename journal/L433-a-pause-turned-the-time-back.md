@@ -15,4 +15,6 @@ The reading counts as the time between those bounds that is nearest to the log's
 
 **Attacked.** The first fix fell back to the lower bound once the log's time was above the upper. So a pause just after a correction of 3 ms still had late calls run. That is mended, and the test has both cases.
 
+**Attacked again.** With the mend, on real processes, no late call ran under pauses, elections and restarts, and clocks that were wrong by 5 s and by an hour were followed and corrected.
+
 **Found by** an independent tester, on real processes.

@@ -10,4 +10,7 @@
 
 **What it costs.** Nothing. A call that *is* in doubt for over 5 minutes still ends as `expired`, which is true of it.
 
+**Attacked.** The fix held only with one gateway. With two, the client left a gateway that had refused the call just as it made the next attempt, and so put the call in doubt itself. That attempt is now taken back before it is written
+(`TestLeavingAGatewayThatHasRefusedACallPutsItInNoDoubt`). Other calls that are at that gateway just then are still in doubt, rightly.
+
 **Found by** an independent tester, on real processes.

@@ -13,4 +13,6 @@ Having the simulation excuse such a group was tried first, and not kept: it woul
 
 **What it costs.** Nothing with the defaults.
 
+**Attacked.** It was only read. The new bound comes from the entry's budget, which all replicas share, an entry with no budget never reaches it, and with the defaults the older bound is the lower one.
+
 **Found by** a [seed](wide-seeds.md).

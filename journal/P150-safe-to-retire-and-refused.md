@@ -11,4 +11,6 @@ By reading, the same followed if the deleted service's move was aborted, or foun
 
 **What it costs.** A new field of the survey, and one more pass over the table for each empty group that is being drained.
 
+**Attacked.** On real processes, 24 deletions were raced against `drain`. No drain that had succeeded was seen to be contradicted by the next, but the bug's narrow moment may never have been hit. The fix, which was read, uses the very test that `retire` applies.
+
 **Found by** reading.

@@ -10,4 +10,6 @@
 
 **What it costs.** Nothing.
 
+**Attacked.** On a local grid, `replace` of a retired group's replica was refused with the right words, 2 times of 2, and `down` then worked.
+
 **Found by** an independent tester, on real processes.

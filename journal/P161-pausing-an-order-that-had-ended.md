@@ -10,4 +10,6 @@
 
 **What it costs.** Nothing.
 
+**Attacked.** On real processes, `pause`, `resume` and `cancel` of an order that had ended exited with 1. Steering a running move still worked, also when its answer was lost once.
+
 **Found by** an independent tester, on real processes.

@@ -8,6 +8,8 @@
 
 **The test.** `TestAGatewayThatHasNotHeardTheRegistryKnowsTodaysGroups`, in `internal/admin`, on real processes.
 
-**What it costs.** While the registry doesn't answer, a group that has been provisioned and has not joined yet is listed too.
+**What it costs.** While the registry doesn't answer, a group that has been provisioned and has not joined yet is listed too. So is one that was retired while this gateway was down, since it has not been told.
+
+**Attacked.** The case that showed it was run again on real processes, and is mended. A gateway that was down during the retirement, and starts while the registry is down, still lists the retired group as `down` until the registry is back.
 
 **Found by** an independent tester, on real processes.

@@ -30,4 +30,6 @@ And whatever writes the kept keys anew needs room for the copies, which is just 
 **Attacked.** The intake's fix held. `TestACrashDuringAnIntakeOfSeveralTablesIsHarmless` cuts the power before each sync of a move's intake and of a restore, about 95 in all, while they land several tables at a time. Each resumed copy was whole.
 On real processes, deleting two services of 40 MiB on full disks, with 27 MiB of the reserve left, freed 82 MiB.
 
+**Attacked again.** On real processes, 7 GB were written in place to large services under 51 moves, 14 deletes and 52 kills, each in the middle of writing several tables, some of a whole group or with a wiped disk. All 173 read-backs of every key of a service matched. In three runs on full disks, deleting two such services while their caller's group was paused freed 78 to 108 MiB a replica, and the other services were whole after restarts.
+
 **Found by** an independent tester, on real processes.

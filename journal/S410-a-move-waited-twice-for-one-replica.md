@@ -14,4 +14,6 @@ since missing a copy may cost it a whole new state. Pacing now says so.
 **The test.** `TestAMoveWaitsOnlyOnceForAReplicaThatFetchesNothing`, in `internal/sim`. Without the fix its move takes 21 s. With this change alone, both seeds pass at their own commits, and no check was changed for them.
 Six such moves in a row would still take a minute.
 
+**Attacked.** It was only read. It shortens the wait for a replica beyond the majority, and doesn't change who counts toward that majority, so nothing was found.
+
 **Found by** two [wide seeds](wide-seeds.md).

@@ -14,4 +14,6 @@ That gives the group no vote on a lease. [Replacements](S430-a-gateway-never-fou
 
 **What it costs.** Those probes. While a gateway is down, those replicas dial it and ask the registry for its address, every 2 s.
 
+**Attacked.** On real processes, a gateway was down while a group was added, one first group was retired and all machines of the other were replaced. It came back with no registry and no other gateway, and answered calls to the added group, 2 times of 2.
+
 **Found by** reading.

@@ -162,8 +162,7 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 	defer cancel()
 	key, asOf := rand.Text(), ""
 	keyed := func(ctx context.Context, request *connect.Request[Q]) (_ *connect.Response[A], err error) {
-		reads := asOf == "" && r.asOf != nil && mayUndo(request.Msg)
-		if reads {
+		if asOf == "" && r.asOf != nil && mayUndo(request.Msg) {
 			if asOf, err = r.asOf(ctx); err != nil {
 				return nil, err
 			}
@@ -171,15 +170,14 @@ func ask[Q, A any](ctx context.Context, r *remote, call procedure[Q, A], request
 		if request.Header().Set(apiv1.KeyHeader, key); asOf != "" {
 			request.Header().Set(apiv1.AsOfHeader, asOf)
 		}
-		response, err := call(ctx, request)
-		if reads && overRate(err) && pause(ctx, time.Second) == nil { // the reading may have used up a token's whole rate
-			return call(ctx, request)
-		}
-		return response, err
+		return call(ctx, request)
 	}
 	var waiting error
 	for {
 		answer, err := askOnce(ctx, r, keyed, request)
+		for overRate(err) && pause(ctx, time.Second) == nil { // a command is many requests, which a token's rate may not allow at once
+			answer, err = askOnce(ctx, r, keyed, request)
+		}
 		switch {
 		case err == nil:
 			return answer, nil

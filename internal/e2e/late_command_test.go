@@ -57,5 +57,7 @@ func TestATokenWithTheLowestRateCanMakeAChange(t *testing.T) {
 	u := newUser(t)
 	g := gridtest.Start(t, localgrid.Options{Groups: 1, Replicas: 1})
 	slow := u.run("--token %s --endpoint %s token create ann --role operate --rate 1", g.Token(), g.Gateways()[0])
-	u.run("--token %s --endpoint %s autopilot on", strings.TrimSpace(slow), g.Gateways()[0])
+	for _, command := range []string{"autopilot on", "deploy examples/counter --address a,b", "upgrade examples/counter --address a,b"} {
+		u.run("--token %s --endpoint %s %s", strings.TrimSpace(slow), g.Gateways()[0], command)
+	}
 }
