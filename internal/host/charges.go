@@ -147,9 +147,10 @@ type Stopwatch interface {
 // A timing is how long a service's recent steps took on this replica, and what they were priced at and charged.
 type timing struct {
 	took, priced, charged time.Duration
+	longest               time.Duration // the most that one step has taken beyond its charge, since the last overtime
 }
 
-func (t *timing) fade() { *t = timing{t.took / 2, t.priced / 2, t.charged / 2} }
+func (t *timing) fade() { *t = timing{t.took / 2, t.priced / 2, t.charged / 2, t.longest / 2} }
 
 const (
 	// tolerance is how many times its charge a service may take before it has overtime.
@@ -163,7 +164,8 @@ const (
 // time notes how long the last step took.
 func (w *crew) time(s *service, used, charge int64) {
 	t, least := &s.meter.timing, &w.limits.LeastOvertime
-	t.took += w.watch.Lap(tolerance*timeOf(charge) + lapSlack)
+	lap := w.watch.Lap(tolerance*timeOf(charge) + lapSlack)
+	t.took, t.longest = t.took+lap, max(t.longest, lap-timeOf(charge))
 	t.priced, t.charged = t.priced+timeOf(used), t.charged+timeOf(charge)
 	if !least.Reached(t.took - tolerance*t.charged) {
 		return
@@ -171,10 +173,11 @@ func (w *crew) time(s *service, used, charge int64) {
 	// One hitch in a service that has hardly run says little about its next step, so the factor is damped.
 	factor := t.took / (t.priced + least.Get()/4 + 1)
 	o := &control.Overtime{Service: uint32(s.id), Nanos: int64(t.took - t.charged), Factor: uint32(min(factor, maxFactor))}
+	o.OthersNanos = max(o.Nanos-int64(t.longest), 0)
 	if w.overtime = append(w.overtime, o); w.limits.LongHoldUp.Reached(t.took - t.charged) {
 		s.unlogged = holdUp{o, w.env.Now}
 	}
-	t.charged = t.took
+	t.charged, t.longest = t.took, 0
 }
 
 // A holdUp is a step so long that the leader may have lost its office before it could log that. So every replica that has
@@ -222,9 +225,11 @@ func (h *Host) onOvertime(o *control.Overtime) {
 	s.debt, s.unlogged = max(s.debt, 0)+fuel(over), holdUp{}
 	s.factor, s.factorAt = min(int64(o.Factor), maxFactor), h.env.Now
 	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
-	// this gets a share of the time that falls as its steps get longer.
+	// this gets a share of the time that falls as its steps get longer. Many short ones are not one long one: it would
+	// rest for so long that the resends which gather meanwhile would make it rest again.
 	if least := &h.limits.HoldUp; least.Reached(over) {
-		rest := h.limits.LongestRest.Clamp(over * (over / least.Get()))
+		longest := min(max(time.Duration(o.Nanos-o.OthersNanos), 0), over)
+		rest := h.limits.LongestRest.Clamp(over * max(longest/least.Get(), 1))
 		s.restUntil = max(s.restUntil, h.env.Now.Add(rest))
 		// It is still slow when it wakes. Or several that have rested together would all run in one entry again.
 		s.slowUntil = max(s.slowUntil, s.restUntil.Add(rest))

@@ -276,6 +276,19 @@ func TestAServiceThatHeldUpItsGroupRests(t *testing.T) {
 }
 
 // The leader that ran the step has lost its office before it could log that.
+// S441.
+func TestManyShortStepsDoNotRestAServiceAsOneLongStepDoes(t *testing.T) {
+	const step = 2 * time.Millisecond
+	g := newBench(t)
+	g.host.Time(func() Stopwatch { return steadyWatch(step) })
+	g.calls(20_000, inOneSession)
+	took := step * time.Duration(len(g.ran))
+	g.logOvertime()
+	if rest := g.host.rows[a].service.restUntil.Sub(g.host.env.Now); took < time.Second || rest < took/4 || rest > took {
+		t.Fatalf("an entry took %v, and the service rests for %v", took, rest)
+	}
+}
+
 func TestAHoldUpIsRememberedUntilItIsLoggedAndThenNamed(t *testing.T) {
 	g := newBench(t)
 	g.machine.Lead(false)

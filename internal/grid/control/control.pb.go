@@ -2508,6 +2508,7 @@ type Overtime struct {
 	Nanos   int64                  `protobuf:"varint,2,opt,name=nanos,proto3" json:"nanos,omitempty"`
 	// How many times their price its recent steps took.
 	Factor        uint32 `protobuf:"varint,3,opt,name=factor,proto3" json:"factor,omitempty"`
+	OthersNanos   int64  `protobuf:"varint,4,opt,name=others_nanos,json=othersNanos,proto3" json:"others_nanos,omitempty"` // the part of nanos that was not of its longest step
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2559,6 +2560,13 @@ func (x *Overtime) GetNanos() int64 {
 func (x *Overtime) GetFactor() uint32 {
 	if x != nil {
 		return x.Factor
+	}
+	return 0
+}
+
+func (x *Overtime) GetOthersNanos() int64 {
+	if x != nil {
+		return x.OthersNanos
 	}
 	return 0
 }
@@ -5121,11 +5129,12 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
 	"no_gateway\x18G \x01(\bR\tnoGatewayB\t\n" +
 	"\a_scribeB\a\n" +
-	"\x05_wallJ\x04\b\a\x10\b\"R\n" +
+	"\x05_wallJ\x04\b\a\x10\b\"u\n" +
 	"\bOvertime\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05nanos\x18\x02 \x01(\x03R\x05nanos\x12\x16\n" +
-	"\x06factor\x18\x03 \x01(\rR\x06factor\"z\n" +
+	"\x06factor\x18\x03 \x01(\rR\x06factor\x12!\n" +
+	"\fothers_nanos\x18\x04 \x01(\x03R\vothersNanos\"z\n" +
 	"\n" +
 	"DiskCredit\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x12R\x05limit\x12\x1c\n" +
