@@ -5,10 +5,12 @@
 **The cause.** Pebble searches a bad block for the flipped bit, which takes 20 to 45 s if the block has a value of 1 MiB. Meanwhile the move ended, and a checkpoint erased the copy. Then the reader's snapshot reported the damage.
 At the restart no copy explained the mark that this had left, so it was put down to the state. Any table that a snapshot holds after it has left the store could do the same, such as a deleted service's during a catch-up.
 
-**The fix** ([`replica/disk.go`](../internal/replica/disk.go)). The mark names the table. If the store no longer has that table, the state is kept. If it is a copy's, that copy is erased without a second search, for which the replica used to stay down.
+**The fix** ([`replica/disk.go`](../internal/replica/disk.go)). The mark's name has the table's in it. If the store no longer has that table, the state is kept. If it is a copy's, that copy is erased without a second search, for which the replica used to stay down.
 
 **The test.** `TestDamageToAnErasedCopyCostsNoState`, in `internal/replica`, for three kinds of reader. It also demands that damage to a table in use still costs the state.
 
-**What it costs.** One more opening of the store after damage. The first search still takes its time, and may get the move aborted. On a disk with no free block the mark has no name, and counts as before.
+**What it costs.** One more opening of the store after damage. The first search still takes its time, and may get the move aborted.
+
+**Attacked.** At first the table's name was the mark's content. A kill just after the file was made left it empty, 2 times of 6, and the state was set aside. So it is now in the file's name, and the test empties the file.
 
 **Found by** an independent tester, on real processes.

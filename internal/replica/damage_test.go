@@ -87,6 +87,11 @@ func TestDamageToAnErasedCopyCostsNoState(t *testing.T) {
 				t.Fatalf("the reading ended with %v", err)
 			}
 			_ = r.store.Close()
+			for _, name := range r.damageMarks() { // a kill or a full disk may leave a file empty
+				f, err := disk.Create(r.cfg.path(name), vfs.WriteCategoryUnspecified)
+				must(err)
+				must(f.Close())
+			}
 
 			r = open()
 			defer r.store.Close()

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,7 +27,7 @@ const (
 	logDir     = "log"
 	stateDir   = "state"
 	damagedDir = "state.damaged" // set aside until another state has replaced it, in case it is the last copy
-	damageMark = "damage-found"  // has the name of the table, if the damage was in one
+	damageMark = "damage-found"  // and a dot and the table's name, if the damage was in one. A name needs no block, and no crash leaves half of it
 )
 
 // Folders are those in a replica's folder that hold its data.
@@ -76,7 +76,7 @@ func (r *Replica) openState() (err error) {
 		return err
 	}
 	defer func() { r.markUnreadable(err) }()
-	if _, err = r.cfg.FS.Stat(r.cfg.path(damageMark)); err == nil {
+	if len(r.damageMarks()) > 0 {
 		err = store.ErrDamaged
 	} else {
 		err = r.openStore()
@@ -121,7 +121,9 @@ func (r *Replica) openStore() (err error) {
 func (r *Replica) repairStore(damage error) error {
 	// The mark goes first. After a crash, a mark that no copy explains would cost the whole state.
 	options := r.storeOptions()
-	options.DamagedTable = r.markedTable()
+	if marks := r.damageMarks(); len(marks) == 1 {
+		_, options.DamagedTable, _ = strings.Cut(marks[0], ".")
+	}
 	erased, err := store.Repair(r.cfg.FS, r.cfg.path(stateDir), options, r.removeDamageMark)
 	switch {
 	case err != nil:
@@ -144,33 +146,26 @@ func (r *Replica) markDamage(cause error) {
 	if r.markUnreadable(cause); !errors.Is(cause, store.ErrDamaged) {
 		return
 	}
-	if mark, err := r.cfg.FS.Create(r.cfg.path(damageMark), vfs.WriteCategoryUnspecified); err == nil {
-		if path := store.DamagedTable(cause); path != "" {
-			_, _ = fmt.Fprintln(mark, r.cfg.FS.PathBase(path))
-			_ = mark.Sync()
-		}
+	name := damageMark
+	if path := store.DamagedTable(cause); path != "" {
+		name += "." + r.cfg.FS.PathBase(path)
+	}
+	if mark, err := r.cfg.FS.Create(r.cfg.path(name), vfs.WriteCategoryUnspecified); err == nil {
 		_ = mark.Close() // if the mark is lost, the damage is found again
 	}
 }
 
-// markedTable returns the table that the mark names, or "".
-func (r *Replica) markedTable() string {
-	mark, err := r.cfg.FS.Open(r.cfg.path(damageMark))
-	if err != nil {
-		return ""
-	}
-	defer mark.Close()
-	text, _ := io.ReadAll(io.LimitReader(mark, 256))
-	if name, whole := strings.CutSuffix(string(text), "\n"); whole {
-		return name
-	}
-	return ""
+func (r *Replica) damageMarks() []string {
+	names, _ := r.cfg.FS.List(r.cfg.Dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damageMark) })
 }
 
 // removeDamageMark also makes the other changes to the replica's folder durable.
 func (r *Replica) removeDamageMark() error {
-	if err := r.cfg.FS.RemoveAll(r.cfg.path(damageMark)); err != nil {
-		return err
+	for _, name := range r.damageMarks() {
+		if err := r.cfg.FS.RemoveAll(r.cfg.path(name)); err != nil {
+			return err
+		}
 	}
 	return r.cfg.syncDir(r.cfg.Dir)
 }
