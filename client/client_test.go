@@ -363,3 +363,28 @@ func TestAFlowThatItsServiceMayHaveForgottenBeginsAgain(t *testing.T) {
 	d.call("c")
 	d.next("c 1/2/1")
 }
+
+// S432. The old call's reply was lost as the link broke.
+func TestANewCallWaitsToSeeWhetherAVeryOldOneEnds(t *testing.T) {
+	for _, ends := range []bool{true, false} {
+		d := newDesk(t, Config{})
+		d.call("a")
+		d.next("a 0/1/0").conn.Close()
+		a, l := d.next("a 0/1/0"), d.session.client.links[0]
+		l.lock()
+		for _, f := range l.flows {
+			f.ranAt, f.first.stampedAt = -grid.SessionLife, -grid.SessionLife
+		}
+		l.connectedAt = l.now + time.Hour // however slow this machine is
+		l.unlock()
+		if d.call("b"); ends {
+			a.answer(outcome.Replied)
+			d.next("b 1/1/0")
+			continue
+		}
+		l.lock()
+		l.connectedAt = l.now - attemptTimeout // its reply has been put off, and b may be what brings it
+		l.unlock()
+		d.next("b 0/2/0")
+	}
+}

@@ -37,21 +37,22 @@ type link struct {
 	gateway int           // the one in use, or next to be tried
 	wake    chan struct{} // tells the writer of a batch
 
-	mu        sync.Mutex
-	started   bool
-	closed    bool
-	conn      *connection // nil while there is none
-	lastError error       // why there is none
-	now       time.Duration
-	fruitful  time.Duration // when the connection was made, or last brought an outcome
-	flows     map[flowKey]*flow
-	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
-	attempts  map[uint64]*call // by tag
-	acks      map[uint64]*ack  // likewise
-	tag       uint64
-	batch     pipeline.Batch
-	retrying  []*flow
-	endings   []ending // for callers, who are told once the lock is released
+	mu          sync.Mutex
+	started     bool
+	closed      bool
+	conn        *connection // nil while there is none
+	lastError   error       // why there is none
+	now         time.Duration
+	connectedAt time.Duration
+	fruitful    time.Duration // when the connection was made, or last brought an outcome
+	flows       map[flowKey]*flow
+	busy        []*flow          // all that have calls, and until the next sweep some that no longer do
+	attempts    map[uint64]*call // by tag
+	acks        map[uint64]*ack  // likewise
+	tag         uint64
+	batch       pipeline.Batch
+	retrying    []*flow
+	endings     []ending // for callers, who are told once the lock is released
 }
 
 type ending struct {
@@ -284,7 +285,7 @@ func (l *link) serve(conn *connection) error {
 		l.unlock()
 		return errClosed
 	}
-	l.conn, l.fruitful = conn, l.now
+	l.conn, l.connectedAt, l.fruitful = conn, l.now, l.now
 	for _, f := range l.busy {
 		l.resend(f)
 	}

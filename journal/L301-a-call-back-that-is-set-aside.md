@@ -17,4 +17,6 @@ It had a sibling: the call back may be made by a timer or an outcome that is sto
 **What it costs.** A service that keeps its line long keeps every forgotten reply in the grid from ending: [S400](S400-a-long-line-keeps-forgotten-replies.md). A wait in a line of under a second or two still counts, as short pauses do ([L18](L18-deferred-reply-runs-out-in-an-outage.md)).
 A group with a line looks at all its services for each roll call. `savedFormat` and `entryFormat` change.
 
+**Attacked.** The lines were only read, and no fault was found in them. On real processes, a timer that said it lacked room stopped the time of another group's ticket through a move and restarts, and the time ran again once its service was deleted.
+
 **Found by** an independent tester, by reading.

@@ -10,4 +10,6 @@
 
 **What it costs.** Nothing.
 
+**Attacked.** Over HTTP on real processes, an expired call has no group or epoch, whether it was too old or had been acknowledged. Replies and rejects keep theirs, and a resend after a move still names the group where the call ran.
+
 **Found by** an independent tester, on real processes.

@@ -13,4 +13,6 @@
 **Attacked.** The fix held only with one gateway. With two, the client left a gateway that had refused the call just as it made the next attempt, and so put the call in doubt itself. That attempt is now taken back before it is written
 (`TestLeavingAGatewayThatHasRefusedACallPutsItInNoDoubt`). Other calls that are at that gateway just then are still in doubt, rightly.
 
+**Attacked again.** On real processes the first case passes (8 calls of 8), and no call ran twice, out of order or after a refusal among 73,000 in outages of 170 to 330 s, nor among 578,000 under faults from a client that was patched to renew stamps and names within a fraction of a second. With the later mend, the case with two gateways got its replies, 3 of 3.
+
 **Found by** an independent tester, on real processes.

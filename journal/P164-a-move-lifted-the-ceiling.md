@@ -10,4 +10,6 @@
 
 **What it costs.** A service whose calls are being refused goes on having them refused during its move's stall.
 
+**Attacked.** On real processes, a flood with a move about every 5.5 s, and another with one every 2 s, kept level backlogs of 54,000 and 57,000 calls. None of their 1.2 million calls timed out.
+
 **Found by** an independent tester, on real processes.

@@ -6,7 +6,7 @@ None of its next 120 calls to the same callee ran in 68 s. All ran afterwards, i
 **The cause** is [L250's fix](L250-calls-rejected-for-their-replies-room.md): that call is set aside, and its caller's later ones must stay behind it. Before, its handler was told `ErrNoRoom`, and the call was rejected or the reply lost. That was worse, so the fix stays.
 
 **Open: the attempt failed.** The reply was made to wait on the disk with its ticket, up to 128 MiB for each service, while the call went on. That passed this test, and was undone after a tester had run it on real processes:
-with ten such callees, one group's outage filled a healthy group's disks. Then a bystander's writes were rejected, and 50 of 1,000 calls, which is worse than a wait. A bound for the whole group would only put the wait off,
+with ten such callees, one group's outage filled a healthy group's disks. Then a bystander's writes were rejected, and up to 84 of 1,000 calls, whose replies ended as "no reply". That is worse than a wait. A bound for the whole group would only put the wait off,
 and would still add to what a group that is down costs the others' disks. The reply has to be somewhere, or its call must wait.
 
 **The test,** which is expected to fail, is `TestACallerDoesNotWaitForTheRoomOfAThirdService`, in `internal/host`.

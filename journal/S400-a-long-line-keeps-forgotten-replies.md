@@ -9,4 +9,6 @@ its caller waits, and its ticket counts against the share of the service that fo
 
 **The test,** which is expected to fail, is `TestAForgottenReplyEndsBesideALongLineThatIsAlwaysRefilled`, in `internal/host`.
 
+**Attacked.** It was shown on real processes with a timer that only panics with the words for a lack of room. That lasted for 50 s, and a forgotten reply in another group ended after 175 s instead of 120.
+
 **Found by** reading the fix of L301.
