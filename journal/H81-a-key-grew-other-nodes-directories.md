@@ -14,4 +14,6 @@ The same attack now leaves the replicas at 43 MB.
 
 **What it costs.** Nothing.
 
+**Attacked.** The first attack was run again, and left the replicas at 39 MB with no `peers.json`. A gateway's key that named 300 members within the bounds made that file 0.9 MB, and calls were still answered.
+
 **Found by** an independent test of the security promises.

@@ -14,4 +14,6 @@ about replicas. No data depends on that, since the new machine waits for its pee
 
 **What it costs.** Replacing a gateway takes 0.7 s longer if some node is down.
 
+**Attacked.** On real processes a gateway was replaced through another, through itself, as the only one running, and with two replicas paused, mostly under load. In all 8 runs the command succeeded, and the old key was not served afterwards.
+
 **Found by** an independent test of the security promises.

@@ -22,4 +22,6 @@ Of two changes of one thing at once, the first may be refused. The registry's co
 
 **Attacked.** On real processes, a proxy held each kind of command past a later one, or lost its answer, and every late command was refused where the later one had set the same thing, and every resend took effect once. A late order still emptied a group after `drain --undo`, moved services that had been pinned since, and undid a `move --plan` that had found its service in place. The extra request also made some commands fail for tokens with a rate of 2 to 5. All but the plan are mended.
 
+**Attacked again.** With a proxy that holds one request, on real processes, a late order no longer undid a pin or the end of a drain, nor did a late swap or move back undo a pin, also (for an order) after the registry was killed. Pinned services still moved when they were named later, or their group was drained.
+
 **Found by** reading.

@@ -13,4 +13,6 @@ At the restart no copy explained the mark that this had left, so it was put down
 
 **Attacked.** At first the table's name was the mark's content. A kill just after the file was made left it empty, 2 times of 6, and the state was set aside. So it is now in the file's name, and the test empties the file.
 
+**Attacked again.** On real processes, a copy's table was flipped, truncated or removed on all three replicas in over 60 moves, with cancels, kills and restarts at various moments, and no confirmed value was lost or wrong. A deleted service's table cost no state, and damage to a table in use still did, also beside a mark that named an erased one.
+
 **Found by** an independent tester, on real processes.

@@ -30,4 +30,6 @@ Adding a constant to every size was tried first. With 256, as many functions as 
 | of JSON and a template | 26.0 million | 27.1 million |
 | of those three and a regular expression | 143 million | 150 million |
 
+**Attacked.** On real processes the two modules that showed it now last 0.04 to 0.12 s. Ten more, with thousands of direct calls, indirect calls, calls of 12 arguments or loads, took at most 0.6 s of CPU, where S2's worst took 0.5 s.
+
 **Found by** an independent test of the security promises.
