@@ -375,7 +375,7 @@ func TestANewCallWaitsToSeeWhetherAVeryOldOneEnds(t *testing.T) {
 		for _, f := range l.flows {
 			f.ranAt, f.first.stampedAt = -grid.SessionLife, -grid.SessionLife
 		}
-		l.connectedAt = l.now + time.Hour // however slow this machine is
+		l.backAt = l.now + time.Hour // however slow this machine is
 		l.unlock()
 		if d.call("b"); ends {
 			a.answer(outcome.Replied)
@@ -383,8 +383,25 @@ func TestANewCallWaitsToSeeWhetherAVeryOldOneEnds(t *testing.T) {
 			continue
 		}
 		l.lock()
-		l.connectedAt = l.now - attemptTimeout // its reply has been put off, and b may be what brings it
+		l.backAt = l.now - attemptTimeout // its reply has been put off, and b may be what brings it
 		l.unlock()
 		d.next("b 0/2/0")
+	}
+}
+
+// S432. A link that goes from gateway to gateway has not been away.
+func TestAChangeOfGatewayHoldsNoCallBack(t *testing.T) {
+	d := newDesk(t, Config{})
+	d.call("a")
+	a, l := d.next("a 0/1/0"), d.session.client.links[0]
+	l.lock()
+	l.backAt = -time.Hour
+	l.unlock()
+	a.conn.Close()
+	d.next("a 0/1/0")
+	l.lock()
+	defer l.unlock()
+	if l.backAt != -time.Hour {
+		t.Fatal("the link takes itself to be back from a long absence")
 	}
 }

@@ -189,8 +189,8 @@ func (l *link) advance(f *flow) {
 		return
 	}
 	// The service may have forgotten a flow whose calls have long not reached it. It would hold the next number, and leave that in doubt.
-	// So a very old call gets one attempt's time to end. It gets no more, since its reply may wait for the next call.
-	if f.first != f.held && l.now-f.first.stampedAt > grid.OutcomeLife && l.now-l.connectedAt < attemptTimeout {
+	// So after a long absence, a very old call gets one attempt's time to end. It gets no more, since its reply may wait for the next call.
+	if f.first != f.held && l.now-f.first.stampedAt > grid.OutcomeLife && l.now-l.backAt < attemptTimeout {
 		return
 	}
 	if f.closed || f.number > 0 && f.first == f.held && l.now-f.ranAt >= flowLife {

@@ -37,22 +37,23 @@ type link struct {
 	gateway int           // the one in use, or next to be tried
 	wake    chan struct{} // tells the writer of a batch
 
-	mu          sync.Mutex
-	started     bool
-	closed      bool
-	conn        *connection // nil while there is none
-	lastError   error       // why there is none
-	now         time.Duration
-	connectedAt time.Duration
-	fruitful    time.Duration // when the connection was made, or last brought an outcome
-	flows       map[flowKey]*flow
-	busy        []*flow          // all that have calls, and until the next sweep some that no longer do
-	attempts    map[uint64]*call // by tag
-	acks        map[uint64]*ack  // likewise
-	tag         uint64
-	batch       pipeline.Batch
-	retrying    []*flow
-	endings     []ending // for callers, who are told once the lock is released
+	mu        sync.Mutex
+	started   bool
+	closed    bool
+	conn      *connection // nil while there is none
+	lastError error       // why there is none
+	now       time.Duration
+	heardAt   time.Duration // when a gateway last sent a frame
+	backAt    time.Duration // when a connection last ended a silence of flowLife
+	fruitful  time.Duration // when the connection was made, or last brought an outcome
+	flows     map[flowKey]*flow
+	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
+	attempts  map[uint64]*call // by tag
+	acks      map[uint64]*ack  // likewise
+	tag       uint64
+	batch     pipeline.Batch
+	retrying  []*flow
+	endings   []ending // for callers, who are told once the lock is released
 }
 
 type ending struct {
@@ -285,7 +286,9 @@ func (l *link) serve(conn *connection) error {
 		l.unlock()
 		return errClosed
 	}
-	l.conn, l.connectedAt, l.fruitful = conn, l.now, l.now
+	if l.conn, l.fruitful = conn, l.now; l.now-l.heardAt >= flowLife {
+		l.backAt = l.now
+	}
 	for _, f := range l.busy {
 		l.resend(f)
 	}
@@ -324,6 +327,7 @@ func (l *link) writeBatches(conn *connection, stop <-chan struct{}) {
 func (l *link) takeFrame(frame []byte) error {
 	l.lock()
 	defer l.unlock()
+	l.heardAt = l.now
 	var o pipeline.Outcome
 	gaveUp, lastTag := false, l.tag
 	for r := wire.Read(frame); r.More(); {

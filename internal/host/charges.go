@@ -157,6 +157,8 @@ const (
 	tolerance = 2
 	// lapSlack is what a step may take beyond that before it is worth asking the system what the thread really did.
 	lapSlack = 10 * time.Microsecond
+	// restForSums is how many times its overtime a service rests at most, unless one step alone calls for more.
+	restForSums = 4
 	// maxFactor keeps the arithmetic of charges from overflowing.
 	maxFactor = 1 << 10
 )
@@ -225,11 +227,11 @@ func (h *Host) onOvertime(o *control.Overtime) {
 	s.debt, s.unlogged = max(s.debt, 0)+fuel(over), holdUp{}
 	s.factor, s.factorAt = min(int64(o.Factor), maxFactor), h.env.Now
 	// A debt costs nothing while the neighbours have little to do, but they have waited. A service that keeps doing
-	// this gets a share of the time that falls as its steps get longer. Many short ones are not one long one: it would
-	// rest for so long that the resends which gather meanwhile would make it rest again.
+	// this gets a share of the time that falls as its steps get longer. A sum of many counts as one long step only up to a
+	// point, or it would rest for so long that the resends which gather meanwhile would make it rest again.
 	if least := &h.limits.HoldUp; least.Reached(over) {
 		longest := min(max(time.Duration(o.Nanos-o.OthersNanos), 0), over)
-		rest := h.limits.LongestRest.Clamp(over * max(longest/least.Get(), 1))
+		rest := h.limits.LongestRest.Clamp(over * max(longest/least.Get(), min(over/least.Get(), restForSums)))
 		s.restUntil = max(s.restUntil, h.env.Now.Add(rest))
 		// It is still slow when it wakes. Or several that have rested together would all run in one entry again.
 		s.slowUntil = max(s.slowUntil, s.restUntil.Add(rest))

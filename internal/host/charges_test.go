@@ -284,7 +284,7 @@ func TestManyShortStepsDoNotRestAServiceAsOneLongStepDoes(t *testing.T) {
 	g.calls(20_000, inOneSession)
 	took := step * time.Duration(len(g.ran))
 	g.logOvertime()
-	if rest := g.host.rows[a].service.restUntil.Sub(g.host.env.Now); took < time.Second || rest < took/4 || rest > took {
+	if rest := g.host.rows[a].service.restUntil.Sub(g.host.env.Now); took < time.Second || rest < took/2 || rest > 2*took {
 		t.Fatalf("an entry took %v, and the service rests for %v", took, rest)
 	}
 }

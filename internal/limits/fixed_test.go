@@ -26,7 +26,7 @@ var fixed = map[string]string{
 	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
 		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
-	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
+	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance
 		host.gapsBefore host.gapsAfter host.maxTrials host.hopsPerGap host.leastToAsk host.momentsPerGap host.minorShare host.writeMemory host.loadedPerByte host.longShare host.turnShare host.lapSlack stream.spareSenders router.drainMargin
 		registry.passingRelief registry.addressShare registry.moduleShare transfer.worthCaching replica.entryOverheadBytes replica.ackDelay replica.replaySteps

@@ -120,7 +120,7 @@ type Host struct {
 	LeastOvertime Duration `default:"5ms" draw:"10us.."`
 	// FactorHalfLife is the time after which the factor that overtime puts on a service's charges is halved.
 	FactorHalfLife Duration `default:"1s" draw:"1ms.."`
-	// HoldUp is the overtime from which a service also rests: for as long again, times the HoldUps in its longest step.
+	// HoldUp is the overtime from which a service also rests: for as long again, for each HoldUp in that. Beyond four, only those in its longest step count.
 	HoldUp Duration `default:"100ms" draw:"20ms.."`
 	// LongHoldUp is the overtime that every replica remembers until it is logged, in case the leader changes first.
 	LongHoldUp Duration `default:"1s" draw:"20ms.."`
