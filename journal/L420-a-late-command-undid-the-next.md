@@ -24,4 +24,6 @@ Of two changes of one thing at once, the first may be refused. The registry's co
 
 **Attacked again.** With a proxy that holds one request, on real processes, a late order no longer undid a pin or the end of a drain, nor did a late swap or move back undo a pin, also (for an order) after the registry was killed. Pinned services still moved when they were named later, or their group was drained.
 
+**Attacked again.** On real processes, tokens with rates of 1, 2 and 5 could deploy, call, upgrade, move, pin and delete, and one with a rate of 1 could import and drain. An `export` right after another command doesn't wait for the rate, and fails with the right words.
+
 **Found by** reading.

@@ -15,4 +15,6 @@
 
 **Attacked again.** On real processes the first case passes (8 calls of 8), and no call ran twice, out of order or after a refusal among 73,000 in outages of 170 to 330 s, nor among 578,000 under faults from a client that was patched to renew stamps and names within a fraction of a second. With the later mend, the case with two gateways got its replies, 3 of 3.
 
+**Attacked again.** On real processes the case with two gateways and an outage of over 5 minutes got its replies, 3 of 3. Among 679,000 calls through three gateways under kills and cuts, in which 2,454 attempts were taken back, none ran twice, out of order or after a refusal. Nor did any of 601,000 from a client that was patched to leave gateways far sooner, with 20,194 taken back.
+
 **Found by** an independent tester, on real processes.

@@ -15,4 +15,6 @@ At the restart no copy explained the mark that this had left, so it was put down
 
 **Attacked again.** On real processes, a copy's table was flipped, truncated or removed on all three replicas in over 60 moves, with cancels, kills and restarts at various moments, and no confirmed value was lost or wrong. A deleted service's table cost no state, and damage to a table in use still did, also beside a mark that named an erased one.
 
+**Attacked again.** On real processes, 21 replicas were killed as soon as the mark appeared, and each mark named its table and no state was set aside. With a damaged table of the state beside such a mark the replica was still rebuilt, 3 times of 3, and every read-back matched.
+
 **Found by** an independent tester, on real processes.

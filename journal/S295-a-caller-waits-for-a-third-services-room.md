@@ -11,4 +11,6 @@ and would still add to what a group that is down costs the others' disks. The re
 
 **The test,** which is expected to fail, is `TestACallerDoesNotWaitForTheRoomOfAThirdService`, in `internal/host`.
 
+**Attacked.** By reading, nothing of the withheld replies is left in the host. On real processes the outage that had filled a healthy group's disks left 1,158 of 1,280 MiB free, all 1,000 replies arrived whole, and a bystander's 16 writes all succeeded.
+
 **Found by** an independent tester, on real processes.
