@@ -321,3 +321,4 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [P162](P162-status-listed-the-first-groups.md): without the registry, a restarted gateway's `status` listed the groups that the grid began with.
 - [P163](P163-status-guessed-without-the-registry.md): `status` said "0 moves running, 0 queued; autopilot off" when the registry hadn't answered.
 - [P164](P164-a-move-lifted-the-ceiling.md): each move of an overloaded service let in a second's calls more, which then timed out.
+- [P165](P165-a-great-flood-is-admitted-at-first.md): the first moments of a great flood are admitted, and time out (open).

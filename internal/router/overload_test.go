@@ -8,6 +8,7 @@ import (
 
 	"meridian/internal/admission"
 	"meridian/internal/grid"
+	"meridian/internal/knownbug"
 	"meridian/internal/outcome"
 )
 
@@ -292,6 +293,20 @@ func TestOverloadIsRefusedSteadilyAndTheServiceIsAlwaysFed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// P165: nothing is refused until the service's first waits have been reported, and by then it has minutes of work.
+func TestTheFirstMomentsOfAGreatFloodAreRefusedToo(t *testing.T) {
+	if knownbug.Open(t, "P165", `were neither answered nor refused as overloaded`) {
+		return
+	}
+	other := 0
+	for _, got := range (flood{capacity: 10, rate: 2000, roundTrip: 5 * time.Millisecond, patience: 5 * time.Second, seconds: 10}).run(t) {
+		other += got.other
+	}
+	if other > 0 {
+		t.Fatalf("%d calls were neither answered nor refused as overloaded", other)
 	}
 }
 

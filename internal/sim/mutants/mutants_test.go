@@ -1,3 +1,5 @@
+//go:build slow
+
 package main
 
 import (
@@ -6,6 +8,7 @@ import (
 	"testing"
 )
 
+// On 2 cores its builds take minutes, and would leave the simulation's tests too little of their ten.
 func TestEveryMutantStillFitsTheCode(t *testing.T) {
 	t.Chdir("../../..")
 	for _, m := range slices.Concat(mutants, wideMutants) {

@@ -1,0 +1,14 @@
+# P165: the first moments of a great flood are admitted, and time out
+
+**How it shows.** A service on two starved cores could do 100 to 500 calls a second, and was offered over 20,000. The gateway admitted 28,000 and 68,000 in the 2 to 4 s before its first refusal, and 16,980 and 56,639 ended as `timeout`, not as `overloaded`.
+D58 promises that what would wait too long is refused at once. On six cores the same load had no timeout. No answer was wrong.
+
+`TestAFloodIsRefusedAndLeavesNothingRunning` has failed in what looks like the same way, three times, on cores that were shared with other loads: it had 273 to 343 unknown outcomes, which is about the first second's calls.
+
+**The cause,** by reading. A gateway knows a service's speed only from its answers, and sends all that comes until those show a wait. A call that has been sent may run, so it can no longer be refused.
+
+**Open.** It was found too late for a fix to be built. A first window for every service would bound it, and would cost each burst to a fast service some round trips.
+
+**The test,** which is expected to fail, is `TestTheFirstMomentsOfAGreatFloodAreRefusedToo`, in `internal/router`.
+
+**Found by** an independent tester, in the check of the promises.
