@@ -247,6 +247,8 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [S432](S432-a-forgotten-flow-blocked-its-session.md): after ten minutes without a gateway, a Go client with a short timeout was shut out for five more.
 - [S440](S440-empty-functions-outlast-their-fuel.md): a handler that called thousands of empty functions lasted up to 3.9 s.
 - [S441](S441-short-steps-rested-a-service-as-a-long-one.md): many short steps rested a service as one long one does, again and again.
+- [S460](S460-a-full-service-refuses-reads-on-full-disks.md): on full disks, a service that keeps all the outcomes that it may answers no read (open).
+- [S461](S461-silence-between-two-probes.md): a leader took the time between two probes for its gateways' silence.
 - [H1](H1-strangers-take-a-gateways-memory.md): strangers took a gateway's memory.
 - [H2](H2-falling-numbers-freeze-a-gateway.md): one token's falling numbers froze a gateway.
 - [H3](H3-one-token-takes-a-gateways-memory.md): one token took a gateway's memory.

@@ -99,8 +99,9 @@ func (r *Replica) gatewayClocks() (clocks []*control.GatewayClock) {
 
 // hearsGateway reports whether any has lately probed this replica, as each does with or without work.
 func (r *Replica) hearsGateway() bool {
+	lately := max(r.cfg.Limits.Clock.ReadingLife.Get(), 2*r.cfg.Limits.Router.SurveyEvery.Get())
 	for _, g := range r.gateways {
-		if g.clock != nil && g.unheard <= r.cfg.Limits.Clock.ReadingLife.Get() {
+		if g.clock != nil && g.unheard <= lately {
 			return true
 		}
 	}
