@@ -9,7 +9,7 @@ That attempt timed out, so the call was in doubt, and blocked its session until 
 
 **The test.** `TestAFlowThatItsServiceMayHaveForgottenBeginsAgain`, in `client`.
 
-**What it costs.** After a long absence, a session that has a call of over 5 minutes open holds its next for up to 10 s. By reading, the old case remains if a reply is lost as a gateway is cut off from the group for 10 minutes, while the client stays connected.
+**What it costs.** After a long absence, a session that has a call of over 5 minutes open holds its next for up to 10 s. By reading, the old case remains if a reply is lost as a gateway is cut off from the group for 10 minutes, while the client stays connected or changes gateways.
 
 **Attacked.** On real processes the first case passes (6 clients of 6), and a ledger of 108,000 calls across a cut of 615 s showed none run twice, out of order or after a refusal. But if a call's reply was lost as the link broke, 8 of 12 clients with a timeout of 2 or 4 s were still shut out 90 s after it came back. So for 10 s after connecting, a new call now waits for one that is over 5 minutes old (`TestANewCallWaitsToSeeWhetherAVeryOldOneEnds`). With that, all 72 clients of that case were served.
 

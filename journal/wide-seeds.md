@@ -104,6 +104,10 @@ Wide seed 25101021 missed its minute at `0d0c220`, and so did 26100279 at `6d8bd
 
 Ordinary seed 501 missed its minute at `95a9e25`. Like 75000311, it gives an entry a few µs for handlers. That was [P145](P145-an-overrun-took-a-minute-to-repay.md).
 
+Wide seed 123 missed its minute at `a311eef`, in CI. That was [S441](S441-short-steps-rested-a-service-as-a-long-one.md).
+Then 3,930 ordinary seeds from 28000000 passed at `19da451`. At `f52d6e4`, 7,016 ordinary ones from 29000000 and 500 wide ones from 29100000 had a failure each:
+29006066 is [S461](S461-silence-between-two-probes.md), and wide 29100072 is [S460](S460-a-full-service-refuses-reads-on-full-disks.md), which is open.
+
 Wide seed 7100193 is said to have failed once, but it passes at each of the 14 commits of that hour that were tried, so its own failure was not seen again. Its setup was then played with 80 other courses, and 3 missed their limits, by a fault of the check.
 That setup has room for no saved outcome, so the check skipped the lifetime of records each second for as long as any call waited. A call whose reply is never given kept that going. Each skip deposes the leaders, and
 [an outage doesn't count](L18-deferred-reply-runs-out-in-an-outage.md) toward the 2 minutes for a reply, which so took over 3. Given more patience all three ended, with no promise broken. Now no time is skipped for such a call once it has run

@@ -275,7 +275,6 @@ func TestAServiceThatHeldUpItsGroupRests(t *testing.T) {
 	g.expect(g.host.rows[a].service.slow(), "true") // so it shares no entry with another that has rested
 }
 
-// The leader that ran the step has lost its office before it could log that.
 // S441.
 func TestManyShortStepsDoNotRestAServiceAsOneLongStepDoes(t *testing.T) {
 	const step = 2 * time.Millisecond
@@ -289,6 +288,7 @@ func TestManyShortStepsDoNotRestAServiceAsOneLongStepDoes(t *testing.T) {
 	}
 }
 
+// The leader that ran the step has lost its office before it could log that.
 func TestAHoldUpIsRememberedUntilItIsLoggedAndThenNamed(t *testing.T) {
 	g := newBench(t)
 	g.machine.Lead(false)
