@@ -57,6 +57,20 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 	return cmd
 }
 
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Print the commit and the formats of this build",
+		Long:    `Version prints the commit that this program was built from, and its formats. The commit is "unknown" if it was built outside a Git checkout.`,
+		Example: `  meridian version`,
+		Args:    arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			version := formats.ThisVersion()
+			return report(cmd, version, "meridian, %v", version)
+		},
+	}
+}
+
 func formatsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "formats",

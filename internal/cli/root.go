@@ -27,7 +27,7 @@ type section struct {
 func sections() []section {
 	return []section{
 		{"Run a grid:", []*cobra.Command{
-			demoCommand(), upCommand(), downCommand(), provisionCommand(), nodeCommand(), formatsCommand(),
+			demoCommand(), upCommand(), downCommand(), provisionCommand(), nodeCommand(), versionCommand(), formatsCommand(),
 			// node
 		}},
 		{"Services:", []*cobra.Command{
