@@ -16,7 +16,6 @@ import (
 	apiv1 "meridian/api/v1"
 	"meridian/internal/grid"
 	"meridian/internal/localgrid"
-	"meridian/internal/process"
 	"meridian/internal/workload"
 )
 
@@ -116,7 +115,7 @@ func (s *saboteur) inject(ctx context.Context, block int, at time.Duration) erro
 		s.say("fault: %s %s", f.Do, strings.Trim(fmt.Sprint(in.nodes), "[]"))
 	}
 	if err == nil {
-		process.Sleep(ctx, cmp.Or(f.For, s.plan.Duration).D())
+		err = s.sustain(ctx, in, cmp.Or(f.For, s.plan.Duration).D())
 	}
 	if err = errors.Join(err, s.mend(in)); err != nil {
 		return fmt.Errorf("the %s at %v: %w", f.Do, at, err)
@@ -281,9 +280,24 @@ func (s *saboteur) hurt(in *injury) error {
 			return n.Rewind()
 		case "pause":
 			return n.Pause()
+		case "throttle":
+			return nil // see sustain
 		}
 		return s.rewire(n)
 	})
+}
+
+// sustain returns when an injury has lasted its time.
+func (s *saboteur) sustain(ctx context.Context, in *injury, lasts time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, lasts)
+	defer cancel()
+	if in.do == "throttle" {
+		if err := onEach(s.own(in), func(n *localgrid.Node) error { return n.Throttle(ctx) }); err != nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return nil
 }
 
 // mend undoes an injury, as far as the nodes' other injuries allow.
@@ -297,7 +311,7 @@ func (s *saboteur) mend(in *injury) error {
 			return s.rewire(n)
 		case in.do == "pause" && !s.suffers(n, "pause"):
 			return n.Resume()
-		case in.do != "pause" && !s.suffers(n, "kill", "wipe", "rewind"):
+		case in.do != "pause" && in.do != "throttle" && !s.suffers(n, "kill", "wipe", "rewind"):
 			return n.Restart()
 		}
 		return nil

@@ -127,7 +127,7 @@ func (w *Workload) checkFault(f mistakes, fault Fault) {
 	if fault.When != "" {
 		f.oneOf("when", fault.When, "copying", "frozen", "committed")
 	}
-	f.oneOf("do", fault.Do, "kill", "pause", "cut", "wipe", "rewind")
+	f.oneOf("do", fault.Do, "kill", "pause", "throttle", "cut", "wipe", "rewind")
 	f.oneOf("who", fault.Who, "leader", "follower", "minority", "majority", "all")
 	w.checkTarget(f, "group", fault.Group, "source", "destination", "registry", "random")
 	if fault.ApartFrom != "" {
