@@ -6,8 +6,8 @@ import "meridian/internal/sandbox/wasm"
 // A byte that is copied or filled costs 1.
 const pricePage = 100_000
 
-// price is the fuel for one instruction, with the code that is added to it.
-func price(in wasm.Instruction) uint32 {
+// price is the fuel for the next instruction, with the code that is added to it.
+func (f *function) price(in wasm.Instruction) uint32 {
 	switch op := in.Op; {
 	case op == wasm.Nop, op == wasm.Block, op == wasm.Loop, op == wasm.Else, op == wasm.End:
 		return 0
@@ -21,10 +21,18 @@ func price(in wasm.Instruction) uint32 {
 		return 3
 	case op.IsStore():
 		return 6
-	case op.In(wasm.I32DivS, wasm.I32RemU), op.In(wasm.I64DivS, wasm.I64RemU),
+	case op.In(wasm.I32RemS, wasm.I32RemU), op.In(wasm.I64RemS, wasm.I64RemU):
+		return 34
+	case op.In(wasm.I32DivS, wasm.I32RemS-1), op.In(wasm.I64DivS, wasm.I64RemS-1),
 		op == wasm.F32Div, op == wasm.F64Div, op == wasm.F32Sqrt, op == wasm.F64Sqrt:
 		return 30
-	case op.In(wasm.F32Abs, wasm.F64Max), op.In(wasm.I32TruncSatF32S, wasm.I64TruncSatF64U),
+	case op == wasm.I32Clz, op == wasm.I64Clz, op == wasm.F32ConvertI64U, op == wasm.F64ConvertI64U:
+		return 16
+	case op == wasm.I32Ctz, op == wasm.I64Ctz:
+		return 5
+	case f.types.selected(in) == wasm.F32, f.types.selected(in) == wasm.F64:
+		return 10
+	case op.In(wasm.F32Abs, wasm.F64Copysign), op.In(wasm.I32TruncSatF32S, wasm.I64TruncSatF64U),
 		op.In(wasm.I32TruncF32S, wasm.I32TruncF64U), op.In(wasm.I64TruncF32S, wasm.F64PromoteF32):
 		return 10
 	case op == wasm.MemoryCopy, op == wasm.MemoryFill:

@@ -1,0 +1,76 @@
+package sandbox
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"meridian/internal/guestbuild"
+	. "meridian/internal/sandbox/wasm" // so that modules read like assembly
+)
+
+// The engine's compiler took the wrong branch at `taken&(1<<seat) > 0`, on every replica alike.
+func TestASeatIsSoldOnce(t *testing.T) {
+	code, err := guestbuild.Dir(t.Context(), "testdata/seats")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, h := load(t, code), newRecorder()
+	if got := runOn(p, h, callOf("book", "3")); got.reply != "booked" {
+		t.Fatalf("the first booking gave %+v", got)
+	}
+	if got := runOn(p, h, callOf("book", "3")); !strings.Contains(got.err, "not available") {
+		t.Errorf("the second booking gave %+v", got)
+	}
+}
+
+// detourLinks has, for each instruction that the rewriter replaces, code that takes an i64 and gives one that depends on it.
+var detourLinks = []struct {
+	name   string
+	link   Code
+	cycles int64 // about what the replacement takes, from operand to result
+}{
+	{"i64.clz", Code{}.Op(I64Clz), 16},
+	{"i32.clz", Code{}.Op(I32WrapI64).Op(I32Clz).Op(I64ExtendI32U), 17},
+	{"i64.ctz", Code{}.Op(I64Ctz), 5},
+	{"i32.ctz", Code{}.Op(I32WrapI64).Op(I32Ctz).Op(I64ExtendI32U), 6},
+	{"i32.popcnt", Code{}.Op(I32WrapI64).Op(I32Popcnt).Op(I64ExtendI32U), 3},
+	{"i64.lt_s", Code{}.I64(0).Op(I64LtS).Op(I64ExtendI32U), 3},
+	{"i64.rem_s", Code{}.I64(math.MaxInt64 - 7).Op(I64Or).I64(7).Op(I64RemS), 22},
+	{"f64.select", Code{}.Op(F64ReinterpretI64).F64(1).Get(localSize).Op(Select).Op(I64ReinterpretF64), 11},
+	{"f64.copysign", Code{}.Op(F64ReinterpretI64).F64(1).Op(F64Copysign).Op(I64ReinterpretF64), 12},
+	{"f64.convert_i64_u", Code{}.Op(F64ConvertI64U).Op(I64ReinterpretF64), 15},
+}
+
+func chainOf(link Code, links int) Code {
+	first := Code{}.Get(localScratch).Op(I64ExtendI32U)
+	return slices.Concat(first, slices.Repeat(link, links)).Op(I32WrapI64).Op(LocalTee, localScratch).Op(GlobalSet, 0)
+}
+
+// A unit of fuel may stand for a cycle at worst, as in a chain of additions.
+func TestDetoursCostTheCyclesThatTheyTake(t *testing.T) {
+	const links = 100
+	none := runCall(load(t, guest(chainOf(nil, 0))), "m", "")
+	for _, d := range detourLinks {
+		if got := runCall(load(t, guest(chainOf(d.link, links))), "m", ""); got.err != "" || got.used-none.used < links*d.cycles {
+			t.Errorf("%d of %s gave %+v, and none %+v", links, d.name, got, none)
+		}
+	}
+}
+
+// Each run uses up one message's fuel.
+func BenchmarkDetours(b *testing.B) {
+	run := func(name string, link Code) {
+		p := load(b, guest(forever(chainOf(link, 50))))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				p.Run(new(idle), callOf("m", ""), MaxFuel)
+			}
+		})
+	}
+	run("i64.mul", Code{}.I64(0x123456789).Op(I64Mul)) // has no detour
+	for _, d := range detourLinks {
+		run(d.name, d.link)
+	}
+}
