@@ -17,6 +17,31 @@ func (c *Context) Self() string { return c.self }
 // client did. In an outcome's handler it returns the callee.
 func (c *Context) Caller() string { return c.caller }
 
+// CallerTenant returns the tenant of the token or the service that made this call, or "" if
+// that has none. In an outcome's handler it returns the callee's. No caller can choose it.
+func (c *Context) CallerTenant() string {
+	tenant, _ := c.identity()
+	return tenant
+}
+
+// CallerSubject returns the subject of the token that made this call, or "" if a service did.
+// Each tenant names its own subjects, so check CallerTenant too.
+func (c *Context) CallerSubject() string {
+	_, subject := c.identity()
+	return subject
+}
+
+// identity does without package strings, whose tables every module would carry.
+func (c *Context) identity() (tenant, subject string) {
+	both := c.host.Identity()
+	for i := range len(both) {
+		if both[i] == ':' {
+			return both[:i], both[i+1:]
+		}
+	}
+	return "", ""
+}
+
 // Now returns the service's time in Unix nanoseconds. It stands still during a handler, and never goes back.
 func (c *Context) Now() int64 { return c.now }
 

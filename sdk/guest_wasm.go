@@ -111,6 +111,12 @@ func reject(err error) { hostReject(err.Error()) }
 // host makes the imports look like a Host.
 type host struct{}
 
+func (host) Identity() string {
+	const room = 255
+	to := buffer(room)
+	return text(to[:hostCaller(data(to), room)])
+}
+
 func (host) Get(key string) ([]byte, bool) {
 	at, room := freeSpace()
 	n := hostGet(key, at, room)
@@ -195,6 +201,10 @@ func pack(p unsafe.Pointer, size uint32) uint64 { return uint64(size)<<32 | uint
 //go:wasmimport meridian1 read_message
 //go:noescape
 func hostReadMessage(to unsafe.Pointer)
+
+//go:wasmimport meridian1 caller
+//go:noescape
+func hostCaller(to unsafe.Pointer, room uint32) uint32
 
 //go:wasmimport meridian1 reject
 //go:noescape

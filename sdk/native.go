@@ -17,6 +17,8 @@ var Sources embed.FS
 // A Host stands in for the grid when a service runs as ordinary Go.
 // Package sdktest has one; services have no use for it.
 type Host interface {
+	// Identity returns the caller's TENANT:SUBJECT.
+	Identity() string
 	Get(key string) ([]byte, bool)
 	Put(key string, value []byte)
 	Delete(key string)

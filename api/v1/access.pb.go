@@ -35,6 +35,9 @@ type Token struct {
 	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Rate          uint32                 `protobuf:"varint,8,opt,name=rate,proto3" json:"rate,omitempty"` // as in IssueTokenRequest
 	InFlight      uint32                 `protobuf:"varint,9,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	Tenant        string                 `protobuf:"bytes,10,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Service       string                 `protobuf:"bytes,11,opt,name=service,proto3" json:"service,omitempty"`
+	Parent        string                 `protobuf:"bytes,12,opt,name=parent,proto3" json:"parent,omitempty"` // the id of the tenant's token that has made it. Revoking that one revokes this one too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,13 +135,38 @@ func (x *Token) GetInFlight() uint32 {
 	return 0
 }
 
+func (x *Token) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Token) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Token) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
 type IssueTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subject       string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	Life          *durationpb.Duration   `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"`                          // the default is 30 days
-	Rate          uint32                 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`                         // calls and requests a second, at each gateway; 0 is no limit
-	InFlight      uint32                 `protobuf:"varint,5,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"` // unanswered calls, at each gateway; 0 is the default
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Subject  string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	Role     string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Life     *durationpb.Duration   `protobuf:"bytes,3,opt,name=life,proto3" json:"life,omitempty"`                          // the default is 30 days
+	Rate     uint32                 `protobuf:"varint,4,opt,name=rate,proto3" json:"rate,omitempty"`                         // calls and requests a second, at each gateway; 0 is no limit
+	InFlight uint32                 `protobuf:"varint,5,opt,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"` // unanswered calls, at each gateway; 0 is the default
+	// The default is the caller's own. A tenant's token can't have the role operate. One that a tenant makes ends no later
+	// than the token that makes it, and has that one's limits unless it asks for lower ones.
+	Tenant        string `protobuf:"bytes,6,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Service       string `protobuf:"bytes,7,opt,name=service,proto3" json:"service,omitempty"` // with the role call: the only address that it may call
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +234,20 @@ func (x *IssueTokenRequest) GetInFlight() uint32 {
 		return x.InFlight
 	}
 	return 0
+}
+
+func (x *IssueTokenRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *IssueTokenRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
 }
 
 type IssueTokenResponse struct {
@@ -631,7 +673,7 @@ var File_api_v1_access_proto protoreflect.FileDescriptor
 
 const file_api_v1_access_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/access.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x97\x02\n" +
+	"\x13api/v1/access.proto\x12\vmeridian.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe1\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x12\n" +
@@ -641,13 +683,19 @@ const file_api_v1_access_proto_rawDesc = "" +
 	"\tissued_by\x18\x06 \x01(\tR\bissuedBy\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x12\n" +
 	"\x04rate\x18\b \x01(\rR\x04rate\x12\x1b\n" +
-	"\tin_flight\x18\t \x01(\rR\binFlight\"\xa1\x01\n" +
+	"\tin_flight\x18\t \x01(\rR\binFlight\x12\x16\n" +
+	"\x06tenant\x18\n" +
+	" \x01(\tR\x06tenant\x12\x18\n" +
+	"\aservice\x18\v \x01(\tR\aservice\x12\x16\n" +
+	"\x06parent\x18\f \x01(\tR\x06parent\"\xd3\x01\n" +
 	"\x11IssueTokenRequest\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12-\n" +
 	"\x04life\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04life\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\rR\x04rate\x12\x1b\n" +
-	"\tin_flight\x18\x05 \x01(\rR\binFlight\"V\n" +
+	"\tin_flight\x18\x05 \x01(\rR\binFlight\x12\x16\n" +
+	"\x06tenant\x18\x06 \x01(\tR\x06tenant\x12\x18\n" +
+	"\aservice\x18\a \x01(\tR\aservice\"V\n" +
 	"\x12IssueTokenResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x12(\n" +
 	"\x05token\x18\x02 \x01(\v2\x12.meridian.v1.TokenR\x05token\"@\n" +

@@ -31,7 +31,9 @@ type Service struct {
 	Module        []byte                 `protobuf:"bytes,5,opt,name=module,proto3" json:"module,omitempty"` // SHA-256 of its code
 	Pinned        bool                   `protobuf:"varint,6,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted       bool                   `protobuf:"varint,7,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"` // the move that it is in, if any
+	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`         // the move that it is in, if any
+	Tenant        string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`      // empty if it has none
+	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"` // unset if it is private
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,20 @@ func (x *Service) GetMove() uint64 {
 		return x.Move
 	}
 	return 0
+}
+
+func (x *Service) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Service) GetAudience() *Audience {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
 }
 
 // A Module is WebAssembly code. Give the code, or the hash of code that the grid already has.
@@ -1467,7 +1483,7 @@ var File_api_v1_services_proto protoreflect.FileDescriptor
 
 const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/services.proto\x12\vmeridian.v1\"\xbd\x01\n" +
+	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\x88\x02\n" +
 	"\aService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1476,7 +1492,10 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x16\n" +
 	"\x06pinned\x18\x06 \x01(\bR\x06pinned\x12\x18\n" +
 	"\adeleted\x18\a \x01(\bR\adeleted\x12\x12\n" +
-	"\x04move\x18\b \x01(\x04R\x04move\"0\n" +
+	"\x04move\x18\b \x01(\x04R\x04move\x12\x16\n" +
+	"\x06tenant\x18\t \x01(\tR\x06tenant\x121\n" +
+	"\baudience\x18\n" +
+	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb4\x01\n" +
@@ -1608,25 +1627,27 @@ var file_api_v1_services_proto_goTypes = []any{
 	(*ExportEnd)(nil),            // 20: meridian.v1.ExportEnd
 	(*ImportRequest)(nil),        // 21: meridian.v1.ImportRequest
 	(*ImportResponse)(nil),       // 22: meridian.v1.ImportResponse
+	(*Audience)(nil),             // 23: meridian.v1.Audience
 }
 var file_api_v1_services_proto_depIdxs = []int32{
-	3,  // 0: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
-	0,  // 1: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
-	1,  // 2: meridian.v1.DeployRequest.module:type_name -> meridian.v1.Module
-	8,  // 3: meridian.v1.DeployRequest.services:type_name -> meridian.v1.NewService
-	0,  // 4: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
-	1,  // 5: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
-	0,  // 6: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
-	0,  // 7: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
-	18, // 8: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
-	20, // 9: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
-	1,  // 10: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
-	19, // 11: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 0: meridian.v1.Service.audience:type_name -> meridian.v1.Audience
+	3,  // 1: meridian.v1.CallRequest.identity:type_name -> meridian.v1.CallIdentity
+	0,  // 2: meridian.v1.WhereResponse.service:type_name -> meridian.v1.Service
+	1,  // 3: meridian.v1.DeployRequest.module:type_name -> meridian.v1.Module
+	8,  // 4: meridian.v1.DeployRequest.services:type_name -> meridian.v1.NewService
+	0,  // 5: meridian.v1.DeployResponse.services:type_name -> meridian.v1.Service
+	1,  // 6: meridian.v1.UpgradeRequest.module:type_name -> meridian.v1.Module
+	0,  // 7: meridian.v1.UpgradeResponse.service:type_name -> meridian.v1.Service
+	0,  // 8: meridian.v1.ListServicesResponse.services:type_name -> meridian.v1.Service
+	18, // 9: meridian.v1.ExportResponse.head:type_name -> meridian.v1.ExportHead
+	20, // 10: meridian.v1.ExportResponse.end:type_name -> meridian.v1.ExportEnd
+	1,  // 11: meridian.v1.ExportHead.module:type_name -> meridian.v1.Module
+	19, // 12: meridian.v1.ExportEnd.left_out:type_name -> meridian.v1.Unfinished
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_services_proto_init() }
@@ -1634,6 +1655,7 @@ func file_api_v1_services_proto_init() {
 	if File_api_v1_services_proto != nil {
 		return
 	}
+	file_api_v1_tenants_proto_init()
 	file_api_v1_services_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[14].OneofWrappers = []any{}

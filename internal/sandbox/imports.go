@@ -10,6 +10,7 @@ import (
 
 var serviceImports = map[string]hostFunc{
 	"read_message": {"i:", (*instance).readMessage},
+	"caller":       {"ii:i", (*instance).caller},
 	"reject":       {"ii:", (*instance).reject},
 	"get":          {"iiii:i", (*instance).get},
 	"put":          {"iiii:", (*instance).put},
@@ -158,6 +159,15 @@ func (p *instance) codeOf(err error) uint64 {
 func (p *instance) readMessage(args []uint64) {
 	p.use(0, 0)
 	encode(p.output(args[0], int(encodedSize(p.message))), p.message)
+}
+
+func (p *instance) caller(args []uint64) {
+	p.use(0, 0)
+	identity := p.message.Identity
+	if b, ok := p.offer(args, len(identity)); ok {
+		copy(b, identity)
+	}
+	args[0] = uint64(len(identity))
 }
 
 // reject lets the guest return by itself, which costs far less than unwinding it.

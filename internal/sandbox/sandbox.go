@@ -41,6 +41,7 @@ type Message struct {
 	Status   Status // for an outcome
 	Self     string
 	Caller   string // "" for a client; the callee for an outcome
+	Identity []byte // TENANT:SUBJECT of a client, or TENANT: of Caller; empty for a timer
 	Now      int64  // Unix nanoseconds
 	Seed     uint64 // of all the randomness that the handler sees
 	Uncached bool   // the service stores more than a cache holds, so each use of its store costs more fuel

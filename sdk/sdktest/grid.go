@@ -30,6 +30,7 @@ type Grid struct {
 	Failures []error
 
 	services map[string]*service
+	tenants  []string
 	queue    []func()
 	now      int64
 	serial   uint64 // the source of seeds and tickets
@@ -38,6 +39,7 @@ type Grid struct {
 type service struct {
 	sdk.Service
 	address string
+	access
 	state
 }
 
@@ -79,7 +81,7 @@ func New() *Grid {
 // Deploy puts a service at an address. If there is one, this upgrades it and keeps its state.
 func (g *Grid) Deploy(address string, s sdk.Service) {
 	if g.services[address] == nil {
-		g.services[address] = &service{address: address, state: state{
+		g.services[address] = &service{address: address, access: access{tenant: g.tenantOf(address)}, state: state{
 			store: map[string][]byte{}, timers: map[string]timer{}, deferred: map[uint64]deferredCall{},
 		}}
 	}
@@ -130,21 +132,32 @@ func (p *Pending) answer(status sdk.Status, body []byte) {
 }
 
 // Call makes a client's call, runs all that follows from it, and returns its outcome.
+// Its token has no tenant, and the subject "test".
 func (g *Grid) Call(address, method, body string) (reply string, err error) {
-	p := g.Start(address, method, body)
-	g.Run()
+	return g.As("", "test").Call(address, method, body)
+}
+
+// Call is Grid.Call with the client's token.
+func (c Client) Call(address, method, body string) (reply string, err error) {
+	p := c.Start(address, method, body)
+	c.grid.Run()
 	return p.Result()
 }
 
 // Start queues a client's call and runs nothing. Several that are started before
 // one Run overlap.
 func (g *Grid) Start(address, method, body string) *Pending {
-	callee := g.services[address]
-	if callee == nil {
+	return g.As("", "test").Start(address, method, body)
+}
+
+// Start is Grid.Start with the client's token.
+func (c Client) Start(address, method, body string) *Pending {
+	g, callee := c.grid, c.grid.services[address]
+	if !callee.admits(c.tenant) {
 		return &Pending{err: sdk.ErrUnknownAddress}
 	}
 	p := &Pending{err: ErrUnanswered}
-	g.queue = append(g.queue, func() { g.runCall(callee, "", method, []byte(body), p.answer) })
+	g.queue = append(g.queue, func() { g.runCall(callee, c.caller, method, []byte(body), p.answer) })
 	return p
 }
 

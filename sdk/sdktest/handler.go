@@ -23,13 +23,14 @@ type handling struct {
 	state
 	grid     *Grid
 	service  *service
+	caller   caller
 	answer   answer   // of the current call, until it is deferred
 	outgoing []func() // to be queued if the handler succeeds
 }
 
 // atomically runs a handler, and keeps its effects only if it succeeds.
-func (g *Grid) atomically(s *service, caller string, a answer, handler func(*handling, *sdk.Context) error) (err error) {
-	h := &handling{grid: g, service: s, answer: a, state: state{
+func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
+	h := &handling{grid: g, service: s, caller: from, answer: a, state: state{
 		maps.Clone(s.store), maps.Clone(s.timers), maps.Clone(s.deferred), s.unanswered,
 	}}
 	defer func() {
@@ -38,7 +39,7 @@ func (g *Grid) atomically(s *service, caller string, a answer, handler func(*han
 		}
 	}()
 	g.serial++
-	if err := handler(h, sdk.NewContext(h, s.address, caller, g.now, g.serial)); err != nil {
+	if err := handler(h, sdk.NewContext(h, s.address, from.address, g.now, g.serial)); err != nil {
 		return err
 	}
 	s.state = h.state
@@ -48,8 +49,8 @@ func (g *Grid) atomically(s *service, caller string, a answer, handler func(*han
 
 func unknown(method string) error { return errors.New("unknown method " + method) }
 
-func (g *Grid) runCall(s *service, caller, method string, body []byte, a answer) {
-	err := g.atomically(s, caller, a, func(h *handling, c *sdk.Context) error {
+func (g *Grid) runCall(s *service, from caller, method string, body []byte, a answer) {
+	err := g.atomically(s, from, a, func(h *handling, c *sdk.Context) error {
 		if s.Calls[method] == nil {
 			return unknown(method)
 		}
@@ -66,7 +67,7 @@ func (g *Grid) runCall(s *service, caller, method string, body []byte, a answer)
 }
 
 func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
-	g.noteFailure(s, method, g.atomically(s, callee, nil, func(_ *handling, c *sdk.Context) error {
+	g.noteFailure(s, method, g.atomically(s, g.asCaller(callee), nil, func(_ *handling, c *sdk.Context) error {
 		if s.Outcomes[method] == nil {
 			return unknown(method)
 		}
@@ -75,7 +76,7 @@ func (g *Grid) runOutcome(s *service, callee, method string, o sdk.Outcome) {
 }
 
 func (g *Grid) runTimer(s *service, t timer) {
-	g.noteFailure(s, t.method, g.atomically(s, "", nil, func(_ *handling, c *sdk.Context) error {
+	g.noteFailure(s, t.method, g.atomically(s, caller{}, nil, func(_ *handling, c *sdk.Context) error {
 		if s.Timers[t.method] == nil {
 			return unknown(t.method)
 		}
@@ -139,7 +140,7 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 	switch {
 	case max(len(address), len(method), len(onOutcome)) > maxName || len(body) > maxBody || len(context) > maxContext:
 		return sdk.ErrTooLarge
-	case callee == nil:
+	case !callee.admits(caller.tenant):
 		return sdk.ErrUnknownAddress
 	case h.unanswered >= g.MaxUnanswered:
 		return sdk.ErrNoRoom
@@ -157,7 +158,7 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 			g.queue = append(g.queue, func() { answer(sdk.Rejected, []byte(sdk.ReasonDeadline)) })
 			return
 		}
-		g.runCall(callee, caller.address, method, body, answer)
+		g.runCall(callee, g.asCaller(caller.address), method, body, answer)
 	})
 	return nil
 }

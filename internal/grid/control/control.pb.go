@@ -67,7 +67,7 @@ func (x Ready_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ready_Stage.Descriptor instead.
 func (Ready_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Progress_Stage int32
@@ -119,7 +119,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Canvass_Step int32
@@ -171,7 +171,7 @@ func (x Canvass_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Canvass_Step.Descriptor instead.
 func (Canvass_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // The public API has these names in lower case, and describes them.
@@ -230,7 +230,7 @@ func (x Refused_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refused_Cause.Descriptor instead.
 func (Refused_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type BlockedService_Cause int32
@@ -285,7 +285,7 @@ func (x BlockedService_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BlockedService_Cause.Descriptor instead.
 func (BlockedService_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50, 0}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57, 0}
 }
 
 // A Message steers a group. It travels on a stream, so it arrives once and in order, and it takes
@@ -340,6 +340,8 @@ type Message struct {
 	//	*Message_Held
 	//	*Message_DropModule
 	//	*Message_ModuleGone
+	//	*Message_Quota
+	//	*Message_QuotaUse
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -589,6 +591,24 @@ func (x *Message) GetModuleGone() *ModuleGone {
 	return nil
 }
 
+func (x *Message) GetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Quota); ok {
+			return x.Quota
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetQuotaUse() *QuotaUse {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_QuotaUse); ok {
+			return x.QuotaUse
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -685,6 +705,14 @@ type Message_ModuleGone struct {
 	ModuleGone *ModuleGone `protobuf:"bytes,51,opt,name=module_gone,json=moduleGone,proto3,oneof"`
 }
 
+type Message_Quota struct {
+	Quota *Quota `protobuf:"bytes,70,opt,name=quota,proto3,oneof"`
+}
+
+type Message_QuotaUse struct {
+	QuotaUse *QuotaUse `protobuf:"bytes,71,opt,name=quota_use,json=quotaUse,proto3,oneof"`
+}
+
 func (*Message_Rows) isMessage_Kind() {}
 
 func (*Message_Module) isMessage_Kind() {}
@@ -730,6 +758,10 @@ func (*Message_Held) isMessage_Kind() {}
 func (*Message_DropModule) isMessage_Kind() {}
 
 func (*Message_ModuleGone) isMessage_Kind() {}
+
+func (*Message_Quota) isMessage_Kind() {}
+
+func (*Message_QuotaUse) isMessage_Kind() {}
 
 // Rows are changes to the table. The owner acts on each: it creates a service whose row is new to it,
 // switches to the row's module, deletes, or takes over from a move. The stream's acknowledgement says
@@ -796,6 +828,7 @@ type Row struct {
 	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Importing     bool                   `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"` // a new service takes no calls but $import until $open
 	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`           // the move that this row commits
+	Access        *Access                `protobuf:"bytes,20,opt,name=access,proto3" json:"access,omitempty"`       // unset if it has no tenant, and is open to none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +919,305 @@ func (x *Row) GetMove() uint64 {
 	return 0
 }
 
+func (x *Row) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
+// Access says whose a service is, and who else may call it.
+type Access struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	OpenToAll     bool                   `protobuf:"varint,2,opt,name=open_to_all,json=openToAll,proto3" json:"open_to_all,omitempty"`
+	OpenTo        []string               `protobuf:"bytes,3,rep,name=open_to,json=openTo,proto3" json:"open_to,omitempty"` // tenants
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Access) Reset() {
+	*x = Access{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Access) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Access) ProtoMessage() {}
+
+func (x *Access) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Access.ProtoReflect.Descriptor instead.
+func (*Access) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Access) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Access) GetOpenToAll() bool {
+	if x != nil {
+		return x.OpenToAll
+	}
+	return false
+}
+
+func (x *Access) GetOpenTo() []string {
+	if x != nil {
+		return x.OpenTo
+	}
+	return nil
+}
+
+// Quota tells a group a tenant's quotas, and how much of them is used. host/quota.go has the protocol.
+type Quota struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Tenant         string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Bytes          int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                                           // 0 is no limit
+	Millicores     int64                  `protobuf:"varint,3,opt,name=millicores,proto3" json:"millicores,omitempty"`                                 // likewise
+	BytesElsewhere int64                  `protobuf:"zigzag64,4,opt,name=bytes_elsewhere,json=bytesElsewhere,proto3" json:"bytes_elsewhere,omitempty"` // the sum of the other groups' QuotaUse.bytes
+	CpuDebtNanos   int64                  `protobuf:"varint,5,opt,name=cpu_debt_nanos,json=cpuDebtNanos,proto3" json:"cpu_debt_nanos,omitempty"`       // how long its quota takes to pay for the CPU that it has used
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Quota) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Quota) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Quota) GetMillicores() int64 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
+func (x *Quota) GetBytesElsewhere() int64 {
+	if x != nil {
+		return x.BytesElsewhere
+	}
+	return 0
+}
+
+func (x *Quota) GetCpuDebtNanos() int64 {
+	if x != nil {
+		return x.CpuDebtNanos
+	}
+	return 0
+}
+
+// QuotaUse goes from a group to the registry.
+type QuotaUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Bytes         int64                  `protobuf:"zigzag64,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                     // that are charged to this group
+	CpuNanos      int64                  `protobuf:"varint,3,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"` // since the last
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaUse) Reset() {
+	*x = QuotaUse{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaUse) ProtoMessage() {}
+
+func (x *QuotaUse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaUse.ProtoReflect.Descriptor instead.
+func (*QuotaUse) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuotaUse) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *QuotaUse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *QuotaUse) GetCpuNanos() int64 {
+	if x != nil {
+		return x.CpuNanos
+	}
+	return 0
+}
+
+// A TenantRecord is what a group stores of a tenant. The fields are those of host.tenant and host.quota.
+type TenantRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Quota          *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	Bytes          int64                  `protobuf:"zigzag64,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	ReportedBytes  int64                  `protobuf:"zigzag64,3,opt,name=reported_bytes,json=reportedBytes,proto3" json:"reported_bytes,omitempty"`
+	UnreportedFuel int64                  `protobuf:"varint,4,opt,name=unreported_fuel,json=unreportedFuel,proto3" json:"unreported_fuel,omitempty"`
+	ReportAt       int64                  `protobuf:"varint,5,opt,name=report_at,json=reportAt,proto3" json:"report_at,omitempty"`
+	PaidAt         int64                  `protobuf:"varint,6,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`
+	Lead           int64                  `protobuf:"varint,7,opt,name=lead,proto3" json:"lead,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TenantRecord) Reset() {
+	*x = TenantRecord{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantRecord) ProtoMessage() {}
+
+func (x *TenantRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
+func (*TenantRecord) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TenantRecord) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *TenantRecord) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *TenantRecord) GetReportedBytes() int64 {
+	if x != nil {
+		return x.ReportedBytes
+	}
+	return 0
+}
+
+func (x *TenantRecord) GetUnreportedFuel() int64 {
+	if x != nil {
+		return x.UnreportedFuel
+	}
+	return 0
+}
+
+func (x *TenantRecord) GetReportAt() int64 {
+	if x != nil {
+		return x.ReportAt
+	}
+	return 0
+}
+
+func (x *TenantRecord) GetPaidAt() int64 {
+	if x != nil {
+		return x.PaidAt
+	}
+	return 0
+}
+
+func (x *TenantRecord) GetLead() int64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
 // Retire goes from the registry to every other group, when a group leaves the grid for good.
 type Retire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -899,7 +1231,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[3]
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1243,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[3]
+	mi := &file_internal_grid_control_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1256,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retire) GetGroup() uint32 {
@@ -967,7 +1299,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1311,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[4]
+	mi := &file_internal_grid_control_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1324,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Flush) GetAsker() uint32 {
@@ -1021,7 +1353,7 @@ type Module struct {
 
 func (x *Module) Reset() {
 	*x = Module{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1365,7 @@ func (x *Module) String() string {
 func (*Module) ProtoMessage() {}
 
 func (x *Module) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[5]
+	mi := &file_internal_grid_control_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1378,7 @@ func (x *Module) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Module.ProtoReflect.Descriptor instead.
 func (*Module) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Module) GetHash() []byte {
@@ -1073,7 +1405,7 @@ type ModuleReady struct {
 
 func (x *ModuleReady) Reset() {
 	*x = ModuleReady{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1417,7 @@ func (x *ModuleReady) String() string {
 func (*ModuleReady) ProtoMessage() {}
 
 func (x *ModuleReady) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[6]
+	mi := &file_internal_grid_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1430,7 @@ func (x *ModuleReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleReady.ProtoReflect.Descriptor instead.
 func (*ModuleReady) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ModuleReady) GetHash() []byte {
@@ -1118,7 +1450,7 @@ type DropModule struct {
 
 func (x *DropModule) Reset() {
 	*x = DropModule{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1462,7 @@ func (x *DropModule) String() string {
 func (*DropModule) ProtoMessage() {}
 
 func (x *DropModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[7]
+	mi := &file_internal_grid_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1475,7 @@ func (x *DropModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropModule.ProtoReflect.Descriptor instead.
 func (*DropModule) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropModule) GetHash() []byte {
@@ -1164,7 +1496,7 @@ type ModuleGone struct {
 
 func (x *ModuleGone) Reset() {
 	*x = ModuleGone{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1508,7 @@ func (x *ModuleGone) String() string {
 func (*ModuleGone) ProtoMessage() {}
 
 func (x *ModuleGone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[8]
+	mi := &file_internal_grid_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1521,7 @@ func (x *ModuleGone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleGone.ProtoReflect.Descriptor instead.
 func (*ModuleGone) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ModuleGone) GetHash() []byte {
@@ -1217,7 +1549,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1561,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[9]
+	mi := &file_internal_grid_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1574,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Begin) GetMove() uint64 {
@@ -1277,7 +1609,7 @@ type Begun struct {
 
 func (x *Begun) Reset() {
 	*x = Begun{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1621,7 @@ func (x *Begun) String() string {
 func (*Begun) ProtoMessage() {}
 
 func (x *Begun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[10]
+	mi := &file_internal_grid_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1634,7 @@ func (x *Begun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begun.ProtoReflect.Descriptor instead.
 func (*Begun) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Begun) GetMove() uint64 {
@@ -1341,7 +1673,7 @@ type Expect struct {
 
 func (x *Expect) Reset() {
 	*x = Expect{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1685,7 @@ func (x *Expect) String() string {
 func (*Expect) ProtoMessage() {}
 
 func (x *Expect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[11]
+	mi := &file_internal_grid_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1698,7 @@ func (x *Expect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expect.ProtoReflect.Descriptor instead.
 func (*Expect) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Expect) GetMove() uint64 {
@@ -1430,7 +1762,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1774,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[12]
+	mi := &file_internal_grid_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1787,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pace) GetMove() uint64 {
@@ -1490,7 +1822,7 @@ type Ready struct {
 
 func (x *Ready) Reset() {
 	*x = Ready{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1834,7 @@ func (x *Ready) String() string {
 func (*Ready) ProtoMessage() {}
 
 func (x *Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[13]
+	mi := &file_internal_grid_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1847,7 @@ func (x *Ready) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ready.ProtoReflect.Descriptor instead.
 func (*Ready) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ready) GetMove() uint64 {
@@ -1544,7 +1876,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1888,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[14]
+	mi := &file_internal_grid_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1901,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Mirror) GetMove() uint64 {
@@ -1611,7 +1943,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1955,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[15]
+	mi := &file_internal_grid_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1968,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Changes) GetMove() uint64 {
@@ -1707,7 +2039,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +2051,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[16]
+	mi := &file_internal_grid_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +2064,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Held) GetMove() uint64 {
@@ -1769,7 +2101,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2113,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[17]
+	mi := &file_internal_grid_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2126,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seal) GetSourceIndex() uint64 {
@@ -1836,7 +2168,7 @@ type Frozen struct {
 
 func (x *Frozen) Reset() {
 	*x = Frozen{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2180,7 @@ func (x *Frozen) String() string {
 func (*Frozen) ProtoMessage() {}
 
 func (x *Frozen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[18]
+	mi := &file_internal_grid_control_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2193,7 @@ func (x *Frozen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frozen.ProtoReflect.Descriptor instead.
 func (*Frozen) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Frozen) GetMove() uint64 {
@@ -1889,7 +2221,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2233,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[19]
+	mi := &file_internal_grid_control_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2246,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Prepared) GetMove() uint64 {
@@ -1949,7 +2281,7 @@ type Left struct {
 
 func (x *Left) Reset() {
 	*x = Left{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2293,7 @@ func (x *Left) String() string {
 func (*Left) ProtoMessage() {}
 
 func (x *Left) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[20]
+	mi := &file_internal_grid_control_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2306,7 @@ func (x *Left) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Left.ProtoReflect.Descriptor instead.
 func (*Left) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Left) GetMove() uint64 {
@@ -2008,7 +2340,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2352,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[21]
+	mi := &file_internal_grid_control_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2365,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Settled) GetMove() uint64 {
@@ -2060,7 +2392,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2404,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[22]
+	mi := &file_internal_grid_control_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2417,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Release) GetMove() uint64 {
@@ -2112,7 +2444,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2456,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[23]
+	mi := &file_internal_grid_control_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2469,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Abort) GetMove() uint64 {
@@ -2158,7 +2490,7 @@ type Failed struct {
 
 func (x *Failed) Reset() {
 	*x = Failed{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2502,7 @@ func (x *Failed) String() string {
 func (*Failed) ProtoMessage() {}
 
 func (x *Failed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[24]
+	mi := &file_internal_grid_control_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2515,7 @@ func (x *Failed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failed.ProtoReflect.Descriptor instead.
 func (*Failed) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Failed) GetMove() uint64 {
@@ -2215,7 +2547,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2559,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[25]
+	mi := &file_internal_grid_control_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2572,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Progress) GetMove() uint64 {
@@ -2326,7 +2658,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2670,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[26]
+	mi := &file_internal_grid_control_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2683,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Facts) GetReachable() []uint32 {
@@ -2515,7 +2847,7 @@ type Overtime struct {
 
 func (x *Overtime) Reset() {
 	*x = Overtime{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2859,7 @@ func (x *Overtime) String() string {
 func (*Overtime) ProtoMessage() {}
 
 func (x *Overtime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[27]
+	mi := &file_internal_grid_control_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2872,7 @@ func (x *Overtime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overtime.ProtoReflect.Descriptor instead.
 func (*Overtime) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Overtime) GetService() uint32 {
@@ -2584,7 +2916,7 @@ type DiskCredit struct {
 
 func (x *DiskCredit) Reset() {
 	*x = DiskCredit{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2928,7 @@ func (x *DiskCredit) String() string {
 func (*DiskCredit) ProtoMessage() {}
 
 func (x *DiskCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[28]
+	mi := &file_internal_grid_control_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2941,7 @@ func (x *DiskCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskCredit.ProtoReflect.Descriptor instead.
 func (*DiskCredit) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{28}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiskCredit) GetLimit() int64 {
@@ -2692,7 +3024,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +3036,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[29]
+	mi := &file_internal_grid_control_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +3049,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{29}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Standing) GetApplied() uint64 {
@@ -2962,7 +3294,7 @@ type Canvass struct {
 
 func (x *Canvass) Reset() {
 	*x = Canvass{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3306,7 @@ func (x *Canvass) String() string {
 func (*Canvass) ProtoMessage() {}
 
 func (x *Canvass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[30]
+	mi := &file_internal_grid_control_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3319,7 @@ func (x *Canvass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canvass.ProtoReflect.Descriptor instead.
 func (*Canvass) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{30}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Canvass) GetStep() Canvass_Step {
@@ -3015,7 +3347,7 @@ type Squeeze struct {
 
 func (x *Squeeze) Reset() {
 	*x = Squeeze{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3359,7 @@ func (x *Squeeze) String() string {
 func (*Squeeze) ProtoMessage() {}
 
 func (x *Squeeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[31]
+	mi := &file_internal_grid_control_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3372,7 @@ func (x *Squeeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squeeze.ProtoReflect.Descriptor instead.
 func (*Squeeze) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{31}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Squeeze) GetRoomBytes() int64 {
@@ -3070,7 +3402,7 @@ type SpaceAdvice struct {
 
 func (x *SpaceAdvice) Reset() {
 	*x = SpaceAdvice{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3414,7 @@ func (x *SpaceAdvice) String() string {
 func (*SpaceAdvice) ProtoMessage() {}
 
 func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[32]
+	mi := &file_internal_grid_control_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3427,7 @@ func (x *SpaceAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceAdvice.ProtoReflect.Descriptor instead.
 func (*SpaceAdvice) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{32}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SpaceAdvice) GetStateBytes() int64 {
@@ -3125,6 +3457,7 @@ type Question struct {
 	//	*Question_Registry
 	//	*Question_Timeline
 	//	*Question_Retired
+	//	*Question_Usage
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
@@ -3135,7 +3468,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3480,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[33]
+	mi := &file_internal_grid_control_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3493,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{33}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Question) GetKind() isQuestion_Kind {
@@ -3242,6 +3575,15 @@ func (x *Question) GetRetired() bool {
 	return false
 }
 
+func (x *Question) GetUsage() *UsageQuestion {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Usage); ok {
+			return x.Usage
+		}
+	}
+	return nil
+}
+
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
@@ -3289,6 +3631,10 @@ type Question_Retired struct {
 	Retired bool `protobuf:"varint,8,opt,name=retired,proto3,oneof"`
 }
 
+type Question_Usage struct {
+	Usage *UsageQuestion `protobuf:"bytes,70,opt,name=usage,proto3,oneof"`
+}
+
 func (*Question_Resolve) isQuestion_Kind() {}
 
 func (*Question_Health) isQuestion_Kind() {}
@@ -3305,6 +3651,197 @@ func (*Question_Timeline) isQuestion_Kind() {}
 
 func (*Question_Retired) isQuestion_Kind() {}
 
+func (*Question_Usage) isQuestion_Kind() {}
+
+type UsageQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"` // empty for all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageQuestion) Reset() {
+	*x = UsageQuestion{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageQuestion) ProtoMessage() {}
+
+func (x *UsageQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageQuestion.ProtoReflect.Descriptor instead.
+func (*UsageQuestion) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *UsageQuestion) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+// TenantUsage lists those of a tenant's services that a group owns.
+type TenantUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Rows          uint32                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"` // how many the group's table has, on all groups
+	Services      []*ServiceUsage        `protobuf:"bytes,3,rep,name=services,proto3" json:"services,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantUsage) Reset() {
+	*x = TenantUsage{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantUsage) ProtoMessage() {}
+
+func (x *TenantUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
+func (*TenantUsage) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *TenantUsage) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TenantUsage) GetRows() uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetServices() []*ServiceUsage {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+type ServiceUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Calls         uint64                 `protobuf:"varint,3,opt,name=calls,proto3" json:"calls,omitempty"`
+	CpuNanos      int64                  `protobuf:"varint,4,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Deleted       bool                   `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceUsage) Reset() {
+	*x = ServiceUsage{}
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceUsage) ProtoMessage() {}
+
+func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
+func (*ServiceUsage) Descriptor() ([]byte, []int) {
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ServiceUsage) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ServiceUsage) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ServiceUsage) GetCalls() uint64 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
+func (x *ServiceUsage) GetCpuNanos() int64 {
+	if x != nil {
+		return x.CpuNanos
+	}
+	return 0
+}
+
+func (x *ServiceUsage) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ServiceUsage) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type Lives struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lives         []uint64               `protobuf:"fixed64,1,rep,packed,name=lives,proto3" json:"lives,omitempty"` // see Health
@@ -3314,7 +3851,7 @@ type Lives struct {
 
 func (x *Lives) Reset() {
 	*x = Lives{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3863,7 @@ func (x *Lives) String() string {
 func (*Lives) ProtoMessage() {}
 
 func (x *Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[34]
+	mi := &file_internal_grid_control_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3876,7 @@ func (x *Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lives.ProtoReflect.Descriptor instead.
 func (*Lives) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{34}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Lives) GetLives() []uint64 {
@@ -3362,7 +3899,7 @@ type TimelineQuestion struct {
 
 func (x *TimelineQuestion) Reset() {
 	*x = TimelineQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3911,7 @@ func (x *TimelineQuestion) String() string {
 func (*TimelineQuestion) ProtoMessage() {}
 
 func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[35]
+	mi := &file_internal_grid_control_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3924,7 @@ func (x *TimelineQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineQuestion.ProtoReflect.Descriptor instead.
 func (*TimelineQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{35}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TimelineQuestion) GetFrom() int64 {
@@ -3428,7 +3965,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3977,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[36]
+	mi := &file_internal_grid_control_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3990,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{36}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Timeline) GetSpans() []byte {
@@ -3480,7 +4017,7 @@ type Addresses struct {
 
 func (x *Addresses) Reset() {
 	*x = Addresses{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +4029,7 @@ func (x *Addresses) String() string {
 func (*Addresses) ProtoMessage() {}
 
 func (x *Addresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[37]
+	mi := &file_internal_grid_control_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +4042,7 @@ func (x *Addresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addresses.ProtoReflect.Descriptor instead.
 func (*Addresses) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{37}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Addresses) GetAddresses() []string {
@@ -3527,6 +4064,7 @@ type LoadQuestion struct {
 	Busiest       uint32                 `protobuf:"varint,1,opt,name=busiest,proto3" json:"busiest,omitempty"`          // list this many services; or
 	Services      []uint32               `protobuf:"varint,2,rep,packed,name=services,proto3" json:"services,omitempty"` // these; or
 	All           bool                   `protobuf:"varint,3,opt,name=all,proto3" json:"all,omitempty"`
+	Tenant        *string                `protobuf:"bytes,70,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`                      // list only its services; empty for those that have none
 	SteadyTime    int64                  `protobuf:"varint,30,opt,name=steady_time,json=steadyTime,proto3" json:"steady_time,omitempty"` // the group's, now. The replica that is asked fills it in, since its last entry may be old.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3534,7 +4072,7 @@ type LoadQuestion struct {
 
 func (x *LoadQuestion) Reset() {
 	*x = LoadQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +4084,7 @@ func (x *LoadQuestion) String() string {
 func (*LoadQuestion) ProtoMessage() {}
 
 func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[38]
+	mi := &file_internal_grid_control_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +4097,7 @@ func (x *LoadQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadQuestion.ProtoReflect.Descriptor instead.
 func (*LoadQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{38}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LoadQuestion) GetBusiest() uint32 {
@@ -3583,6 +4121,13 @@ func (x *LoadQuestion) GetAll() bool {
 	return false
 }
 
+func (x *LoadQuestion) GetTenant() string {
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
+	}
+	return ""
+}
+
 func (x *LoadQuestion) GetSteadyTime() int64 {
 	if x != nil {
 		return x.SteadyTime
@@ -3604,7 +4149,7 @@ type ExportQuestion struct {
 
 func (x *ExportQuestion) Reset() {
 	*x = ExportQuestion{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +4161,7 @@ func (x *ExportQuestion) String() string {
 func (*ExportQuestion) ProtoMessage() {}
 
 func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[39]
+	mi := &file_internal_grid_control_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +4174,7 @@ func (x *ExportQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportQuestion.ProtoReflect.Descriptor instead.
 func (*ExportQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{39}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ExportQuestion) GetService() uint32 {
@@ -3680,13 +4225,14 @@ type Report struct {
 	Condemned     []uint32               `protobuf:"varint,9,rep,packed,name=condemned,proto3" json:"condemned,omitempty"` // with retired: those that are about to be, or were
 	Groups        []uint32               `protobuf:"varint,10,rep,packed,name=groups,proto3" json:"groups,omitempty"`      // with retired, from the registry: all that it has ever listed
 	Timeline      *Timeline              `protobuf:"bytes,50,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Usage         []*TenantUsage         `protobuf:"bytes,70,rep,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +4244,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[40]
+	mi := &file_internal_grid_control_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +4257,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{40}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Report) GetError() string {
@@ -3784,6 +4330,13 @@ func (x *Report) GetTimeline() *Timeline {
 	return nil
 }
 
+func (x *Report) GetUsage() []*TenantUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type Health struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`                               // leader, follower, candidate or recovering
@@ -3812,7 +4365,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +4377,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[41]
+	mi := &file_internal_grid_control_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +4390,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{41}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Health) GetRole() string {
@@ -3993,7 +4546,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4558,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[42]
+	mi := &file_internal_grid_control_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4571,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{42}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Clock) GetShown() int64 {
@@ -4059,7 +4612,7 @@ type GatewayClock struct {
 
 func (x *GatewayClock) Reset() {
 	*x = GatewayClock{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4624,7 @@ func (x *GatewayClock) String() string {
 func (*GatewayClock) ProtoMessage() {}
 
 func (x *GatewayClock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[43]
+	mi := &file_internal_grid_control_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4637,7 @@ func (x *GatewayClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayClock.ProtoReflect.Descriptor instead.
 func (*GatewayClock) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{43}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GatewayClock) GetIndex() uint32 {
@@ -4114,7 +4667,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4679,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[44]
+	mi := &file_internal_grid_control_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4692,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{44}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Backlog) GetGroup() uint32 {
@@ -4210,7 +4763,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4775,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[45]
+	mi := &file_internal_grid_control_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4788,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{45}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Load) GetVersion() uint64 {
@@ -4412,7 +4965,7 @@ type LongWait struct {
 
 func (x *LongWait) Reset() {
 	*x = LongWait{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4977,7 @@ func (x *LongWait) String() string {
 func (*LongWait) ProtoMessage() {}
 
 func (x *LongWait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[46]
+	mi := &file_internal_grid_control_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4990,7 @@ func (x *LongWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LongWait.ProtoReflect.Descriptor instead.
 func (*LongWait) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{46}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *LongWait) GetAddress() string {
@@ -4480,7 +5033,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +5045,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[47]
+	mi := &file_internal_grid_control_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +5058,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{47}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Pool) GetUsed() int64 {
@@ -4542,7 +5095,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +5107,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[48]
+	mi := &file_internal_grid_control_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +5120,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{48}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Refused) GetAddress() string {
@@ -4610,7 +5163,7 @@ type CalendarLead struct {
 
 func (x *CalendarLead) Reset() {
 	*x = CalendarLead{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4622,7 +5175,7 @@ func (x *CalendarLead) String() string {
 func (*CalendarLead) ProtoMessage() {}
 
 func (x *CalendarLead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[49]
+	mi := &file_internal_grid_control_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4635,7 +5188,7 @@ func (x *CalendarLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalendarLead.ProtoReflect.Descriptor instead.
 func (*CalendarLead) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{49}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CalendarLead) GetServices() uint32 {
@@ -4673,7 +5226,7 @@ type BlockedService struct {
 
 func (x *BlockedService) Reset() {
 	*x = BlockedService{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +5238,7 @@ func (x *BlockedService) String() string {
 func (*BlockedService) ProtoMessage() {}
 
 func (x *BlockedService) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[50]
+	mi := &file_internal_grid_control_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +5251,7 @@ func (x *BlockedService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedService.ProtoReflect.Descriptor instead.
 func (*BlockedService) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{50}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BlockedService) GetService() uint32 {
@@ -4753,7 +5306,7 @@ type ServiceLoad struct {
 
 func (x *ServiceLoad) Reset() {
 	*x = ServiceLoad{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[51]
+	mi := &file_internal_grid_control_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +5318,7 @@ func (x *ServiceLoad) String() string {
 func (*ServiceLoad) ProtoMessage() {}
 
 func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[51]
+	mi := &file_internal_grid_control_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +5331,7 @@ func (x *ServiceLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLoad.ProtoReflect.Descriptor instead.
 func (*ServiceLoad) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{51}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ServiceLoad) GetService() uint32 {
@@ -4863,7 +5416,7 @@ type ExportPage struct {
 
 func (x *ExportPage) Reset() {
 	*x = ExportPage{}
-	mi := &file_internal_grid_control_control_proto_msgTypes[52]
+	mi := &file_internal_grid_control_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5428,7 @@ func (x *ExportPage) String() string {
 func (*ExportPage) ProtoMessage() {}
 
 func (x *ExportPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_grid_control_control_proto_msgTypes[52]
+	mi := &file_internal_grid_control_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +5441,7 @@ func (x *ExportPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPage.ProtoReflect.Descriptor instead.
 func (*ExportPage) Descriptor() ([]byte, []int) {
-	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{52}
+	return file_internal_grid_control_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportPage) GetImage() uint64 {
@@ -4958,7 +5511,8 @@ var File_internal_grid_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\n" +
-	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xbd\t\n" +
+	"#internal/grid/control/control.proto\x12\x10meridian.control\"\xa9\n" +
+	"\n" +
 	"\aMessage\x12,\n" +
 	"\x04rows\x18\x01 \x01(\v2\x16.meridian.control.RowsH\x00R\x04rows\x122\n" +
 	"\x06module\x18\x02 \x01(\v2\x18.meridian.control.ModuleH\x00R\x06module\x12B\n" +
@@ -4985,11 +5539,13 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vdrop_module\x182 \x01(\v2\x1c.meridian.control.DropModuleH\x00R\n" +
 	"dropModule\x12?\n" +
 	"\vmodule_gone\x183 \x01(\v2\x1c.meridian.control.ModuleGoneH\x00R\n" +
-	"moduleGoneB\x06\n" +
+	"moduleGone\x12/\n" +
+	"\x05quota\x18F \x01(\v2\x17.meridian.control.QuotaH\x00R\x05quota\x129\n" +
+	"\tquota_use\x18G \x01(\v2\x1a.meridian.control.QuotaUseH\x00R\bquotaUseB\x06\n" +
 	"\x04kind\"K\n" +
 	"\x04Rows\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xc9\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x15.meridian.control.RowR\x04rows\"\xfb\x01\n" +
 	"\x03Row\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -4998,7 +5554,32 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x06module\x18\x05 \x01(\fR\x06module\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x1c\n" +
 	"\timporting\x18\a \x01(\bR\timporting\x12\x12\n" +
-	"\x04move\x18\b \x01(\x04R\x04move\"u\n" +
+	"\x04move\x18\b \x01(\x04R\x04move\x120\n" +
+	"\x06access\x18\x14 \x01(\v2\x18.meridian.control.AccessR\x06access\"Y\n" +
+	"\x06Access\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
+	"\vopen_to_all\x18\x02 \x01(\bR\topenToAll\x12\x17\n" +
+	"\aopen_to\x18\x03 \x03(\tR\x06openTo\"\xa4\x01\n" +
+	"\x05Quota\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\x03 \x01(\x03R\n" +
+	"millicores\x12'\n" +
+	"\x0fbytes_elsewhere\x18\x04 \x01(\x12R\x0ebytesElsewhere\x12$\n" +
+	"\x0ecpu_debt_nanos\x18\x05 \x01(\x03R\fcpuDebtNanos\"U\n" +
+	"\bQuotaUse\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x12R\x05bytes\x12\x1b\n" +
+	"\tcpu_nanos\x18\x03 \x01(\x03R\bcpuNanos\"\xed\x01\n" +
+	"\fTenantRecord\x12-\n" +
+	"\x05quota\x18\x01 \x01(\v2\x17.meridian.control.QuotaR\x05quota\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x12R\x05bytes\x12%\n" +
+	"\x0ereported_bytes\x18\x03 \x01(\x12R\rreportedBytes\x12'\n" +
+	"\x0funreported_fuel\x18\x04 \x01(\x03R\x0eunreportedFuel\x12\x1b\n" +
+	"\treport_at\x18\x05 \x01(\x03R\breportAt\x12\x17\n" +
+	"\apaid_at\x18\x06 \x01(\x03R\x06paidAt\x12\x12\n" +
+	"\x04lead\x18\a \x01(\x03R\x04lead\"u\n" +
 	"\x06Retire\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04dead\x18\x02 \x01(\bR\x04dead\x12#\n" +
@@ -5201,7 +5782,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xb9\x03\n" +
+	"fallBehind\"\xf2\x03\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -5211,9 +5792,23 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"trustDisks\x12\x1c\n" +
 	"\bregistry\x18\x06 \x01(\fH\x00R\bregistry\x12@\n" +
 	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1a\n" +
-	"\aretired\x18\b \x01(\bH\x00R\aretired\x12\x1c\n" +
+	"\aretired\x18\b \x01(\bH\x00R\aretired\x127\n" +
+	"\x05usage\x18F \x01(\v2\x1f.meridian.control.UsageQuestionH\x00R\x05usage\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmedB\x06\n" +
-	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"\x1d\n" +
+	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"'\n" +
+	"\rUsageQuestion\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"u\n" +
+	"\vTenantUsage\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\rR\x04rows\x12:\n" +
+	"\bservices\x18\x03 \x03(\v2\x1e.meridian.control.ServiceUsageR\bservices\"\xa1\x01\n" +
+	"\fServiceUsage\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05calls\x18\x03 \x01(\x04R\x05calls\x12\x1b\n" +
+	"\tcpu_nanos\x18\x04 \x01(\x03R\bcpuNanos\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\adeleted\x18\x06 \x01(\bR\adeleted\"\x1d\n" +
 	"\x05Lives\x12\x14\n" +
 	"\x05lives\x18\x01 \x03(\x06R\x05lives\"q\n" +
 	"\x10TimelineQuestion\x12\x12\n" +
@@ -5227,19 +5822,21 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"E\n" +
 	"\tAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
-	"\bservices\x182 \x03(\rR\bservices\"w\n" +
+	"\bservices\x182 \x03(\rR\bservices\"\x9f\x01\n" +
 	"\fLoadQuestion\x12\x18\n" +
 	"\abusiest\x18\x01 \x01(\rR\abusiest\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\rR\bservices\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\bR\x03all\x12\x1f\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\x12\x1b\n" +
+	"\x06tenant\x18F \x01(\tH\x00R\x06tenant\x88\x01\x01\x12\x1f\n" +
 	"\vsteady_time\x18\x1e \x01(\x03R\n" +
-	"steadyTime\"\x85\x01\n" +
+	"steadyTimeB\t\n" +
+	"\a_tenant\"\x85\x01\n" +
 	"\x0eExportQuestion\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\rR\aservice\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\x04R\x05image\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\x06R\x06reader\x12\x17\n" +
-	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\x82\x03\n" +
+	"\agive_up\x18\x05 \x01(\bR\x06giveUp\"\xb7\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12*\n" +
 	"\x04rows\x18\x02 \x01(\v2\x16.meridian.control.RowsR\x04rows\x120\n" +
@@ -5251,7 +5848,8 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\tcondemned\x18\t \x03(\rR\tcondemned\x12\x16\n" +
 	"\x06groups\x18\n" +
 	" \x03(\rR\x06groups\x126\n" +
-	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\"\xbc\x05\n" +
+	"\btimeline\x182 \x01(\v2\x1a.meridian.control.TimelineR\btimeline\x123\n" +
+	"\x05usage\x18F \x03(\v2\x1d.meridian.control.TenantUsageR\x05usage\"\xbc\x05\n" +
 	"\x06Health\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -5399,7 +5997,7 @@ func file_internal_grid_control_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_grid_control_control_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_grid_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_internal_grid_control_control_proto_goTypes = []any{
 	(Ready_Stage)(0),          // 0: meridian.control.Ready.Stage
 	(Progress_Stage)(0),       // 1: meridian.control.Progress.Stage
@@ -5409,128 +6007,142 @@ var file_internal_grid_control_control_proto_goTypes = []any{
 	(*Message)(nil),           // 5: meridian.control.Message
 	(*Rows)(nil),              // 6: meridian.control.Rows
 	(*Row)(nil),               // 7: meridian.control.Row
-	(*Retire)(nil),            // 8: meridian.control.Retire
-	(*Flush)(nil),             // 9: meridian.control.Flush
-	(*Module)(nil),            // 10: meridian.control.Module
-	(*ModuleReady)(nil),       // 11: meridian.control.ModuleReady
-	(*DropModule)(nil),        // 12: meridian.control.DropModule
-	(*ModuleGone)(nil),        // 13: meridian.control.ModuleGone
-	(*Begin)(nil),             // 14: meridian.control.Begin
-	(*Begun)(nil),             // 15: meridian.control.Begun
-	(*Expect)(nil),            // 16: meridian.control.Expect
-	(*Pace)(nil),              // 17: meridian.control.Pace
-	(*Ready)(nil),             // 18: meridian.control.Ready
-	(*Mirror)(nil),            // 19: meridian.control.Mirror
-	(*Changes)(nil),           // 20: meridian.control.Changes
-	(*Held)(nil),              // 21: meridian.control.Held
-	(*Seal)(nil),              // 22: meridian.control.Seal
-	(*Frozen)(nil),            // 23: meridian.control.Frozen
-	(*Prepared)(nil),          // 24: meridian.control.Prepared
-	(*Left)(nil),              // 25: meridian.control.Left
-	(*Settled)(nil),           // 26: meridian.control.Settled
-	(*Release)(nil),           // 27: meridian.control.Release
-	(*Abort)(nil),             // 28: meridian.control.Abort
-	(*Failed)(nil),            // 29: meridian.control.Failed
-	(*Progress)(nil),          // 30: meridian.control.Progress
-	(*Facts)(nil),             // 31: meridian.control.Facts
-	(*Overtime)(nil),          // 32: meridian.control.Overtime
-	(*DiskCredit)(nil),        // 33: meridian.control.DiskCredit
-	(*Standing)(nil),          // 34: meridian.control.Standing
-	(*Canvass)(nil),           // 35: meridian.control.Canvass
-	(*Squeeze)(nil),           // 36: meridian.control.Squeeze
-	(*SpaceAdvice)(nil),       // 37: meridian.control.SpaceAdvice
-	(*Question)(nil),          // 38: meridian.control.Question
-	(*Lives)(nil),             // 39: meridian.control.Lives
-	(*TimelineQuestion)(nil),  // 40: meridian.control.TimelineQuestion
-	(*Timeline)(nil),          // 41: meridian.control.Timeline
-	(*Addresses)(nil),         // 42: meridian.control.Addresses
-	(*LoadQuestion)(nil),      // 43: meridian.control.LoadQuestion
-	(*ExportQuestion)(nil),    // 44: meridian.control.ExportQuestion
-	(*Report)(nil),            // 45: meridian.control.Report
-	(*Health)(nil),            // 46: meridian.control.Health
-	(*Clock)(nil),             // 47: meridian.control.Clock
-	(*GatewayClock)(nil),      // 48: meridian.control.GatewayClock
-	(*Backlog)(nil),           // 49: meridian.control.Backlog
-	(*Load)(nil),              // 50: meridian.control.Load
-	(*LongWait)(nil),          // 51: meridian.control.LongWait
-	(*Pool)(nil),              // 52: meridian.control.Pool
-	(*Refused)(nil),           // 53: meridian.control.Refused
-	(*CalendarLead)(nil),      // 54: meridian.control.CalendarLead
-	(*BlockedService)(nil),    // 55: meridian.control.BlockedService
-	(*ServiceLoad)(nil),       // 56: meridian.control.ServiceLoad
-	(*ExportPage)(nil),        // 57: meridian.control.ExportPage
+	(*Access)(nil),            // 8: meridian.control.Access
+	(*Quota)(nil),             // 9: meridian.control.Quota
+	(*QuotaUse)(nil),          // 10: meridian.control.QuotaUse
+	(*TenantRecord)(nil),      // 11: meridian.control.TenantRecord
+	(*Retire)(nil),            // 12: meridian.control.Retire
+	(*Flush)(nil),             // 13: meridian.control.Flush
+	(*Module)(nil),            // 14: meridian.control.Module
+	(*ModuleReady)(nil),       // 15: meridian.control.ModuleReady
+	(*DropModule)(nil),        // 16: meridian.control.DropModule
+	(*ModuleGone)(nil),        // 17: meridian.control.ModuleGone
+	(*Begin)(nil),             // 18: meridian.control.Begin
+	(*Begun)(nil),             // 19: meridian.control.Begun
+	(*Expect)(nil),            // 20: meridian.control.Expect
+	(*Pace)(nil),              // 21: meridian.control.Pace
+	(*Ready)(nil),             // 22: meridian.control.Ready
+	(*Mirror)(nil),            // 23: meridian.control.Mirror
+	(*Changes)(nil),           // 24: meridian.control.Changes
+	(*Held)(nil),              // 25: meridian.control.Held
+	(*Seal)(nil),              // 26: meridian.control.Seal
+	(*Frozen)(nil),            // 27: meridian.control.Frozen
+	(*Prepared)(nil),          // 28: meridian.control.Prepared
+	(*Left)(nil),              // 29: meridian.control.Left
+	(*Settled)(nil),           // 30: meridian.control.Settled
+	(*Release)(nil),           // 31: meridian.control.Release
+	(*Abort)(nil),             // 32: meridian.control.Abort
+	(*Failed)(nil),            // 33: meridian.control.Failed
+	(*Progress)(nil),          // 34: meridian.control.Progress
+	(*Facts)(nil),             // 35: meridian.control.Facts
+	(*Overtime)(nil),          // 36: meridian.control.Overtime
+	(*DiskCredit)(nil),        // 37: meridian.control.DiskCredit
+	(*Standing)(nil),          // 38: meridian.control.Standing
+	(*Canvass)(nil),           // 39: meridian.control.Canvass
+	(*Squeeze)(nil),           // 40: meridian.control.Squeeze
+	(*SpaceAdvice)(nil),       // 41: meridian.control.SpaceAdvice
+	(*Question)(nil),          // 42: meridian.control.Question
+	(*UsageQuestion)(nil),     // 43: meridian.control.UsageQuestion
+	(*TenantUsage)(nil),       // 44: meridian.control.TenantUsage
+	(*ServiceUsage)(nil),      // 45: meridian.control.ServiceUsage
+	(*Lives)(nil),             // 46: meridian.control.Lives
+	(*TimelineQuestion)(nil),  // 47: meridian.control.TimelineQuestion
+	(*Timeline)(nil),          // 48: meridian.control.Timeline
+	(*Addresses)(nil),         // 49: meridian.control.Addresses
+	(*LoadQuestion)(nil),      // 50: meridian.control.LoadQuestion
+	(*ExportQuestion)(nil),    // 51: meridian.control.ExportQuestion
+	(*Report)(nil),            // 52: meridian.control.Report
+	(*Health)(nil),            // 53: meridian.control.Health
+	(*Clock)(nil),             // 54: meridian.control.Clock
+	(*GatewayClock)(nil),      // 55: meridian.control.GatewayClock
+	(*Backlog)(nil),           // 56: meridian.control.Backlog
+	(*Load)(nil),              // 57: meridian.control.Load
+	(*LongWait)(nil),          // 58: meridian.control.LongWait
+	(*Pool)(nil),              // 59: meridian.control.Pool
+	(*Refused)(nil),           // 60: meridian.control.Refused
+	(*CalendarLead)(nil),      // 61: meridian.control.CalendarLead
+	(*BlockedService)(nil),    // 62: meridian.control.BlockedService
+	(*ServiceLoad)(nil),       // 63: meridian.control.ServiceLoad
+	(*ExportPage)(nil),        // 64: meridian.control.ExportPage
 }
 var file_internal_grid_control_control_proto_depIdxs = []int32{
 	6,  // 0: meridian.control.Message.rows:type_name -> meridian.control.Rows
-	10, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
-	11, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
-	14, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
-	15, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
-	16, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
-	18, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
-	20, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
-	24, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
-	25, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
-	26, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
-	27, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
-	28, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
-	29, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
-	30, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
-	17, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
-	8,  // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
-	9,  // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
-	19, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
-	21, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
-	12, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
-	13, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
-	7,  // 22: meridian.control.Rows.rows:type_name -> meridian.control.Row
-	0,  // 23: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
-	22, // 24: meridian.control.Mirror.start:type_name -> meridian.control.Seal
-	22, // 25: meridian.control.Changes.seal:type_name -> meridian.control.Seal
-	22, // 26: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
-	1,  // 27: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
-	30, // 28: meridian.control.Facts.copying:type_name -> meridian.control.Progress
-	23, // 29: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
-	33, // 30: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
-	32, // 31: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
-	30, // 32: meridian.control.Standing.copying:type_name -> meridian.control.Progress
-	23, // 33: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
-	33, // 34: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
-	37, // 35: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
-	36, // 36: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
-	35, // 37: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
-	2,  // 38: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
-	42, // 39: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
-	43, // 40: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
-	44, // 41: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
-	39, // 42: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
-	40, // 43: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
-	6,  // 44: meridian.control.Report.rows:type_name -> meridian.control.Rows
-	46, // 45: meridian.control.Report.health:type_name -> meridian.control.Health
-	50, // 46: meridian.control.Report.load:type_name -> meridian.control.Load
-	57, // 47: meridian.control.Report.export:type_name -> meridian.control.ExportPage
-	41, // 48: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
-	49, // 49: meridian.control.Health.streams:type_name -> meridian.control.Backlog
-	47, // 50: meridian.control.Health.clock:type_name -> meridian.control.Clock
-	48, // 51: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
-	51, // 52: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
-	51, // 53: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
-	47, // 54: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
-	56, // 55: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
-	55, // 56: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
-	54, // 57: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
-	52, // 58: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
-	52, // 59: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
-	52, // 60: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
-	53, // 61: meridian.control.Load.refused:type_name -> meridian.control.Refused
-	51, // 62: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
-	3,  // 63: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
-	4,  // 64: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	14, // 1: meridian.control.Message.module:type_name -> meridian.control.Module
+	15, // 2: meridian.control.Message.module_ready:type_name -> meridian.control.ModuleReady
+	18, // 3: meridian.control.Message.begin:type_name -> meridian.control.Begin
+	19, // 4: meridian.control.Message.begun:type_name -> meridian.control.Begun
+	20, // 5: meridian.control.Message.expect:type_name -> meridian.control.Expect
+	22, // 6: meridian.control.Message.ready:type_name -> meridian.control.Ready
+	24, // 7: meridian.control.Message.changes:type_name -> meridian.control.Changes
+	28, // 8: meridian.control.Message.prepared:type_name -> meridian.control.Prepared
+	29, // 9: meridian.control.Message.left:type_name -> meridian.control.Left
+	30, // 10: meridian.control.Message.settled:type_name -> meridian.control.Settled
+	31, // 11: meridian.control.Message.release:type_name -> meridian.control.Release
+	32, // 12: meridian.control.Message.abort:type_name -> meridian.control.Abort
+	33, // 13: meridian.control.Message.failed:type_name -> meridian.control.Failed
+	34, // 14: meridian.control.Message.progress:type_name -> meridian.control.Progress
+	21, // 15: meridian.control.Message.pace:type_name -> meridian.control.Pace
+	12, // 16: meridian.control.Message.retire:type_name -> meridian.control.Retire
+	13, // 17: meridian.control.Message.flush:type_name -> meridian.control.Flush
+	23, // 18: meridian.control.Message.mirror:type_name -> meridian.control.Mirror
+	25, // 19: meridian.control.Message.held:type_name -> meridian.control.Held
+	16, // 20: meridian.control.Message.drop_module:type_name -> meridian.control.DropModule
+	17, // 21: meridian.control.Message.module_gone:type_name -> meridian.control.ModuleGone
+	9,  // 22: meridian.control.Message.quota:type_name -> meridian.control.Quota
+	10, // 23: meridian.control.Message.quota_use:type_name -> meridian.control.QuotaUse
+	7,  // 24: meridian.control.Rows.rows:type_name -> meridian.control.Row
+	8,  // 25: meridian.control.Row.access:type_name -> meridian.control.Access
+	9,  // 26: meridian.control.TenantRecord.quota:type_name -> meridian.control.Quota
+	0,  // 27: meridian.control.Ready.stage:type_name -> meridian.control.Ready.Stage
+	26, // 28: meridian.control.Mirror.start:type_name -> meridian.control.Seal
+	26, // 29: meridian.control.Changes.seal:type_name -> meridian.control.Seal
+	26, // 30: meridian.control.Prepared.seal:type_name -> meridian.control.Seal
+	1,  // 31: meridian.control.Progress.stage:type_name -> meridian.control.Progress.Stage
+	34, // 32: meridian.control.Facts.copying:type_name -> meridian.control.Progress
+	27, // 33: meridian.control.Facts.frozen:type_name -> meridian.control.Frozen
+	37, // 34: meridian.control.Facts.disk:type_name -> meridian.control.DiskCredit
+	36, // 35: meridian.control.Facts.overtime:type_name -> meridian.control.Overtime
+	34, // 36: meridian.control.Standing.copying:type_name -> meridian.control.Progress
+	27, // 37: meridian.control.Standing.frozen:type_name -> meridian.control.Frozen
+	37, // 38: meridian.control.Standing.disk:type_name -> meridian.control.DiskCredit
+	41, // 39: meridian.control.Standing.space_advice:type_name -> meridian.control.SpaceAdvice
+	40, // 40: meridian.control.Standing.squeeze:type_name -> meridian.control.Squeeze
+	39, // 41: meridian.control.Standing.canvass:type_name -> meridian.control.Canvass
+	2,  // 42: meridian.control.Canvass.step:type_name -> meridian.control.Canvass.Step
+	49, // 43: meridian.control.Question.resolve:type_name -> meridian.control.Addresses
+	50, // 44: meridian.control.Question.load:type_name -> meridian.control.LoadQuestion
+	51, // 45: meridian.control.Question.export:type_name -> meridian.control.ExportQuestion
+	46, // 46: meridian.control.Question.trust_disks:type_name -> meridian.control.Lives
+	47, // 47: meridian.control.Question.timeline:type_name -> meridian.control.TimelineQuestion
+	43, // 48: meridian.control.Question.usage:type_name -> meridian.control.UsageQuestion
+	45, // 49: meridian.control.TenantUsage.services:type_name -> meridian.control.ServiceUsage
+	6,  // 50: meridian.control.Report.rows:type_name -> meridian.control.Rows
+	53, // 51: meridian.control.Report.health:type_name -> meridian.control.Health
+	57, // 52: meridian.control.Report.load:type_name -> meridian.control.Load
+	64, // 53: meridian.control.Report.export:type_name -> meridian.control.ExportPage
+	48, // 54: meridian.control.Report.timeline:type_name -> meridian.control.Timeline
+	44, // 55: meridian.control.Report.usage:type_name -> meridian.control.TenantUsage
+	56, // 56: meridian.control.Health.streams:type_name -> meridian.control.Backlog
+	54, // 57: meridian.control.Health.clock:type_name -> meridian.control.Clock
+	55, // 58: meridian.control.Health.gateway_clocks:type_name -> meridian.control.GatewayClock
+	58, // 59: meridian.control.Health.gateway_waits:type_name -> meridian.control.LongWait
+	58, // 60: meridian.control.Clock.long_waits:type_name -> meridian.control.LongWait
+	54, // 61: meridian.control.GatewayClock.clock:type_name -> meridian.control.Clock
+	63, // 62: meridian.control.Load.top:type_name -> meridian.control.ServiceLoad
+	62, // 63: meridian.control.Load.blocked:type_name -> meridian.control.BlockedService
+	61, // 64: meridian.control.Load.calendar_lead:type_name -> meridian.control.CalendarLead
+	59, // 65: meridian.control.Load.waiting_memory:type_name -> meridian.control.Pool
+	59, // 66: meridian.control.Load.record_memory:type_name -> meridian.control.Pool
+	59, // 67: meridian.control.Load.unanswered_calls:type_name -> meridian.control.Pool
+	60, // 68: meridian.control.Load.refused:type_name -> meridian.control.Refused
+	58, // 69: meridian.control.Load.long_waits:type_name -> meridian.control.LongWait
+	3,  // 70: meridian.control.Refused.cause:type_name -> meridian.control.Refused.Cause
+	4,  // 71: meridian.control.BlockedService.cause:type_name -> meridian.control.BlockedService.Cause
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_grid_control_control_proto_init() }
@@ -5562,10 +6174,12 @@ func file_internal_grid_control_control_proto_init() {
 		(*Message_Held)(nil),
 		(*Message_DropModule)(nil),
 		(*Message_ModuleGone)(nil),
+		(*Message_Quota)(nil),
+		(*Message_QuotaUse)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_grid_control_control_proto_msgTypes[33].OneofWrappers = []any{
+	file_internal_grid_control_control_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[37].OneofWrappers = []any{
 		(*Question_Resolve)(nil),
 		(*Question_Health)(nil),
 		(*Question_Load)(nil),
@@ -5574,15 +6188,17 @@ func file_internal_grid_control_control_proto_init() {
 		(*Question_Registry)(nil),
 		(*Question_Timeline)(nil),
 		(*Question_Retired)(nil),
+		(*Question_Usage)(nil),
 	}
-	file_internal_grid_control_control_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[45].OneofWrappers = []any{}
+	file_internal_grid_control_control_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_grid_control_control_proto_rawDesc), len(file_internal_grid_control_control_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   53,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

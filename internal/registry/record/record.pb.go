@@ -39,13 +39,14 @@ type State struct {
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
 	LastPending      uint64                 `protobuf:"varint,12,opt,name=last_pending,json=lastPending,proto3" json:"last_pending,omitempty"`
 	// What the store holds, for its bounds.
-	EndedMoves   uint64     `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
-	RequestMemos *MemoQueue `protobuf:"bytes,45,opt,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
-	KeyMemos     *MemoQueue `protobuf:"bytes,46,opt,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
-	ModuleBytes  int64      `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
-	Tokens       uint32     `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	LastFiled    uint64     `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
-	LastModule   uint64     `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	EndedMoves     uint64     `protobuf:"varint,14,opt,name=ended_moves,json=endedMoves,proto3" json:"ended_moves,omitempty"`
+	RequestMemos   *MemoQueue `protobuf:"bytes,45,opt,name=request_memos,json=requestMemos,proto3" json:"request_memos,omitempty"`
+	KeyMemos       *MemoQueue `protobuf:"bytes,46,opt,name=key_memos,json=keyMemos,proto3" json:"key_memos,omitempty"`
+	ModuleBytes    int64      `protobuf:"varint,17,opt,name=module_bytes,json=moduleBytes,proto3" json:"module_bytes,omitempty"`
+	Tokens         uint32     `protobuf:"varint,18,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	LastFiled      uint64     `protobuf:"varint,19,opt,name=last_filed,json=lastFiled,proto3" json:"last_filed,omitempty"` // the latest sequence of any ended move
+	LastModule     uint64     `protobuf:"varint,40,opt,name=last_module,json=lastModule,proto3" json:"last_module,omitempty"`
+	TenantsVersion uint64     `protobuf:"varint,70,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"`
 	// The credit of the registry's own disks: see control.DiskCredit.
 	Written        int64 `protobuf:"varint,41,opt,name=written,proto3" json:"written,omitempty"`
 	DiskLimit      int64 `protobuf:"zigzag64,42,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
@@ -214,6 +215,13 @@ func (x *State) GetLastFiled() uint64 {
 func (x *State) GetLastModule() uint64 {
 	if x != nil {
 		return x.LastModule
+	}
+	return 0
+}
+
+func (x *State) GetTenantsVersion() uint64 {
+	if x != nil {
+		return x.TenantsVersion
 	}
 	return 0
 }
@@ -453,7 +461,8 @@ type Module struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // in the order in which they were stored
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Senders       []string               `protobuf:"bytes,4,rep,name=senders,proto3" json:"senders,omitempty"` // the subjects that have sent its code
+	Senders       []string               `protobuf:"bytes,4,rep,name=senders,proto3" json:"senders,omitempty"`  // the subjects without a tenant that have sent its code
+	Tenants       []string               `protobuf:"bytes,70,rep,name=tenants,proto3" json:"tenants,omitempty"` // and the tenants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +525,13 @@ func (x *Module) GetSenders() []string {
 	return nil
 }
 
+func (x *Module) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 type Service struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -533,6 +549,9 @@ type Service struct {
 	PinnedAsOf    uint64                 `protobuf:"varint,32,opt,name=pinned_as_of,json=pinnedAsOf,proto3" json:"pinned_as_of,omitempty"` // see registry/overtaking.go
 	ModuleAsOf    uint64                 `protobuf:"varint,33,opt,name=module_as_of,json=moduleAsOf,proto3" json:"module_as_of,omitempty"`
 	OrderedAsOf   uint64                 `protobuf:"varint,34,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"`
+	Tenant        string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Audience      *v1.Audience           `protobuf:"bytes,71,opt,name=audience,proto3" json:"audience,omitempty"`
+	AudienceAsOf  uint64                 `protobuf:"varint,72,opt,name=audience_as_of,json=audienceAsOf,proto3" json:"audience_as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +691,103 @@ func (x *Service) GetOrderedAsOf() uint64 {
 	return 0
 }
 
+func (x *Service) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Service) GetAudience() *v1.Audience {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
+}
+
+func (x *Service) GetAudienceAsOf() uint64 {
+	if x != nil {
+		return x.AudienceAsOf
+	}
+	return 0
+}
+
+type Tenant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          *v1.Tenant             `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"` // without its counts
+	Deleted       bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Bytes         map[uint32]int64       `protobuf:"bytes,3,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"zigzag64,2,opt,name=value"` // by group: see control.QuotaUse
+	PaidAt        int64                  `protobuf:"varint,4,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`                                                              // the stamp by which its quota has paid for the CPU that it has used
+	AnnounceAt    int64                  `protobuf:"varint,5,opt,name=announce_at,json=announceAt,proto3" json:"announce_at,omitempty"`                                                  // the stamp at which the groups are told of those two, or 0
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenant) Reset() {
+	*x = Tenant{}
+	mi := &file_internal_registry_record_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenant) ProtoMessage() {}
+
+func (x *Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_record_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
+func (*Tenant) Descriptor() ([]byte, []int) {
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tenant) GetView() *v1.Tenant {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *Tenant) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Tenant) GetBytes() map[uint32]int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
+func (x *Tenant) GetPaidAt() int64 {
+	if x != nil {
+		return x.PaidAt
+	}
+	return 0
+}
+
+func (x *Tenant) GetAnnounceAt() int64 {
+	if x != nil {
+		return x.AnnounceAt
+	}
+	return 0
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          *v1.Move               `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -693,7 +809,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[5]
+	mi := &file_internal_registry_record_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +821,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[5]
+	mi := &file_internal_registry_record_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +834,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetView() *v1.Move {
@@ -828,7 +944,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[6]
+	mi := &file_internal_registry_record_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +956,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[6]
+	mi := &file_internal_registry_record_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +969,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Order) GetId() uint64 {
@@ -929,7 +1045,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[7]
+	mi := &file_internal_registry_record_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1057,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[7]
+	mi := &file_internal_registry_record_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1070,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pending) GetNumber() uint64 {
@@ -1058,7 +1174,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[8]
+	mi := &file_internal_registry_record_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1186,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[8]
+	mi := &file_internal_registry_record_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1199,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Asker) GetGateway() uint32 {
@@ -1111,7 +1227,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[9]
+	mi := &file_internal_registry_record_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1239,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[9]
+	mi := &file_internal_registry_record_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1252,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mark) GetGroup() uint32 {
@@ -1172,7 +1288,7 @@ type MemoQueue struct {
 
 func (x *MemoQueue) Reset() {
 	*x = MemoQueue{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_registry_record_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1300,7 @@ func (x *MemoQueue) String() string {
 func (*MemoQueue) ProtoMessage() {}
 
 func (x *MemoQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[10]
+	mi := &file_internal_registry_record_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1313,7 @@ func (x *MemoQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoQueue.ProtoReflect.Descriptor instead.
 func (*MemoQueue) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{10}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MemoQueue) GetLast() uint64 {
@@ -1233,7 +1349,7 @@ type Memo struct {
 
 func (x *Memo) Reset() {
 	*x = Memo{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_registry_record_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1361,7 @@ func (x *Memo) String() string {
 func (*Memo) ProtoMessage() {}
 
 func (x *Memo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[11]
+	mi := &file_internal_registry_record_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1374,7 @@ func (x *Memo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Memo.ProtoReflect.Descriptor instead.
 func (*Memo) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{11}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Memo) GetResponse() *request.Response {
@@ -1295,7 +1411,7 @@ type Autopilot struct {
 
 func (x *Autopilot) Reset() {
 	*x = Autopilot{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[12]
+	mi := &file_internal_registry_record_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1423,7 @@ func (x *Autopilot) String() string {
 func (*Autopilot) ProtoMessage() {}
 
 func (x *Autopilot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[12]
+	mi := &file_internal_registry_record_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1436,7 @@ func (x *Autopilot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Autopilot.ProtoReflect.Descriptor instead.
 func (*Autopilot) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{12}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Autopilot) GetView() *v1.Autopilot {
@@ -1369,7 +1485,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_internal_registry_record_record_proto_msgTypes[13]
+	mi := &file_internal_registry_record_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1497,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_record_record_proto_msgTypes[13]
+	mi := &file_internal_registry_record_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1510,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{13}
+	return file_internal_registry_record_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Spending) GetAt() int64 {
@@ -1422,7 +1538,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\xc7\x06\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a'internal/registry/request/request.proto\"\xf0\x06\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1448,7 +1564,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
 	"last_filed\x18\x13 \x01(\x04R\tlastFiled\x12\x1f\n" +
 	"\vlast_module\x18( \x01(\x04R\n" +
-	"lastModule\x12\x18\n" +
+	"lastModule\x12'\n" +
+	"\x0ftenants_version\x18F \x01(\x04R\x0etenantsVersion\x12\x18\n" +
 	"\awritten\x18) \x01(\x03R\awritten\x12\x1d\n" +
 	"\n" +
 	"disk_limit\x18* \x01(\x12R\tdiskLimit\x12!\n" +
@@ -1475,12 +1592,13 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\bDelivery\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bdropping\x18\x03 \x01(\bR\bdropping\"d\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\"~\n" +
 	"\x06Module\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\asenders\x18\x04 \x03(\tR\asenders\"\x94\x03\n" +
+	"\asenders\x18\x04 \x03(\tR\asenders\x12\x18\n" +
+	"\atenants\x18F \x03(\tR\atenants\"\x85\x04\n" +
 	"\aService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1498,7 +1616,21 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"pinnedAsOf\x12 \n" +
 	"\fmodule_as_of\x18! \x01(\x04R\n" +
 	"moduleAsOf\x12\"\n" +
-	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\"\x99\x03\n" +
+	"\rordered_as_of\x18\" \x01(\x04R\vorderedAsOf\x12\x16\n" +
+	"\x06tenant\x18F \x01(\tR\x06tenant\x121\n" +
+	"\baudience\x18G \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12$\n" +
+	"\x0eaudience_as_of\x18H \x01(\x04R\faudienceAsOf\"\xf9\x01\n" +
+	"\x06Tenant\x12'\n" +
+	"\x04view\x18\x01 \x01(\v2\x13.meridian.v1.TenantR\x04view\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x128\n" +
+	"\x05bytes\x18\x03 \x03(\v2\".meridian.record.Tenant.BytesEntryR\x05bytes\x12\x17\n" +
+	"\apaid_at\x18\x04 \x01(\x03R\x06paidAt\x12\x1f\n" +
+	"\vannounce_at\x18\x05 \x01(\x03R\n" +
+	"announceAt\x1a8\n" +
+	"\n" +
+	"BytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value:\x028\x01\"\x99\x03\n" +
 	"\x04Move\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.meridian.v1.MoveR\x04view\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\rR\aservice\x12\x1a\n" +
@@ -1580,53 +1712,60 @@ func file_internal_registry_record_record_proto_rawDescGZIP() []byte {
 	return file_internal_registry_record_record_proto_rawDescData
 }
 
-var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_registry_record_record_proto_goTypes = []any{
 	(*State)(nil),            // 0: meridian.record.State
 	(*Group)(nil),            // 1: meridian.record.Group
 	(*Delivery)(nil),         // 2: meridian.record.Delivery
 	(*Module)(nil),           // 3: meridian.record.Module
 	(*Service)(nil),          // 4: meridian.record.Service
-	(*Move)(nil),             // 5: meridian.record.Move
-	(*Order)(nil),            // 6: meridian.record.Order
-	(*Pending)(nil),          // 7: meridian.record.Pending
-	(*Asker)(nil),            // 8: meridian.record.Asker
-	(*Mark)(nil),             // 9: meridian.record.Mark
-	(*MemoQueue)(nil),        // 10: meridian.record.MemoQueue
-	(*Memo)(nil),             // 11: meridian.record.Memo
-	(*Autopilot)(nil),        // 12: meridian.record.Autopilot
-	(*Spending)(nil),         // 13: meridian.record.Spending
-	(*v1.Replica)(nil),       // 14: meridian.v1.Replica
-	(*v1.Move)(nil),          // 15: meridian.v1.Move
-	(*v1.Explanation)(nil),   // 16: meridian.v1.Explanation
-	(*v1.Refusal)(nil),       // 17: meridian.v1.Refusal
-	(*request.Command)(nil),  // 18: meridian.request.Command
-	(*request.Response)(nil), // 19: meridian.request.Response
-	(*v1.Autopilot)(nil),     // 20: meridian.v1.Autopilot
+	(*Tenant)(nil),           // 5: meridian.record.Tenant
+	(*Move)(nil),             // 6: meridian.record.Move
+	(*Order)(nil),            // 7: meridian.record.Order
+	(*Pending)(nil),          // 8: meridian.record.Pending
+	(*Asker)(nil),            // 9: meridian.record.Asker
+	(*Mark)(nil),             // 10: meridian.record.Mark
+	(*MemoQueue)(nil),        // 11: meridian.record.MemoQueue
+	(*Memo)(nil),             // 12: meridian.record.Memo
+	(*Autopilot)(nil),        // 13: meridian.record.Autopilot
+	(*Spending)(nil),         // 14: meridian.record.Spending
+	nil,                      // 15: meridian.record.Tenant.BytesEntry
+	(*v1.Replica)(nil),       // 16: meridian.v1.Replica
+	(*v1.Audience)(nil),      // 17: meridian.v1.Audience
+	(*v1.Tenant)(nil),        // 18: meridian.v1.Tenant
+	(*v1.Move)(nil),          // 19: meridian.v1.Move
+	(*v1.Explanation)(nil),   // 20: meridian.v1.Explanation
+	(*v1.Refusal)(nil),       // 21: meridian.v1.Refusal
+	(*request.Command)(nil),  // 22: meridian.request.Command
+	(*request.Response)(nil), // 23: meridian.request.Response
+	(*v1.Autopilot)(nil),     // 24: meridian.v1.Autopilot
 }
 var file_internal_registry_record_record_proto_depIdxs = []int32{
 	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
-	14, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
-	12, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
-	10, // 3: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
-	10, // 4: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
+	16, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
+	13, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
+	11, // 3: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
+	11, // 4: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
 	2,  // 5: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	15, // 6: meridian.record.Move.view:type_name -> meridian.v1.Move
-	16, // 7: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	17, // 8: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	8,  // 9: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	18, // 10: meridian.record.Pending.command:type_name -> meridian.request.Command
-	19, // 11: meridian.record.Pending.response:type_name -> meridian.request.Response
-	9,  // 12: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	19, // 13: meridian.record.Memo.response:type_name -> meridian.request.Response
-	7,  // 14: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	20, // 15: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	13, // 16: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 6: meridian.record.Service.audience:type_name -> meridian.v1.Audience
+	18, // 7: meridian.record.Tenant.view:type_name -> meridian.v1.Tenant
+	15, // 8: meridian.record.Tenant.bytes:type_name -> meridian.record.Tenant.BytesEntry
+	19, // 9: meridian.record.Move.view:type_name -> meridian.v1.Move
+	20, // 10: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	21, // 11: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	9,  // 12: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	22, // 13: meridian.record.Pending.command:type_name -> meridian.request.Command
+	23, // 14: meridian.record.Pending.response:type_name -> meridian.request.Response
+	10, // 15: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	23, // 16: meridian.record.Memo.response:type_name -> meridian.request.Response
+	8,  // 17: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	24, // 18: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	14, // 19: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_record_record_proto_init() }
@@ -1640,7 +1779,7 @@ func file_internal_registry_record_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_registry_record_record_proto_rawDesc), len(file_internal_registry_record_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

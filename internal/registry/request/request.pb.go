@@ -94,6 +94,7 @@ type Command struct {
 	Subject  string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`                     // who gives it, for the audit trail
 	Token    string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                         // the id of the token that was shown
 	Operator bool                   `protobuf:"varint,30,opt,name=operator,proto3" json:"operator,omitempty"`                 // that token has the role operate, so it may change any subject's service
+	Tenant   string                 `protobuf:"bytes,70,opt,name=tenant,proto3" json:"tenant,omitempty"`                      // of that token, if it has one
 	ToChange bool                   `protobuf:"varint,31,opt,name=to_change,json=toChange,proto3" json:"to_change,omitempty"` // with where: refuse it unless the subject may change the service
 	// The same in all resends of the client's request, through whichever gateway. A Deploy's or an Order's own key comes first.
 	Key            string   `protobuf:"bytes,20,opt,name=key,proto3" json:"key,omitempty"`
@@ -122,6 +123,10 @@ type Command struct {
 	//	*Command_LongestWaits
 	//	*Command_AwaitTable
 	//	*Command_CondemnGroup
+	//	*Command_CreateTenant
+	//	*Command_SetTenant
+	//	*Command_DeleteTenant
+	//	*Command_SetAudience
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -176,6 +181,13 @@ func (x *Command) GetOperator() bool {
 		return x.Operator
 	}
 	return false
+}
+
+func (x *Command) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 func (x *Command) GetToChange() bool {
@@ -398,6 +410,42 @@ func (x *Command) GetCondemnGroup() uint32 {
 	return 0
 }
 
+func (x *Command) GetCreateTenant() *v1.CreateTenantRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CreateTenant); ok {
+			return x.CreateTenant
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetTenant() *v1.SetTenantRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetTenant); ok {
+			return x.SetTenant
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteTenant() *v1.DeleteTenantRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeleteTenant); ok {
+			return x.DeleteTenant
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetAudience() *v1.SetAudienceRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetAudience); ok {
+			return x.SetAudience
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -478,6 +526,22 @@ type Command_CondemnGroup struct {
 	CondemnGroup uint32 `protobuf:"varint,24,opt,name=condemn_group,json=condemnGroup,proto3,oneof"` // none. It is the first step of retiring a dead group
 }
 
+type Command_CreateTenant struct {
+	CreateTenant *v1.CreateTenantRequest `protobuf:"bytes,71,opt,name=create_tenant,json=createTenant,proto3,oneof"` // v1.Tenant
+}
+
+type Command_SetTenant struct {
+	SetTenant *v1.SetTenantRequest `protobuf:"bytes,72,opt,name=set_tenant,json=setTenant,proto3,oneof"` // v1.Tenant
+}
+
+type Command_DeleteTenant struct {
+	DeleteTenant *v1.DeleteTenantRequest `protobuf:"bytes,73,opt,name=delete_tenant,json=deleteTenant,proto3,oneof"` // none
+}
+
+type Command_SetAudience struct {
+	SetAudience *v1.SetAudienceRequest `protobuf:"bytes,74,opt,name=set_audience,json=setAudience,proto3,oneof"` // v1.SetAudienceResponse
+}
+
 func (*Command_Where) isCommand_Kind() {}
 
 func (*Command_Deploy) isCommand_Kind() {}
@@ -515,6 +579,14 @@ func (*Command_LongestWaits) isCommand_Kind() {}
 func (*Command_AwaitTable) isCommand_Kind() {}
 
 func (*Command_CondemnGroup) isCommand_Kind() {}
+
+func (*Command_CreateTenant) isCommand_Kind() {}
+
+func (*Command_SetTenant) isCommand_Kind() {}
+
+func (*Command_DeleteTenant) isCommand_Kind() {}
+
+func (*Command_SetAudience) isCommand_Kind() {}
 
 type Order struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -800,6 +872,7 @@ func (x *Note) GetDetail() string {
 type Query struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"` // a replica that has applied less refuses
+	Tenant   *string                `protobuf:"bytes,70,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`               // show only what is this tenant's, or if that is empty no tenant's
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_Services
@@ -811,6 +884,7 @@ type Query struct {
 	//	*Query_Audit
 	//	*Query_Module
 	//	*Query_Survey
+	//	*Query_Tenants
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -851,6 +925,13 @@ func (x *Query) GetMinIndex() uint64 {
 		return x.MinIndex
 	}
 	return 0
+}
+
+func (x *Query) GetTenant() string {
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
+	}
+	return ""
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -941,6 +1022,15 @@ func (x *Query) GetSurvey() *SurveyQuery {
 	return nil
 }
 
+func (x *Query) GetTenants() *v1.ListTenantsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Tenants); ok {
+			return x.Tenants
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -981,6 +1071,10 @@ type Query_Survey struct {
 	Survey *SurveyQuery `protobuf:"bytes,10,opt,name=survey,proto3,oneof"` // Survey
 }
 
+type Query_Tenants struct {
+	Tenants *v1.ListTenantsRequest `protobuf:"bytes,71,opt,name=tenants,proto3,oneof"` // v1.ListTenantsResponse
+}
+
 func (*Query_Services) isQuery_Kind() {}
 
 func (*Query_Moves) isQuery_Kind() {}
@@ -999,11 +1093,14 @@ func (*Query_Module) isQuery_Kind() {}
 
 func (*Query_Survey) isQuery_Kind() {}
 
+func (*Query_Tenants) isQuery_Kind() {}
+
 type Revocations struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ids            []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	TenantsVersion uint64                 `protobuf:"varint,2,opt,name=tenants_version,json=tenantsVersion,proto3" json:"tenants_version,omitempty"` // rises when a tenant is created, set or deleted
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Revocations) Reset() {
@@ -1041,6 +1138,13 @@ func (x *Revocations) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *Revocations) GetTenantsVersion() uint64 {
+	if x != nil {
+		return x.TenantsVersion
+	}
+	return 0
 }
 
 type SurveyQuery struct {
@@ -1454,12 +1558,12 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xae\n" +
-	"\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\"\xde\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
-	"\boperator\x18\x1e \x01(\bR\boperator\x12\x1b\n" +
+	"\boperator\x18\x1e \x01(\bR\boperator\x12\x16\n" +
+	"\x06tenant\x18F \x01(\tR\x06tenant\x12\x1b\n" +
 	"\tto_change\x18\x1f \x01(\bR\btoChange\x12\x10\n" +
 	"\x03key\x18\x14 \x01(\tR\x03key\x12\x12\n" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
@@ -1488,7 +1592,12 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\rlongest_waits\x18\x13 \x01(\v2\x1e.meridian.request.LongestWaitsH\x00R\flongestWaits\x12!\n" +
 	"\vawait_table\x18\x16 \x01(\bH\x00R\n" +
 	"awaitTable\x12%\n" +
-	"\rcondemn_group\x18\x18 \x01(\rH\x00R\fcondemnGroupB\x06\n" +
+	"\rcondemn_group\x18\x18 \x01(\rH\x00R\fcondemnGroup\x12G\n" +
+	"\rcreate_tenant\x18G \x01(\v2 .meridian.v1.CreateTenantRequestH\x00R\fcreateTenant\x12>\n" +
+	"\n" +
+	"set_tenant\x18H \x01(\v2\x1d.meridian.v1.SetTenantRequestH\x00R\tsetTenant\x12G\n" +
+	"\rdelete_tenant\x18I \x01(\v2 .meridian.v1.DeleteTenantRequestH\x00R\fdeleteTenant\x12D\n" +
+	"\fset_audience\x18J \x01(\v2\x1f.meridian.v1.SetAudienceRequestH\x00R\vsetAudienceB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_checked_version\"\xc5\x01\n" +
 	"\x05Order\x123\n" +
@@ -1508,9 +1617,10 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x04call\x18\x02 \x01(\v2\x18.meridian.v1.ExplanationR\x04call\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xfa\x03\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xdf\x04\n" +
 	"\x05Query\x12\x1b\n" +
-	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12>\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1b\n" +
+	"\x06tenant\x18F \x01(\tH\x01R\x06tenant\x88\x01\x01\x12>\n" +
 	"\bservices\x18\x02 \x01(\v2 .meridian.v1.ListServicesRequestH\x00R\bservices\x125\n" +
 	"\x05moves\x18\x03 \x01(\v2\x1d.meridian.v1.ListMovesRequestH\x00R\x05moves\x122\n" +
 	"\adry_run\x18\x04 \x01(\v2\x17.meridian.request.OrderH\x00R\x06dryRun\x12=\n" +
@@ -1520,10 +1630,13 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x05audit\x18\b \x01(\v2\x19.meridian.v1.AuditRequestH\x00R\x05audit\x12\x18\n" +
 	"\x06module\x18\t \x01(\fH\x00R\x06module\x127\n" +
 	"\x06survey\x18\n" +
-	" \x01(\v2\x1d.meridian.request.SurveyQueryH\x00R\x06surveyB\x06\n" +
-	"\x04kind\"\x1f\n" +
+	" \x01(\v2\x1d.meridian.request.SurveyQueryH\x00R\x06survey\x12;\n" +
+	"\atenants\x18G \x01(\v2\x1f.meridian.v1.ListTenantsRequestH\x00R\atenantsB\x06\n" +
+	"\x04kindB\t\n" +
+	"\a_tenant\"H\n" +
 	"\vRevocations\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\";\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12'\n" +
+	"\x0ftenants_version\x18\x02 \x01(\x04R\x0etenantsVersion\";\n" +
 	"\vSurveyQuery\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\bR\bservices\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\"\xcc\x03\n" +
@@ -1613,15 +1726,20 @@ var file_internal_registry_request_request_proto_goTypes = []any{
 	(*v1.SetReplicaRequest)(nil),   // 25: meridian.v1.SetReplicaRequest
 	(*v1.Token)(nil),               // 26: meridian.v1.Token
 	(*v1.RevokeTokenRequest)(nil),  // 27: meridian.v1.RevokeTokenRequest
-	(*v1.OrderRequest)(nil),        // 28: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),         // 29: meridian.v1.Explanation
-	(*v1.ListServicesRequest)(nil), // 30: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),    // 31: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),    // 32: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),   // 33: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),        // 34: meridian.v1.AuditRequest
-	(*v1.Group)(nil),               // 35: meridian.v1.Group
-	(*v1.Autopilot)(nil),           // 36: meridian.v1.Autopilot
+	(*v1.CreateTenantRequest)(nil), // 28: meridian.v1.CreateTenantRequest
+	(*v1.SetTenantRequest)(nil),    // 29: meridian.v1.SetTenantRequest
+	(*v1.DeleteTenantRequest)(nil), // 30: meridian.v1.DeleteTenantRequest
+	(*v1.SetAudienceRequest)(nil),  // 31: meridian.v1.SetAudienceRequest
+	(*v1.OrderRequest)(nil),        // 32: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),         // 33: meridian.v1.Explanation
+	(*v1.ListServicesRequest)(nil), // 34: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),    // 35: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),    // 36: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),   // 37: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),        // 38: meridian.v1.AuditRequest
+	(*v1.ListTenantsRequest)(nil),  // 39: meridian.v1.ListTenantsRequest
+	(*v1.Group)(nil),               // 40: meridian.v1.Group
+	(*v1.Autopilot)(nil),           // 41: meridian.v1.Autopilot
 }
 var file_internal_registry_request_request_proto_depIdxs = []int32{
 	14, // 0: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
@@ -1641,27 +1759,32 @@ var file_internal_registry_request_request_proto_depIdxs = []int32{
 	27, // 14: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
 	6,  // 15: meridian.request.Command.note:type_name -> meridian.request.Note
 	4,  // 16: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	28, // 17: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	3,  // 18: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	5,  // 19: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	29, // 20: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	30, // 21: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	31, // 22: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 23: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	32, // 24: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	33, // 25: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	34, // 26: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	9,  // 27: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	35, // 28: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	36, // 29: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	12, // 30: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	11, // 31: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	0,  // 32: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 17: meridian.request.Command.create_tenant:type_name -> meridian.v1.CreateTenantRequest
+	29, // 18: meridian.request.Command.set_tenant:type_name -> meridian.v1.SetTenantRequest
+	30, // 19: meridian.request.Command.delete_tenant:type_name -> meridian.v1.DeleteTenantRequest
+	31, // 20: meridian.request.Command.set_audience:type_name -> meridian.v1.SetAudienceRequest
+	32, // 21: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	3,  // 22: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	5,  // 23: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	33, // 24: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	34, // 25: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	35, // 26: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 27: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	36, // 28: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	37, // 29: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	38, // 30: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	9,  // 31: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	39, // 32: meridian.request.Query.tenants:type_name -> meridian.v1.ListTenantsRequest
+	40, // 33: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	41, // 34: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	12, // 35: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	11, // 36: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	0,  // 37: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_request_request_proto_init() }
@@ -1689,6 +1812,10 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_LongestWaits)(nil),
 		(*Command_AwaitTable)(nil),
 		(*Command_CondemnGroup)(nil),
+		(*Command_CreateTenant)(nil),
+		(*Command_SetTenant)(nil),
+		(*Command_DeleteTenant)(nil),
+		(*Command_SetAudience)(nil),
 	}
 	file_internal_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_registry_request_request_proto_msgTypes[6].OneofWrappers = []any{
@@ -1701,6 +1828,7 @@ func file_internal_registry_request_request_proto_init() {
 		(*Query_Audit)(nil),
 		(*Query_Module)(nil),
 		(*Query_Survey)(nil),
+		(*Query_Tenants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
