@@ -23,6 +23,7 @@ type ClientCall struct {
 	Epoch     Epoch  // of the route that the gateway used
 	Gateway   uint16 // where the outcome goes
 	Attempt   AttemptID
+	Caller    Caller
 	Session   SessionID
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
@@ -48,10 +49,36 @@ const (
 // OpenAlready is why MethodOpen is rejected by a service that is open, and no longer has that digest.
 const OpenAlready = "the service is not being imported: it is open already, and has changed since"
 
+// hasCaller is set in the encoding of the attempt, if a Caller follows that.
+const hasCaller = 1 << 32
+
+func (c *ClientCall) appendAttempt(b []byte) []byte {
+	if len(c.Caller) == 0 {
+		return wire.Uint(b, c.Attempt)
+	}
+	return wire.Bytes(wire.Uint(b, uint64(c.Attempt)|hasCaller), c.Caller)
+}
+
+func readAttempt(r *wire.Reader) (AttemptID, Caller) {
+	attempt := r.Uint()
+	if attempt&hasCaller == 0 {
+		return AttemptID(attempt), nil
+	}
+	return AttemptID(attempt), r.Bytes()
+}
+
+// CallerOf returns the Caller of a ClientCall, given what follows its Header.
+func CallerOf(rest []byte) Caller {
+	r := wire.Read(rest)
+	r.Uint() // the gateway
+	_, caller := readAttempt(&r)
+	return caller
+}
+
 // Append encodes c as a message of KindClientCall.
 func (c *ClientCall) Append(b []byte) []byte {
 	b = appendHeader(b, KindClientCall, c.To, c.Epoch)
-	b = wire.Uint(wire.Uint(b, c.Gateway), c.Attempt)
+	b = c.appendAttempt(wire.Uint(b, c.Gateway))
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.FirstSent), c.Deadline), c.Waited)
@@ -65,7 +92,7 @@ func (c *ClientCall) Decode(b []byte) error {
 		return wire.ErrMalformed
 	}
 	c.To, c.Epoch, c.Gateway = ServiceID(r.Uint()), Epoch(r.Uint()), uint16(r.Uint())
-	c.Attempt = AttemptID(r.Uint())
+	c.Attempt, c.Caller = readAttempt(&r)
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
 	c.Waited, c.Method, c.Body = time.Duration(r.Uint()), r.Bytes(), r.Rest()
@@ -102,6 +129,10 @@ const (
 	OverShare
 	// NoRoomToReply: as Busy, but what has no room is a reply that this one call gives to a service. No other call should wait behind it.
 	NoRoomToReply
+	// Private: this attempt was not accepted, because the service is not open to the caller's tenant.
+	Private
+	// OverQuota: this attempt was not accepted, because the service's tenant is over its quota of CPU. The body says so in words.
+	OverQuota
 )
 
 // Taken says that an attempt has left the service's queue, and that its outcome will come later: the reply has been put
