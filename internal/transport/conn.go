@@ -20,13 +20,14 @@ var (
 
 // A conn is one authenticated connection.
 type conn struct {
-	socket  *socket
-	tls     *tls.Conn
-	peer    topology.Member
-	dialled bool // by us
-	decoder decoder
-	closed  atomic.Bool
-	sent    *atomic.Uint64 // the transport's count of frames
+	socket   *socket
+	tls      *tls.Conn
+	peer     topology.Member
+	protocol string
+	dialled  bool // by us
+	decoder  decoder
+	closed   atomic.Bool
+	sent     *atomic.Uint64 // the transport's count of frames
 
 	// What has happened since the last sweep.
 	heard   atomic.Bool // bytes have come
@@ -91,6 +92,9 @@ func (c *conn) noteWrite(p packet) {
 
 // writeNow writes as much of a packet as the kernel takes at once. If that isn't all, write sends the rest.
 func (c *conn) writeNow(p packet) (done bool, err error) {
+	if !c.carries(p) {
+		return true, nil
+	}
 	c.noteWrite(p)
 	if err := c.encrypt(p); err != nil {
 		return false, err
@@ -102,6 +106,9 @@ func (c *conn) writeNow(p packet) (done bool, err error) {
 func (c *conn) write(packets []packet) error {
 	pending := 0
 	for i, p := range packets {
+		if !c.carries(p) {
+			continue
+		}
 		c.noteWrite(p)
 		if err := c.encrypt(p); err != nil {
 			return err

@@ -8,11 +8,9 @@ import (
 	"io"
 	"net"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
-	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/pki"
 	"meridian/internal/topology"
@@ -193,16 +191,6 @@ func (t *Transport) accept(socket *net.TCPConn) error {
 	return nil
 }
 
-// checkFormats says which side is the older, where TLS would only say that they have nothing in common.
-func checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	for _, name := range hello.SupportedProtos {
-		if text, is := strings.CutPrefix(name, protocolPrefix); is {
-			return nil, formats.Compare("the peer's build", formats.Parse(text), "this one", spoken)
-		}
-	}
-	return nil, nil
-}
-
 // handshake finds out who is at the other end.
 func (t *Transport) handshake(tcp *net.TCPConn, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
 	raw, err := tcp.SyscallConn()
@@ -215,8 +203,10 @@ func (t *Transport) handshake(tcp *net.TCPConn, side func(net.Conn, *tls.Config)
 		return nil, err
 	}
 	state := c.tls.ConnectionState()
-	if state.NegotiatedProtocol != protocol {
-		return nil, fmt.Errorf("the peer doesn't speak %s", protocol)
+	if c.protocol = state.NegotiatedProtocol; c.protocol == "" {
+		return nil, fmt.Errorf("the peer doesn't speak %s", fullProtocol)
+	} else if t.fences(c) {
+		return nil, errLegacy
 	}
 	c.peer, err = pki.Member(state.PeerCertificates[0])
 	return c, err

@@ -57,6 +57,7 @@ type peerOptions struct {
 	sweep      time.Duration
 	stretch    int
 	address    string
+	protocols  []string
 }
 
 func newPeer(t testing.TB, authority *pki.Authority, index uint16, o peerOptions) *peer {
@@ -70,6 +71,9 @@ func newPeer(t testing.TB, authority *pki.Authority, index uint16, o peerOptions
 		Credentials: must(pki.ParseCredentials(authority.Certificate(), must(authority.Issue(p.member)))),
 		Directory:   p, Node: p, Log: slog.New(slog.DiscardHandler), sweepInterval: o.sweep, stretch: o.stretch,
 	})
+	if o.protocols != nil {
+		p.tls.NextProtos, p.tls.GetConfigForClient = o.protocols, nil
+	}
 	p.know(p.member)
 	p.Serve(listener)
 	t.Cleanup(p.Close)

@@ -107,7 +107,7 @@ func (l *link) drain(c *conn) {
 // l.mu so that no Refresh is missed. To a peer that has dialled, that packet is the welcome.
 func (l *link) attach(c *conn) bool {
 	t := l.transport
-	if t.ctx.Err() != nil || t.replaced(c.peer) {
+	if t.ctx.Err() != nil || t.replaced(c.peer) || t.fences(c) {
 		return false
 	}
 	if l.conn != nil {
@@ -135,6 +135,9 @@ func (l *link) detach() {
 // read serves a connection to its end.
 func (l *link) read(c *conn) {
 	t := l.transport
+	if c.protocol == upgradeProtocol && t.config.Foreign != nil {
+		t.config.Foreign(l.peer)
+	}
 	err := c.read(func(p packet) error { return l.deliver(c, p) })
 	l.mu.Lock()
 	if l.conn == c {
@@ -161,7 +164,7 @@ func (l *link) deliver(c *conn, p packet) error {
 	t := l.transport
 	switch p.kind {
 	case kindFrame:
-		if len(p.data) > 0 && !t.isCut(l.peer) {
+		if len(p.data) > 0 && c.carries(p) && !t.isCut(l.peer) {
 			t.counts.received.Add(1)
 			t.config.Node.Receive(l.peer, p.data)
 		}

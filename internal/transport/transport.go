@@ -21,22 +21,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/pki"
 	"meridian/internal/topology"
 	"meridian/internal/world"
-)
-
-// protocolVersion is that of all that is sent on a connection.
-const protocolVersion = 10
-
-const protocolPrefix = "meridian/"
-
-// spoken is what a peer must have too. TLS negotiates it, so builds that can't share a log exchange no frame.
-var (
-	spoken   = append(formats.Set{protocolVersion}, formats.Current...)
-	protocol = protocolPrefix + spoken.String()
 )
 
 const (
@@ -82,7 +70,9 @@ type Config struct {
 	Retired func(grid.GroupID) bool
 	// Node is called on the goroutines that read, so it must not block.
 	Node world.Node
-	Log  *slog.Logger
+	// Foreign, if set, is told of each new connection to a peer with other formats. It must not block either.
+	Foreign func(peer grid.NodeID)
+	Log     *slog.Logger
 
 	sweepInterval time.Duration // tests shorten it
 	stretch       int           // and multiply the times that a dial is given, so that a busy machine fails none
@@ -94,6 +84,7 @@ type Transport struct {
 	self       grid.NodeID
 	tls        *tls.Config
 	cut        atomic.Pointer[topology.Cut]
+	fenced     atomic.Bool
 	complaints rate.Sometimes
 	counts     struct{ sent, received, dropped, broken atomic.Uint64 }
 
@@ -112,7 +103,7 @@ func New(config Config) *Transport {
 		complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		links:      map[linkID]*link{},
 	}
-	t.tls.NextProtos, t.tls.DynamicRecordSizingDisabled = []string{protocol}, true
+	t.tls.NextProtos, t.tls.DynamicRecordSizingDisabled = protocols, true
 	t.tls.GetConfigForClient = checkFormats
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.workers.Go(t.sweep)
@@ -188,7 +179,7 @@ func (t *Transport) Refresh() {
 	news := packet{kindMembers, t.appendMembers(nil)}
 	for _, l := range t.allLinks() {
 		l.mu.Lock()
-		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || len(news.data) > 0 && !l.enqueue(news)) {
+		if c := l.conn; c != nil && (t.replaced(c.peer) || t.retired(c.peer) || t.fences(c) || len(news.data) > 0 && !l.enqueue(news)) {
 			l.detach()
 		}
 		l.mu.Unlock()

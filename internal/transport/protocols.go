@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"slices"
+	"strings"
+
+	"meridian/internal/formats"
+	"meridian/internal/grid"
+)
+
+// protocolVersion is that of all that is sent on a connection.
+const protocolVersion = 10
+
+// TLS negotiates one of three protocols, so builds that can't share a log never exchange a frame of one.
+const (
+	// upgradeProtocol is spoken by every build, whatever its formats. It carries only the frames for which
+	// grid.FrameKind.CrossesFormats holds. Its handshake and its packets are frozen.
+	upgradeProtocol = "meridian-upgrade/1"
+	// legacyPrefix begins the only protocol of a build that can't switch to another.
+	legacyPrefix = "meridian/"
+)
+
+var (
+	spoken         = append(formats.Set{protocolVersion}, formats.Current...)
+	fullProtocol   = "meridian-node/" + spoken.String()
+	legacyProtocol = legacyPrefix + spoken.String()
+	protocols      = []string{fullProtocol, legacyProtocol, upgradeProtocol} // best first
+)
+
+var errLegacy = errors.New("the peer's build can't take part in an upgrade, and one has begun: restart it with the bridge")
+
+// checkFormats says which side is the older, where TLS would only say that they have nothing in common.
+func checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	for _, name := range hello.SupportedProtos {
+		if text, is := strings.CutPrefix(name, legacyPrefix); is && !slices.Contains(hello.SupportedProtos, upgradeProtocol) {
+			return nil, formats.Compare("the peer's build", formats.Parse(text), "this one", spoken)
+		}
+	}
+	return nil, nil
+}
+
+// Fence refuses, from now on, the peers whose build can't switch to another.
+func (t *Transport) Fence() {
+	if !t.fenced.Swap(true) {
+		t.Refresh()
+	}
+}
+
+func (t *Transport) fences(c *conn) bool { return c.protocol == legacyProtocol && t.fenced.Load() }
+
+// carries reports whether a packet may pass. Both ends check, so neither relies on the other's build.
+func (c *conn) carries(p packet) bool {
+	return p.kind != kindFrame || c.protocol != upgradeProtocol || len(p.data) > 0 && grid.FrameKind(p.data[0]).CrossesFormats()
+}
