@@ -71,6 +71,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	var session pooledSession
 	if lent {
 		session = g.sessions.take(borrower{b.Subject, address}, &b.Claims, began)
+		c.Session = session.name
 		c.Number, c.Received, c.FirstSent = session.number+1, session.number, uint64(g.cfg.Router.Now().UnixMilli())
 	} else {
 		session.id = b.Session(c.Session)
@@ -78,7 +79,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	ended := make(chan router.Outcome, 1)
 	g.cfg.Router.Call([]router.Call{routed(c, session.id)}, func(o router.Outcome) {
 		if lent && o.Code.Ran() {
-			g.sessions.put(borrower{b.Subject, address}, pooledSession{session.id, session.number + 1, began})
+			g.sessions.put(borrower{b.Subject, address}, pooledSession{session.id, session.number + 1, began, session.name})
 		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
 			g.sessions.put(borrower{b.Subject, address}, session)
 		}
@@ -90,6 +91,10 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	select {
 	case e.Outcome = <-ended:
 	case <-ctx.Done():
+	}
+	if e.Returned != nil {
+		c.Body = *e.Returned
+		e.Outcome = g.resend(ctx, b, c, began.Add(routed(c, session.id).Timeout), !e.TurnedAway)
 	}
 	if len(e.Body) <= maxCopiedBytes {
 		e.Body = bytes.Clone(e.Body) // so that a client that doesn't read it pins no frame of answers
@@ -118,6 +123,7 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	e := g.callFromRequest(w, r, b)
 	g.metrics.count(e.Code)
 	setRoute(w.Header(), e.Route)
+	g.forwarder.sayLast(w.Header())
 	if e.Code != outcome.Replied {
 		setRetryAfter(w.Header(), e.RetryAfter)
 		writeProblem(w, e.problem())

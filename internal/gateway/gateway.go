@@ -91,6 +91,7 @@ type Gateway struct {
 	room      atomic.Int64 // taken by all calls and requests in flight
 	unsent    atomic.Int64 // bytes that wait for all clients to read them
 	strangers strangers
+	forwarder forwarder
 
 	readyChecks atomic.Int64
 	lastReady   atomic.Pointer[time.Time]
@@ -142,6 +143,7 @@ func New(cfg Config) (*Gateway, error) {
 		g.server.TLSConfig.MinVersion = max(cfg.TLS.MinVersion, tls.VersionTLS12)
 		g.server.TLSConfig.GetConfigForClient = allowForARecord
 	}
+	g.forwarder.attach(g.ctx, g.server)
 	g.running.Go(g.keepHouse)
 	g.running.Go(func() { g.admin.Run(g.ctx) })
 	return g, nil
@@ -208,13 +210,15 @@ func (g *Gateway) routes() http.Handler {
 	// Calls pass the mux by: it would redirect an address such as "..", and a redirect is none of the three kinds.
 	call := g.guard(token.Call, plainWeight, g.serveCall)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, callPath) {
+		if isCall(r) {
 			call.ServeHTTP(w, r)
 		} else {
 			mux.ServeHTTP(w, r)
 		}
 	})
 }
+
+func isCall(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, callPath) }
 
 func serveNotFound(w http.ResponseWriter, _ *http.Request) {
 	writeProblem(w, outcome.NotFound.Problem("calls go to "+callPath+"ADDRESS/METHOD"))

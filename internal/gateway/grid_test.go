@@ -37,10 +37,12 @@ type testGrid struct {
 	services  []*testService
 	byAddress map[string]*testService
 	revoked   []string
-	named     int     // addresses and services, in all questions
-	noAnswers bool    // from the registry
-	behind    bool    // the registry's leader has yet to apply the revocations, unless it is asked to confirm its answer
-	loss      float64 // of frames of calls and answers
+	named     int            // addresses and services, in all questions
+	noAnswers bool           // from the registry
+	behind    bool           // the registry's leader has yet to apply the revocations, unless it is asked to confirm its answer
+	loss      float64        // of frames of calls and answers
+	deaf      *router.Router // it is given no answer to a call
+	mute      bool           // no question is answered
 }
 
 type testService struct {
@@ -75,7 +77,9 @@ func (n testNetwork) Send(to grid.NodeID, _ grid.Channel, frame []byte) {
 	n.mu.Lock()
 	replies, routers := n.take(n.gateway, to.Group, frame), map[uint16]*router.Router{}
 	for gateway := range replies {
-		routers[gateway] = n.routers[gateway]
+		if r := n.routers[gateway]; r != n.deaf || grid.FrameKind(frame[0]) != grid.FrameCalls {
+			routers[gateway] = r
+		}
 	}
 	n.mu.Unlock()
 	for gateway, reply := range replies {
@@ -92,7 +96,7 @@ func (g *testGrid) take(gateway uint16, group grid.GroupID, frame []byte) map[ui
 		replies[gateway] = grid.Leadership{Term: 1, Known: true}.Frame()
 	case grid.FrameAsk:
 		id, body, _ := grid.DecodeExchange(frame[1:])
-		if group != grid.Registry || !g.noAnswers {
+		if !g.mute && (group != grid.Registry || !g.noAnswers) {
 			replies[gateway] = grid.AppendExchange(nil, grid.FrameResponse, id, control.Append(nil, g.report(body)))
 		}
 	case grid.FrameSubmit:

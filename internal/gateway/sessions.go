@@ -34,6 +34,7 @@ type pooledSession struct {
 	id     grid.SessionID
 	number uint64 // the last one used
 	used   time.Time
+	name   []byte // with which another gateway makes the same id
 }
 
 // take returns an idle session, or a new one.
@@ -47,7 +48,8 @@ func (p *sessionPool) take(to borrower, claims *token.Claims, now time.Time) poo
 			return s
 		}
 	}
-	return pooledSession{claims.Session([]byte(rand.Text())), 0, now}
+	name := []byte(rand.Text())
+	return pooledSession{claims.Session(name), 0, now, name}
 }
 
 func (p *sessionPool) put(to borrower, s pooledSession) {

@@ -39,6 +39,8 @@ type Outcome struct {
 	RetryAfter time.Duration
 	// TurnedAway says that none of this router's attempts has run or will. Another router's may have.
 	TurnedAway bool
+	// Returned is the body of a call that the router has given back unfinished, after Resign.
+	Returned *[]byte
 }
 
 // Call sends calls in the order given, and calls done once for each. The caller must leave the slice,
@@ -113,6 +115,10 @@ type call struct {
 func (c *call) inWindow() bool { return c.state == flying && !c.wasTaken }
 
 func (r *Router) accept(in *Call, done func(Outcome)) {
+	if r.resigned {
+		done(returned(in.Tag, in.Body, false))
+		return
+	}
 	s := r.service(in.Address)
 	id := flowID{s, in.Session}
 	f := r.flows[id]

@@ -92,6 +92,7 @@ type Router struct {
 	waiting   []*exchange // the same in order, and until the next tick some that are done
 
 	ticking, flushing bool
+	resigned          bool
 	counts            counts
 }
 

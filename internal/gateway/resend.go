@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/outcome"
+	"meridian/internal/pipeline"
+	"meridian/internal/process"
+	"meridian/internal/router"
+	"meridian/internal/wire"
+)
+
+// resend gets, from the successor, the outcome of a call that the router has given back. While an earlier attempt may run,
+// a refusal says nothing of the call, and is never passed on.
+func (g *Gateway) resend(ctx context.Context, b *bearer, c *pipeline.Call, until time.Time, mayRun bool) router.Outcome {
+	for pause := forwardPoll; ; pause = min(2*pause, time.Second/2) {
+		c.Timeout = uint64(max(1, time.Until(until).Milliseconds()))
+		o := g.uplinkOf(b).call(ctx, c)
+		mayRun = mayRun || o.Code.Kind() != outcome.Refusal
+		if !mayRun || o.Code.Ran() || o.Code == outcome.Expired {
+			return router.Outcome{Code: o.Code, Route: o.Route, Body: o.Body, RetryAfter: o.RetryAfter}
+		}
+		if time.Now().After(until) || !process.Sleep(ctx, pause) {
+			return router.Outcome{Code: outcome.Timeout}
+		}
+	}
+}
+
+// An uplink is one token's pipeline to the successor. It lasts until it breaks, or the process ends.
+type uplink struct {
+	calls    chan pipeline.Call
+	broken   chan struct{}
+	tags     atomic.Uint64
+	outcomes sync.Map // tag → chan pipeline.Outcome
+}
+
+func (g *Gateway) uplinkOf(b *bearer) *uplink {
+	u := &uplink{calls: make(chan pipeline.Call), broken: make(chan struct{})}
+	if open, found := g.forwarder.uplinks.LoadOrStore(b, u); found {
+		return open.(*uplink)
+	}
+	go func() {
+		defer close(u.broken)
+		defer g.forwarder.uplinks.Delete(b)
+		secret, err := g.cfg.Key.Sign(b.Claims)
+		if err != nil {
+			return
+		}
+		target := *g.forwarder.successor.Load()
+		target.Path = pipeline.Path
+		response, err := toSuccessor.RoundTrip(&http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{
+			"Authorization": {"Bearer " + secret}, "Connection": {"Upgrade"}, "Upgrade": {pipeline.Protocol},
+		}})
+		if err != nil {
+			return
+		}
+		defer response.Body.Close()
+		if conn, upgraded := response.Body.(io.ReadWriteCloser); upgraded {
+			go u.write(conn)
+			u.read(bufio.NewReader(conn))
+		}
+	}()
+	return u
+}
+
+func (u *uplink) call(ctx context.Context, c *pipeline.Call) pipeline.Outcome {
+	ended := make(chan pipeline.Outcome, 1)
+	c.Tag = u.tags.Add(1)
+	u.outcomes.Store(c.Tag, ended)
+	defer u.outcomes.Delete(c.Tag)
+	for calls := u.calls; ; calls = nil {
+		select {
+		case calls <- *c:
+			continue
+		case o := <-ended:
+			return o
+		case <-u.broken:
+		case <-ctx.Done():
+		}
+		return pipeline.Outcome{Code: outcome.Timeout}
+	}
+}
+
+func (u *uplink) write(conn io.WriteCloser) {
+	defer conn.Close()
+	var batch pipeline.Batch
+	for {
+		select {
+		case c := <-u.calls:
+			if batch.AddCall(&c); batch.Flush(conn) != nil {
+				return
+			}
+		case <-u.broken:
+			return
+		}
+	}
+}
+
+func (u *uplink) read(in *bufio.Reader) {
+	for {
+		frame, err := pipeline.ReadFrame(in)
+		if err != nil {
+			return
+		}
+		for r := wire.Read(frame); r.More(); {
+			var o pipeline.Outcome
+			if o.Read(&r); r.Err() != nil {
+				return
+			}
+			if ended, waits := u.outcomes.LoadAndDelete(o.Tag); waits {
+				ended.(chan pipeline.Outcome) <- o
+			}
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package router
+
+import (
+	"bytes"
+
+	"meridian/internal/outcome"
+)
+
+// Resign gives every open call back to its caller, and every later one at once, so that they can be sent through another
+// gateway. See Outcome.Returned.
+func (r *Router) Resign() {
+	r.do(func() {
+		r.resigned = true
+		for _, s := range r.active {
+			for c := s.calls.first; c != nil; c = s.calls.first {
+				r.finish(c, returned(0, c.payload[c.methodLen:], c.mayRun()))
+			}
+		}
+	})
+}
+
+func returned(tag uint64, body []byte, mayRun bool) Outcome {
+	return Outcome{Tag: tag, Code: outcome.Timeout, Returned: new(bytes.Clone(body)), TurnedAway: !mayRun}
+}
