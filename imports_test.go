@@ -20,7 +20,7 @@ var floors = []string{
 	"formats",
 	"host registry topology outcome",
 	"machine",
-	"stream",
+	"stream upgrade",
 	"sandbox store wal world",
 	"timeline",
 	"grid limits diskspace",
@@ -28,7 +28,7 @@ var floors = []string{
 }
 
 // pure packages run inside the simulation, so they may not reach for the real world.
-var pure = strings.Fields("admission host registry machine stream consensus transfer replica router balance health timeline stall")
+var pure = strings.Fields("admission host registry machine stream consensus transfer replica router balance health timeline stall upgrade")
 
 var impure = strings.Fields("os net/http syscall math/rand math/rand/v2 crypto/rand")
 

@@ -34,7 +34,8 @@ import (
 // roll back with the disk. If the last life was steady, and the log is whole and ends with the frame that this life last
 // flushed, the new life is steady from its start. It has forgotten only entries that were not flushed, which it had neither
 // acknowledged nor counted. Its term and vote are carried over even if they were not flushed, since a candidate counts
-// its own vote at once. So it is like a replica that has lost its state and stayed up.
+// its own vote at once. So it is like a replica that has lost its state and stayed up. A process that starts the next build in
+// its own place hands that memory on, so a whole group can switch at once without that looking like a power cut.
 //
 // Enough, for a fence and for an election alike, is one of these:
 //
@@ -129,6 +130,12 @@ func (n *Node) enough(q quorum, waited bool) bool { return q.enough(n.Replicas, 
 // A Memory is what a node leaves to the next one that its process opens. It must never be written to a disk.
 // It is zero unless the node was steady.
 type Memory struct{ log wal.Mark }
+
+// Encode is for a program that takes this process's place. That must read it once, and no other process may.
+func (m Memory) Encode() []byte { return m.log.Encode() }
+
+// DecodeMemory returns the zero Memory for anything that Encode has not written.
+func DecodeMemory(encoded []byte) Memory { return Memory{wal.DecodeMark(encoded)} }
 
 // Memory must be called once the node's lanes have stopped, and before its log is closed.
 func (n *Node) Memory() Memory {

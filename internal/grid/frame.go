@@ -56,6 +56,9 @@ const (
 	FrameTrace                             // inside a group: asks for a peer's trace, or gives it
 )
 
+// FrameUpgrade holds an upgrade.Exchange. It passes between any two nodes, whatever their formats, so its number is frozen.
+const FrameUpgrade FrameKind = 255
+
 // EveryGateway takes the place of a gateway's index, for an answer that goes to all of them.
 const EveryGateway uint16 = math.MaxUint16
 

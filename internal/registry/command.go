@@ -95,6 +95,8 @@ func (r *Registry) carryOut(c *request.Command) (proto.Message, error) {
 		return kind.IssueToken, r.issueToken(c, kind.IssueToken)
 	case *request.Command_RevokeToken:
 		return nil, r.revokeToken(c, kind.RevokeToken)
+	case *request.Command_Rollout:
+		return r.rollout(c, kind.Rollout)
 	case *request.Command_Note:
 		r.audit(c, 0, kind.Note.Action, "%s", kind.Note.Detail)
 		return nil, nil

@@ -237,6 +237,8 @@ func (r *Registry) waitingFor(m *record.Move) string {
 		return fmt.Sprintf("group %d to save the last changes, with the service frozen", v.Destination)
 	case obstacle == pausedByOperator:
 		return "an operator to resume it"
+	case obstacle == heldForRollout:
+		return "a rollout to finish, or to be withdrawn"
 	case obstacle == silentSource:
 		return fmt.Sprintf("group %d, which doesn't answer", v.Source)
 	case obstacle == silentDestination:

@@ -44,6 +44,8 @@ func (r *Registry) query(q *request.Query) (proto.Message, error) {
 		return r.listMoves(kind.Moves)
 	case *request.Query_DryRun:
 		return r.dryRun(kind.DryRun)
+	case *request.Query_Rollout:
+		return r.rolloutState(), nil
 	case *request.Query_Directory:
 		return r.directory(), nil
 	case *request.Query_Tokens:
@@ -160,12 +162,12 @@ func (r *Registry) surveyMoves(s *request.Survey, list bool) {
 	}
 }
 
-// stalled reports whether a stuck move is a fault of the grid. One that is paused is not, and neither is one
+// stalled reports whether a stuck move is a fault of the grid. One that is paused or held is not, and neither is one
 // whose module is still being compiled, which has a timeout of its own.
 func (r *Registry) stalled(m *record.Move) bool {
 	waited, _ := r.patience(m) // which leaves out the time for which it has queued
 	obstacle := r.obstacle(m)
-	return r.limits.StalledAfter.Reached(waited) && obstacle != pausedByOperator && obstacle != moduleNotCompiled
+	return r.limits.StalledAfter.Reached(waited) && obstacle != pausedByOperator && obstacle != heldForRollout && obstacle != moduleNotCompiled
 }
 
 // stuck reports whether an operator should hear of a move. Waiting for its turn is not being stuck.

@@ -6,7 +6,6 @@ import (
 
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/machine"
 )
 
 // A replica that has diverged can't tell. So an entry is *witnessed* only once a majority has run it to the same trace,
@@ -287,7 +286,7 @@ func (r *Replica) readAhead() {
 			r.fail(err)
 			return
 		}
-		if entry, err := machine.OpenEntry(entries[0].Data); err == nil {
+		if entry, err := r.build.OpenEntry(entries[0].Data); err == nil {
 			r.learn(loggedIn(entry.Facts))
 		}
 	}
@@ -304,7 +303,7 @@ func (r *Replica) readBack(index uint64) {
 			r.fail(err)
 			return
 		}
-		if entry, err := machine.OpenEntry(entries[0].Data); err == nil {
+		if entry, err := r.build.OpenEntry(entries[0].Data); err == nil {
 			g.logged = max(g.logged, loggedIn(entry.Facts).index)
 		}
 	}

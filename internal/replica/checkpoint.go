@@ -153,7 +153,7 @@ func (a *applier) maybeCheckpoint() {
 	a.reviewStreams()
 	switch wanted := a.saved < a.needed && a.needed <= index; {
 	case index < a.rerun.target.index:
-	case index == a.rerun.target.index:
+	case index == a.rerun.target.index || a.machine.Halted() != nil:
 		a.cut()
 	case a.imageDue || dirty > a.dirtyLimit()*3/2:
 		a.cut()

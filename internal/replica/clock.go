@@ -68,22 +68,29 @@ type leaderClock struct {
 func newLeaderClock(r *Replica) leaderClock {
 	c := leaderClock{steadyClock: steadyClock{world: r.world}}
 	base, _ := r.log.Base()
+	if entry, term := r.lastUnapplied(func(e machine.Opened) bool { return e.Stamp != 0 }); term != 0 {
+		c.continues = term
+		c.observe(entry.Stamp)
+	} else if r.state.applied >= base {
+		c.continues = r.steady.term
+	}
+	return c
+}
+
+// lastUnapplied returns the last of this build's entries that matches and has yet to be applied. Its term is 0 if there is none.
+func (r *Replica) lastUnapplied(matches func(machine.Opened) bool) (entry machine.Opened, term uint64) {
+	base, _ := r.log.Base()
 	for index := r.log.Last(); index > max(base, r.state.applied); index-- {
 		entries, err := r.log.Entries(index, index+1, 0)
 		if err != nil {
 			r.fail(err)
-			return c
+			break
 		}
-		if entry, err := machine.OpenEntry(entries[0].Data); err == nil && entry.Stamp != 0 {
-			c.continues = entries[0].Term
-			c.observe(entry.Stamp)
-			return c
+		if entry, err := r.build.OpenEntry(entries[0].Data); err == nil && matches(entry) {
+			return entry, entries[0].Term
 		}
 	}
-	if r.state.applied >= base {
-		c.continues = r.steady.term
-	}
-	return c
+	return machine.Opened{}, 0
 }
 
 // take is given each standing, the leader's own too.

@@ -8,11 +8,14 @@ import (
 
 	"meridian/internal/consensus"
 	"meridian/internal/diskspace"
+	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/host"
 	"meridian/internal/limits"
+	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/timeline"
+	"meridian/internal/upgrade"
 )
 
 // Config is all that a replica is told at its start. It learns the rest from its disk and its log.
@@ -42,6 +45,12 @@ type Config struct {
 	// Memory, if set, is written by Close and read by the next Open, so that a replica whose log is sound goes on counting.
 	// The owner keeps one for as long as its process runs.
 	Memory *Memory
+	// Upgrade, if set, is the process's agent, with which the replica takes part in rollouts.
+	Upgrade *upgrade.Agent
+	// Convert reads the checkpoint at which an earlier build has stopped. It is nil if no layout has changed.
+	Convert machine.Converter
+	// Formats, if set, take the place of this build's, and the first of them that of its entries. So a simulation plays later builds.
+	Formats formats.Set
 
 	Limits *limits.Set // nil for the defaults
 	Tuning
@@ -57,6 +66,16 @@ type Config struct {
 
 // Memory is what a process remembers of its replica while that is closed.
 type Memory = consensus.Memory
+
+// DecodeMemory reads what Memory.Encode gave the program that this process ran before. Anything else is the zero Memory.
+func DecodeMemory(encoded []byte) Memory { return consensus.DecodeMemory(encoded) }
+
+func (c *Config) build() *machine.Build {
+	if c.Formats == nil {
+		return &machine.Build{Formats: formats.Current, Convert: c.Convert}
+	}
+	return &machine.Build{Formats: c.Formats, Convert: c.Convert, EntryFormat: byte(c.Formats[0])}
+}
 
 // Tuning holds the sizes that change a replica's speed and footprint, and never its answers.
 type Tuning struct {

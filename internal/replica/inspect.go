@@ -43,13 +43,15 @@ func (r *Replica) publishHealth() {
 		h.WaitingFor = "the state of a peer, which it is fetching"
 	case r.state.inquiry.dispute != "":
 		h.WaitingFor = r.state.inquiry.dispute
+	case r.state.halted != nil:
+		h.WaitingFor = "the next build: its group has stopped for a rollout"
 	case r.state.awaited != 0:
 		h.WaitingFor = "the copy of a service that is moving in"
 	}
 	if wait := r.diskWait(); wait != "" && (h.WaitingFor == "" || r.disk.starved || r.state.restoring) {
 		h.WaitingFor = wait
 	}
-	h.Ready = r.node.Trusted() && r.known.Known && r.fit() && !r.disk.starved
+	h.Ready = r.node.Trusted() && r.known.Known && r.fit() && !r.disk.starved && r.state.halted == nil
 	r.health.Store(h)
 }
 

@@ -23,6 +23,7 @@ type leader struct {
 	since   time.Duration
 	first   uint64 // the log's last index when the term began
 	said    uint64 // the last index that an entry of ours has called witnessed
+	halted  bool   // the log has a halt entry, so no other may be proposed
 	courier courier
 	facts   facts
 	scribes scribes
@@ -59,6 +60,7 @@ func newLeader(r *Replica) *leader {
 	l.unblockedAt = l.since
 	l.courier = courier{l: l, r: r}
 	l.facts = newFacts(r)
+	l.halted = r.switchover.logIsHalted()
 	return l
 }
 
@@ -221,6 +223,11 @@ func (l *leader) onSubmit(gateway uint16, content []byte) {
 // propose makes an entry if one is due and there is room for it, and reports whether it did.
 func (l *leader) propose() bool {
 	r := l.r
+	if l.halted {
+		return false
+	} else if l.halted = r.switchover.proposeHalt(); l.halted {
+		return true
+	}
 	now, last, commit := r.world.Elapsed(), r.log.Last(), r.node.Commit()
 	if l.timed != 0 && commit >= l.timed {
 		l.commitTime, l.timed = lowQuantile(l.commitTime, now-l.timedAt), 0
@@ -247,7 +254,7 @@ func (l *leader) propose() bool {
 		return false
 	}
 	stamp, facts := l.stamp(l.gatherFacts())
-	if !r.node.Propose(machine.Entry(stamp, facts, l.courier.acks(), batch)) {
+	if !r.node.Propose(r.build.Entry(stamp, facts, l.courier.acks(), batch)) {
 		return false // leadership is being handed over
 	}
 	if facts.GetWall() != 0 {

@@ -23,6 +23,7 @@ import (
 	"meridian/internal/grid/control"
 	"meridian/internal/host"
 	"meridian/internal/limits"
+	"meridian/internal/machine"
 	"meridian/internal/store"
 	"meridian/internal/transfer"
 	"meridian/internal/wal"
@@ -32,6 +33,7 @@ import (
 // A Replica is a world.Node.
 type Replica struct {
 	cfg      Config
+	build    *machine.Build
 	limits   *limits.Replica
 	world    world.World
 	log      *wal.Log
@@ -55,6 +57,7 @@ type Replica struct {
 	leader     *leader            // while this replica leads
 	gateways   map[uint16]gateway // by index
 	state      state
+	switchover switchover
 	known      grid.Leadership
 	relievedAt [grid.MaxReplicas]time.Duration // when it last asked each to lead, for lack of CPU time or of links to disks with space
 	steady     followerClock
@@ -90,6 +93,7 @@ type state struct {
 	wallOffset time.Duration // the group's wall time less its steady time, as of that entry
 	trace      uint64
 	checkpoint uint64
+	halted     *halted     // nil unless it has stopped for the next build
 	awaited    grid.MoveID // the move whose copy the next entry is waiting for, or 0
 	unread     uint64      // see progress
 	chores     host.Chores
@@ -122,6 +126,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r := &Replica{cfg: cfg, limits: &cfg.Limits.Replica, world: w, control: &heldLane{lane: w.NewLane("control", world.Brief)}}
 	r.chore = w.NewLane("chore", world.Background)
 	r.traces.ring, r.traces.kept = make([]uint64, r.limits.KeptTraces.Get()), &r.limits.KeptTraces
+	r.build, r.switchover = cfg.build(), switchover{r: r, agent: cfg.Upgrade}
 	r.gateways = map[uint16]gateway{}
 	r.steady.world, r.wall = w, world.NewWallClock(w, &cfg.Limits.Clock)
 	if err := r.openState(); err != nil {
@@ -150,7 +155,11 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	r.verifier = &transfer.Verifier{
 		Store: r.store, Lane: w.NewLane("verify", world.Background), Limits: &r.cfg.Limits.Transfer, StepBytes: cfg.PageBytes,
 	}
-	index, err := r.applier.open()
+	var index uint64
+	var err error
+	if !r.missedHalt() {
+		index, err = r.applier.open()
+	}
 	if err != nil {
 		r.markDamage(err)
 		return nil, errors.Join(formatError(err), r.Close())
@@ -266,6 +275,7 @@ func (r *Replica) settle() {
 	r.node.Drive()
 	r.stable.follow(r.node.Stable(), r.log)
 	r.followLeadership()
+	r.switchover.review()
 	r.feed()
 	if r.leader != nil && r.leader.propose() {
 		r.node.Drive()
@@ -338,8 +348,9 @@ func (r *Replica) feed() {
 		r.applier.lane.Do(r.applier.run)
 	}
 	batch := &r.limits.FeedEntries
-	for s.fed < r.node.Commit() && s.fed-s.applied < 2*batch.Get() && (hurry || s.fed < s.wanted || batch.Reached(r.node.Commit()-s.fed)) {
-		wanted := batch.Clamp(r.node.Commit() - s.fed)
+	commit, term := r.switchover.committed()
+	for s.fed < commit && s.fed-s.applied < 2*batch.Get() && (hurry || s.fed < s.wanted || batch.Reached(commit-s.fed)) {
+		wanted := batch.Clamp(commit - s.fed)
 		entries, err := r.log.Entries(s.fed+1, s.fed+wanted+1, r.limits.FeedBytes.Get())
 		if err != nil {
 			r.fail(err)
@@ -352,7 +363,7 @@ func (r *Replica) feed() {
 			s.appliedAt = r.world.Elapsed()
 		}
 		s.fed += uint64(len(entries))
-		generation, term := s.generation, r.node.Term()
+		generation := s.generation
 		r.applier.lane.Do(func() { r.applier.take(generation, term, entries) })
 	}
 }
@@ -360,6 +371,7 @@ func (r *Replica) feed() {
 // restore drops this replica's state, and fetches a peer's as of an index or later. The log goes on. The state must
 // be faulty, or older than the stable index: see consensus/stable.go.
 func (r *Replica) restore(atLeast uint64, why string) {
+	atLeast = max(atLeast, r.cfg.Upgrade.View().Since)
 	r.cfg.Log.Warn("rebuilding the state from a peer", "why", why, "index", atLeast)
 	r.cfg.Event("catch-up begun")
 	r.lastRepair = why
@@ -458,7 +470,7 @@ func (r *Replica) onProgress(p progress) {
 // setEager hurries the followers while they are awaited. A busy group's are never far behind, and hurrying them would
 // double its packets in mid-move, so there it takes a frozen service that waits for them, or witnesses that are late.
 func (r *Replica) setEager(awaited bool) {
-	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0 || r.state.agreement.stalled())
+	r.node.SetEager(awaited && !r.node.Busy() || len(r.state.chores.Frozen) > 0 || r.state.agreement.stalled() || r.leader != nil && r.leader.halted)
 }
 
 // entersTerm reports whether the machine has just applied its first entry of the present term.
@@ -472,7 +484,11 @@ func (r *Replica) fit() bool { return !r.state.restoring && r.state.awaited == 0
 
 func (r *Replica) noteFitness() {
 	before := r.node.Trusted()
-	r.node.SetState(r.state.applied, r.fit())
+	applied := r.state.applied
+	if r.state.halted != nil && !r.state.restoring {
+		applied = max(applied, r.node.Commit()) // the rest is not for this build
+	}
+	r.node.SetState(applied, r.fit())
 	if r.node.Trusted() && r.fit() && r.state.applied+r.limits.FeedEntries.Get() >= r.node.Commit() {
 		r.chasing = false
 	}

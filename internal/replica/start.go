@@ -15,10 +15,10 @@ import (
 // (wal.EarlyReader). Consensus begins only when all of the log has been checked, because a replica whose log is
 // damaged must not vote like the others. journal/restarting.md has the figures.
 
-// start reads the log and begins consensus, for a state at this index, or at 0 if a restore has yet to finish.
+// start reads the log and begins consensus, for a state at this index, or at 0 if it has to be fetched.
 func (r *Replica) start(index uint64) (err error) {
 	a := r.applier
-	r.state = state{fed: index, applied: index, checkpoint: index}
+	r.state = state{fed: index, applied: index, checkpoint: index, halted: haltOf(a.machine)}
 	early := wal.EarlyReader{After: index}
 	var earlyTerm uint64
 	if index > 0 {
@@ -54,11 +54,16 @@ func (r *Replica) start(index uint64) (err error) {
 	r.state.appliedAt = r.world.Elapsed()
 	r.publishHealth()
 	r.control.Do(func() {
-		if index == 0 {
+		if _, unfinished := r.store.Restoring(); index == 0 && unfinished {
 			r.restore(machine.FirstIndex, "a catch-up was interrupted")
+		} else if index == 0 {
+			r.restore(machine.FirstIndex, missedSwitch)
 		}
 		r.tick()
 	})
+	if r.cfg.Upgrade != nil {
+		r.cfg.Upgrade.Watch(func() { r.control.Do(r.settle) })
+	}
 	r.control.release()
 	r.pull.release()
 	return nil

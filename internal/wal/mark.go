@@ -1,5 +1,11 @@
 package wal
 
+import (
+	"github.com/zeebo/xxh3"
+
+	"meridian/internal/wire"
+)
+
 // A Mark is what a process remembers of a log that it closes. Unlike all that is on the disk, it can't be rolled back.
 // The zero Mark matches no log.
 type Mark struct {
@@ -26,4 +32,31 @@ func (l *Log) Resume(m Mark) bool {
 	state.Term, state.Vote = m.term, m.vote
 	l.SetState(state)
 	return true
+}
+
+// Encode is for the program that a process starts in its own place. That may be any later build, so the layout is frozen: a
+// checksum, and then as varints the term, the vote, the frame's thirteen words, whether it is damaged, its link and its seal.
+func (m Mark) Encode() []byte {
+	b := wire.Uint(wire.Uint(nil, m.term), m.vote)
+	for _, word := range m.frame.words() {
+		b = wire.Uint(b, *word)
+	}
+	b = wire.Uint(wire.Uint(wire.Bool(b, m.frame.Damaged), m.frame.Link), m.frame.Seal)
+	return append(wire.Fixed(nil, xxh3.Hash(b)), b...)
+}
+
+// DecodeMark returns the zero Mark for anything that Encode has not written.
+func DecodeMark(encoded []byte) Mark {
+	r := wire.Read(encoded)
+	sum, body := r.Fixed(), r.Rest()
+	r = wire.Read(body)
+	m := Mark{term: r.Uint(), vote: r.Uint()}
+	for _, word := range m.frame.words() {
+		*word = r.Uint()
+	}
+	m.frame.Damaged, m.frame.Link, m.frame.Seal = r.Bool(), uint32(r.Uint()), uint32(r.Uint())
+	if r.Err() != nil || sum != xxh3.Hash(body) {
+		return Mark{}
+	}
+	return m
 }

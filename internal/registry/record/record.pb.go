@@ -34,6 +34,7 @@ type State struct {
 	Replicas         []*v1.Replica          `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	DirectoryVersion uint64                 `protobuf:"varint,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	Autopilot        *Autopilot             `protobuf:"bytes,8,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
+	Rollout          *request.RolloutState  `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	LastMove         uint64                 `protobuf:"varint,9,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
@@ -137,6 +138,13 @@ func (x *State) GetDirectoryVersion() uint64 {
 func (x *State) GetAutopilot() *Autopilot {
 	if x != nil {
 		return x.Autopilot
+	}
+	return nil
+}
+
+func (x *State) GetRollout() *request.RolloutState {
+	if x != nil {
+		return x.Rollout
 	}
 	return nil
 }
@@ -1422,7 +1430,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\xc7\x06\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a'internal/registry/request/request.proto\"\x81\a\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1431,7 +1439,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x16.meridian.record.GroupR\x06groups\x120\n" +
 	"\breplicas\x18\x06 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12+\n" +
 	"\x11directory_version\x18\a \x01(\x04R\x10directoryVersion\x128\n" +
-	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x12\x1b\n" +
+	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x128\n" +
+	"\arollout\x18d \x01(\v2\x1e.meridian.request.RolloutStateR\arollout\x12\x1b\n" +
 	"\tlast_move\x18\t \x01(\x04R\blastMove\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\n" +
@@ -1582,51 +1591,53 @@ func file_internal_registry_record_record_proto_rawDescGZIP() []byte {
 
 var file_internal_registry_record_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_registry_record_record_proto_goTypes = []any{
-	(*State)(nil),            // 0: meridian.record.State
-	(*Group)(nil),            // 1: meridian.record.Group
-	(*Delivery)(nil),         // 2: meridian.record.Delivery
-	(*Module)(nil),           // 3: meridian.record.Module
-	(*Service)(nil),          // 4: meridian.record.Service
-	(*Move)(nil),             // 5: meridian.record.Move
-	(*Order)(nil),            // 6: meridian.record.Order
-	(*Pending)(nil),          // 7: meridian.record.Pending
-	(*Asker)(nil),            // 8: meridian.record.Asker
-	(*Mark)(nil),             // 9: meridian.record.Mark
-	(*MemoQueue)(nil),        // 10: meridian.record.MemoQueue
-	(*Memo)(nil),             // 11: meridian.record.Memo
-	(*Autopilot)(nil),        // 12: meridian.record.Autopilot
-	(*Spending)(nil),         // 13: meridian.record.Spending
-	(*v1.Replica)(nil),       // 14: meridian.v1.Replica
-	(*v1.Move)(nil),          // 15: meridian.v1.Move
-	(*v1.Explanation)(nil),   // 16: meridian.v1.Explanation
-	(*v1.Refusal)(nil),       // 17: meridian.v1.Refusal
-	(*request.Command)(nil),  // 18: meridian.request.Command
-	(*request.Response)(nil), // 19: meridian.request.Response
-	(*v1.Autopilot)(nil),     // 20: meridian.v1.Autopilot
+	(*State)(nil),                // 0: meridian.record.State
+	(*Group)(nil),                // 1: meridian.record.Group
+	(*Delivery)(nil),             // 2: meridian.record.Delivery
+	(*Module)(nil),               // 3: meridian.record.Module
+	(*Service)(nil),              // 4: meridian.record.Service
+	(*Move)(nil),                 // 5: meridian.record.Move
+	(*Order)(nil),                // 6: meridian.record.Order
+	(*Pending)(nil),              // 7: meridian.record.Pending
+	(*Asker)(nil),                // 8: meridian.record.Asker
+	(*Mark)(nil),                 // 9: meridian.record.Mark
+	(*MemoQueue)(nil),            // 10: meridian.record.MemoQueue
+	(*Memo)(nil),                 // 11: meridian.record.Memo
+	(*Autopilot)(nil),            // 12: meridian.record.Autopilot
+	(*Spending)(nil),             // 13: meridian.record.Spending
+	(*v1.Replica)(nil),           // 14: meridian.v1.Replica
+	(*request.RolloutState)(nil), // 15: meridian.request.RolloutState
+	(*v1.Move)(nil),              // 16: meridian.v1.Move
+	(*v1.Explanation)(nil),       // 17: meridian.v1.Explanation
+	(*v1.Refusal)(nil),           // 18: meridian.v1.Refusal
+	(*request.Command)(nil),      // 19: meridian.request.Command
+	(*request.Response)(nil),     // 20: meridian.request.Response
+	(*v1.Autopilot)(nil),         // 21: meridian.v1.Autopilot
 }
 var file_internal_registry_record_record_proto_depIdxs = []int32{
 	1,  // 0: meridian.record.State.groups:type_name -> meridian.record.Group
 	14, // 1: meridian.record.State.replicas:type_name -> meridian.v1.Replica
 	12, // 2: meridian.record.State.autopilot:type_name -> meridian.record.Autopilot
-	10, // 3: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
-	10, // 4: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
-	2,  // 5: meridian.record.Group.modules:type_name -> meridian.record.Delivery
-	15, // 6: meridian.record.Move.view:type_name -> meridian.v1.Move
-	16, // 7: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
-	17, // 8: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
-	8,  // 9: meridian.record.Pending.askers:type_name -> meridian.record.Asker
-	18, // 10: meridian.record.Pending.command:type_name -> meridian.request.Command
-	19, // 11: meridian.record.Pending.response:type_name -> meridian.request.Response
-	9,  // 12: meridian.record.Pending.marks:type_name -> meridian.record.Mark
-	19, // 13: meridian.record.Memo.response:type_name -> meridian.request.Response
-	7,  // 14: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
-	20, // 15: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
-	13, // 16: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 3: meridian.record.State.rollout:type_name -> meridian.request.RolloutState
+	10, // 4: meridian.record.State.request_memos:type_name -> meridian.record.MemoQueue
+	10, // 5: meridian.record.State.key_memos:type_name -> meridian.record.MemoQueue
+	2,  // 6: meridian.record.Group.modules:type_name -> meridian.record.Delivery
+	16, // 7: meridian.record.Move.view:type_name -> meridian.v1.Move
+	17, // 8: meridian.record.Move.longest_wait:type_name -> meridian.v1.Explanation
+	18, // 9: meridian.record.Order.refusals:type_name -> meridian.v1.Refusal
+	8,  // 10: meridian.record.Pending.askers:type_name -> meridian.record.Asker
+	19, // 11: meridian.record.Pending.command:type_name -> meridian.request.Command
+	20, // 12: meridian.record.Pending.response:type_name -> meridian.request.Response
+	9,  // 13: meridian.record.Pending.marks:type_name -> meridian.record.Mark
+	20, // 14: meridian.record.Memo.response:type_name -> meridian.request.Response
+	7,  // 15: meridian.record.Memo.unconfirmed:type_name -> meridian.record.Pending
+	21, // 16: meridian.record.Autopilot.view:type_name -> meridian.v1.Autopilot
+	13, // 17: meridian.record.Autopilot.spent:type_name -> meridian.record.Spending
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_record_record_proto_init() }

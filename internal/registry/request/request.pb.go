@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	v1 "meridian/api/v1"
+	upgrade "meridian/internal/upgrade"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -84,7 +85,7 @@ func (x Response_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Code.Descriptor instead.
 func (Response_Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A Command goes through the registry's log. The gateway has checked who gives it, and the code in it;
@@ -103,6 +104,7 @@ type Command struct {
 	AsOf           uint64   `protobuf:"varint,33,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`                                     // an index of the registry's log, read while the client still waited, or 0: see registry/overtaking.go
 	// Types that are valid to be assigned to Kind:
 	//
+	//	*Command_Rollout
 	//	*Command_Where
 	//	*Command_Deploy
 	//	*Command_Upgrade
@@ -223,6 +225,15 @@ func (x *Command) GetAsOf() uint64 {
 func (x *Command) GetKind() isCommand_Kind {
 	if x != nil {
 		return x.Kind
+	}
+	return nil
+}
+
+func (x *Command) GetRollout() *RolloutStep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rollout); ok {
+			return x.Rollout
+		}
 	}
 	return nil
 }
@@ -402,6 +413,10 @@ type isCommand_Kind interface {
 	isCommand_Kind()
 }
 
+type Command_Rollout struct {
+	Rollout *RolloutStep `protobuf:"bytes,100,opt,name=rollout,proto3,oneof"` // RolloutState
+}
+
 type Command_Where struct {
 	Where *v1.WhereRequest `protobuf:"bytes,3,opt,name=where,proto3,oneof"` // v1.WhereResponse
 }
@@ -477,6 +492,8 @@ type Command_AwaitTable struct {
 type Command_CondemnGroup struct {
 	CondemnGroup uint32 `protobuf:"varint,24,opt,name=condemn_group,json=condemnGroup,proto3,oneof"` // none. It is the first step of retiring a dead group
 }
+
+func (*Command_Rollout) isCommand_Kind() {}
 
 func (*Command_Where) isCommand_Kind() {}
 
@@ -743,6 +760,182 @@ func (x *LongestWait) GetCall() *v1.Explanation {
 	return nil
 }
 
+// A RolloutStep may be repeated. A build that can't switch would refuse it, and so diverge: none may be given while one is running.
+type RolloutStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*RolloutStep_Prepare
+	//	*RolloutStep_Withdraw
+	//	*RolloutStep_Order
+	Kind          isRolloutStep_Kind `protobuf_oneof:"kind"`
+	AbortMoves    bool               `protobuf:"varint,4,opt,name=abort_moves,json=abortMoves,proto3" json:"abort_moves,omitempty"` // with prepare: abort those that are under way, and not committed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RolloutStep) Reset() {
+	*x = RolloutStep{}
+	mi := &file_internal_registry_request_request_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RolloutStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RolloutStep) ProtoMessage() {}
+
+func (x *RolloutStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_request_request_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RolloutStep.ProtoReflect.Descriptor instead.
+func (*RolloutStep) Descriptor() ([]byte, []int) {
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RolloutStep) GetKind() isRolloutStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *RolloutStep) GetPrepare() *upgrade.Order {
+	if x != nil {
+		if x, ok := x.Kind.(*RolloutStep_Prepare); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+func (x *RolloutStep) GetWithdraw() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*RolloutStep_Withdraw); ok {
+			return x.Withdraw
+		}
+	}
+	return 0
+}
+
+func (x *RolloutStep) GetOrder() *upgrade.Order {
+	if x != nil {
+		if x, ok := x.Kind.(*RolloutStep_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *RolloutStep) GetAbortMoves() bool {
+	if x != nil {
+		return x.AbortMoves
+	}
+	return false
+}
+
+type isRolloutStep_Kind interface {
+	isRolloutStep_Kind()
+}
+
+type RolloutStep_Prepare struct {
+	Prepare *upgrade.Order `protobuf:"bytes,1,opt,name=prepare,proto3,oneof"` // without its id and its signature. The gateway has checked that it is from the grid's formats
+}
+
+type RolloutStep_Withdraw struct {
+	Withdraw uint64 `protobuf:"varint,2,opt,name=withdraw,proto3,oneof"` // the id
+}
+
+type RolloutStep_Order struct {
+	Order *upgrade.Order `protobuf:"bytes,3,opt,name=order,proto3,oneof"` // the prepared one. The gateway has checked its signature
+}
+
+func (*RolloutStep_Prepare) isRolloutStep_Kind() {}
+
+func (*RolloutStep_Withdraw) isRolloutStep_Kind() {}
+
+func (*RolloutStep_Order) isRolloutStep_Kind() {}
+
+// A RolloutState describes the last rollout that was prepared. One that is neither ordered nor holds moves was withdrawn.
+type RolloutState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         *upgrade.Order         `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"` // absent if there has been none
+	Ordered       bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	HoldsMoves    bool                   `protobuf:"varint,3,opt,name=holds_moves,json=holdsMoves,proto3" json:"holds_moves,omitempty"` // from prepare until it is withdrawn, or the registry has halted for it
+	Moves         uint32                 `protobuf:"varint,4,opt,name=moves,proto3" json:"moves,omitempty"`                             // in a response: how many have started, and not ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RolloutState) Reset() {
+	*x = RolloutState{}
+	mi := &file_internal_registry_request_request_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RolloutState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RolloutState) ProtoMessage() {}
+
+func (x *RolloutState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_registry_request_request_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RolloutState.ProtoReflect.Descriptor instead.
+func (*RolloutState) Descriptor() ([]byte, []int) {
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RolloutState) GetOrder() *upgrade.Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *RolloutState) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *RolloutState) GetHoldsMoves() bool {
+	if x != nil {
+		return x.HoldsMoves
+	}
+	return false
+}
+
+func (x *RolloutState) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
 // A Note puts in the audit trail something that was done without the registry.
 type Note struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -754,7 +947,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[5]
+	mi := &file_internal_registry_request_request_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +959,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[5]
+	mi := &file_internal_registry_request_request_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +972,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Note) GetAction() string {
@@ -802,6 +995,7 @@ type Query struct {
 	MinIndex uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"` // a replica that has applied less refuses
 	// Types that are valid to be assigned to Kind:
 	//
+	//	*Query_Rollout
 	//	*Query_Services
 	//	*Query_Moves
 	//	*Query_DryRun
@@ -818,7 +1012,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[6]
+	mi := &file_internal_registry_request_request_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1024,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[6]
+	mi := &file_internal_registry_request_request_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1037,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{6}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Query) GetMinIndex() uint64 {
@@ -858,6 +1052,15 @@ func (x *Query) GetKind() isQuery_Kind {
 		return x.Kind
 	}
 	return nil
+}
+
+func (x *Query) GetRollout() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Rollout); ok {
+			return x.Rollout
+		}
+	}
+	return false
 }
 
 func (x *Query) GetServices() *v1.ListServicesRequest {
@@ -945,6 +1148,10 @@ type isQuery_Kind interface {
 	isQuery_Kind()
 }
 
+type Query_Rollout struct {
+	Rollout bool `protobuf:"varint,100,opt,name=rollout,proto3,oneof"` // RolloutState
+}
+
 type Query_Services struct {
 	Services *v1.ListServicesRequest `protobuf:"bytes,2,opt,name=services,proto3,oneof"` // v1.ListServicesResponse
 }
@@ -981,6 +1188,8 @@ type Query_Survey struct {
 	Survey *SurveyQuery `protobuf:"bytes,10,opt,name=survey,proto3,oneof"` // Survey
 }
 
+func (*Query_Rollout) isQuery_Kind() {}
+
 func (*Query_Services) isQuery_Kind() {}
 
 func (*Query_Moves) isQuery_Kind() {}
@@ -1008,7 +1217,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[7]
+	mi := &file_internal_registry_request_request_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1229,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[7]
+	mi := &file_internal_registry_request_request_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1242,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{7}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocations) GetIds() []string {
@@ -1053,7 +1262,7 @@ type SurveyQuery struct {
 
 func (x *SurveyQuery) Reset() {
 	*x = SurveyQuery{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_registry_request_request_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1274,7 @@ func (x *SurveyQuery) String() string {
 func (*SurveyQuery) ProtoMessage() {}
 
 func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[8]
+	mi := &file_internal_registry_request_request_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1287,7 @@ func (x *SurveyQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyQuery.ProtoReflect.Descriptor instead.
 func (*SurveyQuery) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{8}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SurveyQuery) GetServices() bool {
@@ -1116,7 +1325,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_registry_request_request_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1337,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[9]
+	mi := &file_internal_registry_request_request_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1350,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{9}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Survey) GetVersion() uint64 {
@@ -1242,7 +1451,7 @@ type StuckMoves struct {
 
 func (x *StuckMoves) Reset() {
 	*x = StuckMoves{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[10]
+	mi := &file_internal_registry_request_request_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1463,7 @@ func (x *StuckMoves) String() string {
 func (*StuckMoves) ProtoMessage() {}
 
 func (x *StuckMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[10]
+	mi := &file_internal_registry_request_request_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1476,7 @@ func (x *StuckMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StuckMoves.ProtoReflect.Descriptor instead.
 func (*StuckMoves) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{10}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StuckMoves) GetSource() uint32 {
@@ -1317,7 +1526,7 @@ type Moving struct {
 
 func (x *Moving) Reset() {
 	*x = Moving{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[11]
+	mi := &file_internal_registry_request_request_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1538,7 @@ func (x *Moving) String() string {
 func (*Moving) ProtoMessage() {}
 
 func (x *Moving) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[11]
+	mi := &file_internal_registry_request_request_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1551,7 @@ func (x *Moving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moving.ProtoReflect.Descriptor instead.
 func (*Moving) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{11}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Moving) GetService() uint32 {
@@ -1387,7 +1596,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_registry_request_request_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1608,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_registry_request_request_proto_msgTypes[12]
+	mi := &file_internal_registry_request_request_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1621,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{12}
+	return file_internal_registry_request_request_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Response) GetCode() Response_Code {
@@ -1454,7 +1663,7 @@ var File_internal_registry_request_request_proto protoreflect.FileDescriptor
 
 const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\n" +
-	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\"\xae\n" +
+	"'internal/registry/request/request.proto\x12\x10meridian.request\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto\x1a\x1einternal/upgrade/upgrade.proto\"\xe9\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
@@ -1465,7 +1674,8 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x04down\x18\x15 \x03(\rR\x04down\x12\x18\n" +
 	"\arefusal\x18\x17 \x01(\tR\arefusal\x12,\n" +
 	"\x0fchecked_version\x18  \x01(\x04H\x01R\x0echeckedVersion\x88\x01\x01\x12\x13\n" +
-	"\x05as_of\x18! \x01(\x04R\x04asOf\x121\n" +
+	"\x05as_of\x18! \x01(\x04R\x04asOf\x129\n" +
+	"\arollout\x18d \x01(\v2\x1d.meridian.request.RolloutStepH\x00R\arollout\x121\n" +
 	"\x05where\x18\x03 \x01(\v2\x19.meridian.v1.WhereRequestH\x00R\x05where\x124\n" +
 	"\x06deploy\x18\x04 \x01(\v2\x1a.meridian.v1.DeployRequestH\x00R\x06deploy\x127\n" +
 	"\aupgrade\x18\x05 \x01(\v2\x1b.meridian.v1.UpgradeRequestH\x00R\aupgrade\x124\n" +
@@ -1505,12 +1715,26 @@ const file_internal_registry_request_request_proto_rawDesc = "" +
 	"\x05waits\x18\x01 \x03(\v2\x1d.meridian.request.LongestWaitR\x05waits\"O\n" +
 	"\vLongestWait\x12\x12\n" +
 	"\x04move\x18\x01 \x01(\x04R\x04move\x12,\n" +
-	"\x04call\x18\x02 \x01(\v2\x18.meridian.v1.ExplanationR\x04call\"6\n" +
+	"\x04call\x18\x02 \x01(\v2\x18.meridian.v1.ExplanationR\x04call\"\xba\x01\n" +
+	"\vRolloutStep\x123\n" +
+	"\aprepare\x18\x01 \x01(\v2\x17.meridian.upgrade.OrderH\x00R\aprepare\x12\x1c\n" +
+	"\bwithdraw\x18\x02 \x01(\x04H\x00R\bwithdraw\x12/\n" +
+	"\x05order\x18\x03 \x01(\v2\x17.meridian.upgrade.OrderH\x00R\x05order\x12\x1f\n" +
+	"\vabort_moves\x18\x04 \x01(\bR\n" +
+	"abortMovesB\x06\n" +
+	"\x04kind\"\x8e\x01\n" +
+	"\fRolloutState\x12-\n" +
+	"\x05order\x18\x01 \x01(\v2\x17.meridian.upgrade.OrderR\x05order\x12\x18\n" +
+	"\aordered\x18\x02 \x01(\bR\aordered\x12\x1f\n" +
+	"\vholds_moves\x18\x03 \x01(\bR\n" +
+	"holdsMoves\x12\x14\n" +
+	"\x05moves\x18\x04 \x01(\rR\x05moves\"6\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xfa\x03\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\x96\x04\n" +
 	"\x05Query\x12\x1b\n" +
-	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12>\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12\x1a\n" +
+	"\arollout\x18d \x01(\bH\x00R\arollout\x12>\n" +
 	"\bservices\x18\x02 \x01(\v2 .meridian.v1.ListServicesRequestH\x00R\bservices\x125\n" +
 	"\x05moves\x18\x03 \x01(\v2\x1d.meridian.v1.ListMovesRequestH\x00R\x05moves\x122\n" +
 	"\adry_run\x18\x04 \x01(\v2\x17.meridian.request.OrderH\x00R\x06dryRun\x12=\n" +
@@ -1583,7 +1807,7 @@ func file_internal_registry_request_request_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_registry_request_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_registry_request_request_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_registry_request_request_proto_goTypes = []any{
 	(Response_Code)(0),             // 0: meridian.request.Response.Code
 	(*Command)(nil),                // 1: meridian.request.Command
@@ -1591,77 +1815,84 @@ var file_internal_registry_request_request_proto_goTypes = []any{
 	(*Size)(nil),                   // 3: meridian.request.Size
 	(*LongestWaits)(nil),           // 4: meridian.request.LongestWaits
 	(*LongestWait)(nil),            // 5: meridian.request.LongestWait
-	(*Note)(nil),                   // 6: meridian.request.Note
-	(*Query)(nil),                  // 7: meridian.request.Query
-	(*Revocations)(nil),            // 8: meridian.request.Revocations
-	(*SurveyQuery)(nil),            // 9: meridian.request.SurveyQuery
-	(*Survey)(nil),                 // 10: meridian.request.Survey
-	(*StuckMoves)(nil),             // 11: meridian.request.StuckMoves
-	(*Moving)(nil),                 // 12: meridian.request.Moving
-	(*Response)(nil),               // 13: meridian.request.Response
-	(*v1.WhereRequest)(nil),        // 14: meridian.v1.WhereRequest
-	(*v1.DeployRequest)(nil),       // 15: meridian.v1.DeployRequest
-	(*v1.UpgradeRequest)(nil),      // 16: meridian.v1.UpgradeRequest
-	(*v1.DeleteRequest)(nil),       // 17: meridian.v1.DeleteRequest
-	(*v1.CancelRequest)(nil),       // 18: meridian.v1.CancelRequest
-	(*v1.SteerRequest)(nil),        // 19: meridian.v1.SteerRequest
-	(*v1.PinRequest)(nil),          // 20: meridian.v1.PinRequest
-	(*v1.SetAutopilotRequest)(nil), // 21: meridian.v1.SetAutopilotRequest
-	(*v1.AddGroupRequest)(nil),     // 22: meridian.v1.AddGroupRequest
-	(*v1.DrainRequest)(nil),        // 23: meridian.v1.DrainRequest
-	(*v1.RetireGroupRequest)(nil),  // 24: meridian.v1.RetireGroupRequest
-	(*v1.SetReplicaRequest)(nil),   // 25: meridian.v1.SetReplicaRequest
-	(*v1.Token)(nil),               // 26: meridian.v1.Token
-	(*v1.RevokeTokenRequest)(nil),  // 27: meridian.v1.RevokeTokenRequest
-	(*v1.OrderRequest)(nil),        // 28: meridian.v1.OrderRequest
-	(*v1.Explanation)(nil),         // 29: meridian.v1.Explanation
-	(*v1.ListServicesRequest)(nil), // 30: meridian.v1.ListServicesRequest
-	(*v1.ListMovesRequest)(nil),    // 31: meridian.v1.ListMovesRequest
-	(*v1.DirectoryRequest)(nil),    // 32: meridian.v1.DirectoryRequest
-	(*v1.ListTokensRequest)(nil),   // 33: meridian.v1.ListTokensRequest
-	(*v1.AuditRequest)(nil),        // 34: meridian.v1.AuditRequest
-	(*v1.Group)(nil),               // 35: meridian.v1.Group
-	(*v1.Autopilot)(nil),           // 36: meridian.v1.Autopilot
+	(*RolloutStep)(nil),            // 6: meridian.request.RolloutStep
+	(*RolloutState)(nil),           // 7: meridian.request.RolloutState
+	(*Note)(nil),                   // 8: meridian.request.Note
+	(*Query)(nil),                  // 9: meridian.request.Query
+	(*Revocations)(nil),            // 10: meridian.request.Revocations
+	(*SurveyQuery)(nil),            // 11: meridian.request.SurveyQuery
+	(*Survey)(nil),                 // 12: meridian.request.Survey
+	(*StuckMoves)(nil),             // 13: meridian.request.StuckMoves
+	(*Moving)(nil),                 // 14: meridian.request.Moving
+	(*Response)(nil),               // 15: meridian.request.Response
+	(*v1.WhereRequest)(nil),        // 16: meridian.v1.WhereRequest
+	(*v1.DeployRequest)(nil),       // 17: meridian.v1.DeployRequest
+	(*v1.UpgradeRequest)(nil),      // 18: meridian.v1.UpgradeRequest
+	(*v1.DeleteRequest)(nil),       // 19: meridian.v1.DeleteRequest
+	(*v1.CancelRequest)(nil),       // 20: meridian.v1.CancelRequest
+	(*v1.SteerRequest)(nil),        // 21: meridian.v1.SteerRequest
+	(*v1.PinRequest)(nil),          // 22: meridian.v1.PinRequest
+	(*v1.SetAutopilotRequest)(nil), // 23: meridian.v1.SetAutopilotRequest
+	(*v1.AddGroupRequest)(nil),     // 24: meridian.v1.AddGroupRequest
+	(*v1.DrainRequest)(nil),        // 25: meridian.v1.DrainRequest
+	(*v1.RetireGroupRequest)(nil),  // 26: meridian.v1.RetireGroupRequest
+	(*v1.SetReplicaRequest)(nil),   // 27: meridian.v1.SetReplicaRequest
+	(*v1.Token)(nil),               // 28: meridian.v1.Token
+	(*v1.RevokeTokenRequest)(nil),  // 29: meridian.v1.RevokeTokenRequest
+	(*v1.OrderRequest)(nil),        // 30: meridian.v1.OrderRequest
+	(*v1.Explanation)(nil),         // 31: meridian.v1.Explanation
+	(*upgrade.Order)(nil),          // 32: meridian.upgrade.Order
+	(*v1.ListServicesRequest)(nil), // 33: meridian.v1.ListServicesRequest
+	(*v1.ListMovesRequest)(nil),    // 34: meridian.v1.ListMovesRequest
+	(*v1.DirectoryRequest)(nil),    // 35: meridian.v1.DirectoryRequest
+	(*v1.ListTokensRequest)(nil),   // 36: meridian.v1.ListTokensRequest
+	(*v1.AuditRequest)(nil),        // 37: meridian.v1.AuditRequest
+	(*v1.Group)(nil),               // 38: meridian.v1.Group
+	(*v1.Autopilot)(nil),           // 39: meridian.v1.Autopilot
 }
 var file_internal_registry_request_request_proto_depIdxs = []int32{
-	14, // 0: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
-	15, // 1: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
-	16, // 2: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
-	17, // 3: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
-	2,  // 4: meridian.request.Command.order:type_name -> meridian.request.Order
-	18, // 5: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
-	19, // 6: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
-	20, // 7: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
-	21, // 8: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
-	22, // 9: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
-	23, // 10: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
-	24, // 11: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
-	25, // 12: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
-	26, // 13: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
-	27, // 14: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
-	6,  // 15: meridian.request.Command.note:type_name -> meridian.request.Note
-	4,  // 16: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
-	28, // 17: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
-	3,  // 18: meridian.request.Order.sizes:type_name -> meridian.request.Size
-	5,  // 19: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
-	29, // 20: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
-	30, // 21: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
-	31, // 22: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
-	2,  // 23: meridian.request.Query.dry_run:type_name -> meridian.request.Order
-	32, // 24: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
-	33, // 25: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
-	34, // 26: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
-	9,  // 27: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
-	35, // 28: meridian.request.Survey.groups:type_name -> meridian.v1.Group
-	36, // 29: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
-	12, // 30: meridian.request.Survey.moving:type_name -> meridian.request.Moving
-	11, // 31: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
-	0,  // 32: meridian.request.Response.code:type_name -> meridian.request.Response.Code
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	6,  // 0: meridian.request.Command.rollout:type_name -> meridian.request.RolloutStep
+	16, // 1: meridian.request.Command.where:type_name -> meridian.v1.WhereRequest
+	17, // 2: meridian.request.Command.deploy:type_name -> meridian.v1.DeployRequest
+	18, // 3: meridian.request.Command.upgrade:type_name -> meridian.v1.UpgradeRequest
+	19, // 4: meridian.request.Command.delete:type_name -> meridian.v1.DeleteRequest
+	2,  // 5: meridian.request.Command.order:type_name -> meridian.request.Order
+	20, // 6: meridian.request.Command.cancel:type_name -> meridian.v1.CancelRequest
+	21, // 7: meridian.request.Command.steer:type_name -> meridian.v1.SteerRequest
+	22, // 8: meridian.request.Command.pin:type_name -> meridian.v1.PinRequest
+	23, // 9: meridian.request.Command.set_autopilot:type_name -> meridian.v1.SetAutopilotRequest
+	24, // 10: meridian.request.Command.add_group:type_name -> meridian.v1.AddGroupRequest
+	25, // 11: meridian.request.Command.drain:type_name -> meridian.v1.DrainRequest
+	26, // 12: meridian.request.Command.retire_group:type_name -> meridian.v1.RetireGroupRequest
+	27, // 13: meridian.request.Command.set_replica:type_name -> meridian.v1.SetReplicaRequest
+	28, // 14: meridian.request.Command.issue_token:type_name -> meridian.v1.Token
+	29, // 15: meridian.request.Command.revoke_token:type_name -> meridian.v1.RevokeTokenRequest
+	8,  // 16: meridian.request.Command.note:type_name -> meridian.request.Note
+	4,  // 17: meridian.request.Command.longest_waits:type_name -> meridian.request.LongestWaits
+	30, // 18: meridian.request.Order.request:type_name -> meridian.v1.OrderRequest
+	3,  // 19: meridian.request.Order.sizes:type_name -> meridian.request.Size
+	5,  // 20: meridian.request.LongestWaits.waits:type_name -> meridian.request.LongestWait
+	31, // 21: meridian.request.LongestWait.call:type_name -> meridian.v1.Explanation
+	32, // 22: meridian.request.RolloutStep.prepare:type_name -> meridian.upgrade.Order
+	32, // 23: meridian.request.RolloutStep.order:type_name -> meridian.upgrade.Order
+	32, // 24: meridian.request.RolloutState.order:type_name -> meridian.upgrade.Order
+	33, // 25: meridian.request.Query.services:type_name -> meridian.v1.ListServicesRequest
+	34, // 26: meridian.request.Query.moves:type_name -> meridian.v1.ListMovesRequest
+	2,  // 27: meridian.request.Query.dry_run:type_name -> meridian.request.Order
+	35, // 28: meridian.request.Query.directory:type_name -> meridian.v1.DirectoryRequest
+	36, // 29: meridian.request.Query.tokens:type_name -> meridian.v1.ListTokensRequest
+	37, // 30: meridian.request.Query.audit:type_name -> meridian.v1.AuditRequest
+	11, // 31: meridian.request.Query.survey:type_name -> meridian.request.SurveyQuery
+	38, // 32: meridian.request.Survey.groups:type_name -> meridian.v1.Group
+	39, // 33: meridian.request.Survey.autopilot:type_name -> meridian.v1.Autopilot
+	14, // 34: meridian.request.Survey.moving:type_name -> meridian.request.Moving
+	13, // 35: meridian.request.Survey.stuck:type_name -> meridian.request.StuckMoves
+	0,  // 36: meridian.request.Response.code:type_name -> meridian.request.Response.Code
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_registry_request_request_proto_init() }
@@ -1670,6 +1901,7 @@ func file_internal_registry_request_request_proto_init() {
 		return
 	}
 	file_internal_registry_request_request_proto_msgTypes[0].OneofWrappers = []any{
+		(*Command_Rollout)(nil),
 		(*Command_Where)(nil),
 		(*Command_Deploy)(nil),
 		(*Command_Upgrade)(nil),
@@ -1691,7 +1923,13 @@ func file_internal_registry_request_request_proto_init() {
 		(*Command_CondemnGroup)(nil),
 	}
 	file_internal_registry_request_request_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_registry_request_request_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_registry_request_request_proto_msgTypes[5].OneofWrappers = []any{
+		(*RolloutStep_Prepare)(nil),
+		(*RolloutStep_Withdraw)(nil),
+		(*RolloutStep_Order)(nil),
+	}
+	file_internal_registry_request_request_proto_msgTypes[8].OneofWrappers = []any{
+		(*Query_Rollout)(nil),
 		(*Query_Services)(nil),
 		(*Query_Moves)(nil),
 		(*Query_DryRun)(nil),
@@ -1708,7 +1946,7 @@ func file_internal_registry_request_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_registry_request_request_proto_rawDesc), len(file_internal_registry_request_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

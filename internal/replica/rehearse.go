@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"fmt"
+
+	"meridian/internal/grid"
+	"meridian/internal/host"
+	"meridian/internal/machine"
+	"meridian/internal/registry"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+)
+
+// Rehearse does with a copy of any checkpoint what this build would do on succeeding one with the formats from: it converts
+// the state, loads it, and compiles the modules that its services use. Of cfg it needs Self, Load and Convert.
+func Rehearse(cfg Config, s *store.Store, from []int) error {
+	if _, restoring := s.Restoring(); restoring {
+		return nil // it holds no checkpoint
+	}
+	var h *host.Host
+	_, err := cfg.build().Rehearse(from, cfg.Self.Group, s, &cfg.Limits.OrDefault().Shared, func(env *machine.Env, saved []byte) (_ machine.Logic, err error) {
+		if cfg.Self.Group == grid.Registry {
+			return registry.Load(env, saved)
+		}
+		h, err = host.Load(env, saved, cfg.Load)
+		return h, err
+	})
+	if err != nil || h == nil {
+		return formatError(err)
+	}
+	for _, hash := range h.ModulesInUse() {
+		program, err := cfg.Load(h.Code(hash))
+		if err != nil && s.Err() == nil {
+			return fmt.Errorf("module %x: %w", hash, err)
+		} else if resident, ok := program.(sandbox.Resident); ok {
+			resident.Close()
+		}
+	}
+	return s.Err()
+}
