@@ -158,7 +158,7 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 			return uint32(node.Index) == replica.Index && s.generationMet(replica) != replica.Generation
 		})
 		ready := len(slices.DeleteFunc(inParallel(others, func(node grid.NodeID) bool {
-			report, _ := s.askNode(ctx, node, healthQuestion, glanceTimeout)
+			report, _ := s.askNode(ctx, node, provenHealthQuestion, 2*glanceTimeout)
 			return report.GetHealth().GetReady()
 		}), func(ready bool) bool { return !ready }))
 		if ready >= grid.Majority(s.cfg.Replicas) {
@@ -170,6 +170,9 @@ func (s *Server) checkSpared(ctx context.Context, replica *apiv1.Replica, listed
 		}
 	}
 }
+
+// provenHealthQuestion isn't answered by a replica whose disk has begun to hang, however lately.
+var provenHealthQuestion = &control.Question{Kind: &control.Question_Health{Health: true}, ProveDisks: true}
 
 // sparePatience allows for an election: the machine that has just died may have been the leader.
 const sparePatience = 3 * time.Second

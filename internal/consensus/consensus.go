@@ -201,10 +201,15 @@ func (n *Node) Hurried() bool { return n.hurried }
 
 // FlushTime returns how long this replica's disk has lately taken for a flush.
 func (n *Node) FlushTime() time.Duration {
-	if n.flushing {
-		return max(n.flushTime, (n.World.Elapsed()-n.flushedAt)/2)
+	return max(n.flushTime, n.FlushingFor()/2)
+}
+
+// FlushingFor returns the age of the flush that is under way, or 0.
+func (n *Node) FlushingFor() time.Duration {
+	if !n.flushing {
+		return 0
 	}
-	return n.flushTime
+	return n.World.Elapsed() - n.flushedAt
 }
 
 // Propose appends an entry, and reports false if this node can't just now.

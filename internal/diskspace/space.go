@@ -13,6 +13,12 @@ import (
 // ErrNoSpace means that a write was refused for its rank, or that the disk is full. It may be tried again.
 var ErrNoSpace = errors.New("not enough disk space")
 
+// Full reports whether an error means that there was no space: on the disk, in a quota, or for the writer's rank.
+func Full(err error) bool { return refused(err) || errors.Is(err, ErrNoSpace) }
+
+// refused reports whether the system has found no space. Only then can it help to give up some of the reserve.
+func refused(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 const (
 	// reserveShare is the part of a small disk that is its reserve: one eighth.
 	reserveShare = 8
@@ -169,13 +175,13 @@ func (s *Space) measure() *measurement {
 // whatever has filled the disk may take all that it can get.
 func (s *Space) Write(bytes int64, write func() error) error {
 	err := write()
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !refused(err) {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.refillLocked() // with whatever the write did not need
-	for release := max(bytes, blockBytes); errors.Is(err, syscall.ENOSPC) && s.ballast.Size() > 0; release *= 2 {
+	for release := max(bytes, blockBytes); refused(err) && s.ballast.Size() > 0; release *= 2 {
 		if err := s.ballast.Resize(max(0, s.ballast.Size()-release) &^ (blockBytes - 1)); err != nil {
 			return err
 		}
@@ -193,7 +199,7 @@ type Allocator interface {
 // ErrNoSpace. Any other error means that the file system can't allocate ahead, or will come again with the write.
 func (s *Space) Allocate(file Allocator, offset, bytes int64) error {
 	tight := s.holding.Load() || s.claim.Load() > 0 || s.Usage().Low()
-	if !tight || !errors.Is(file.Preallocate(offset, bytes), syscall.ENOSPC) {
+	if !tight || !refused(file.Preallocate(offset, bytes)) {
 		return nil
 	}
 	for end := offset + bytes; offset < end; offset += stepBytes {
@@ -237,7 +243,7 @@ func (s *Space) adopt(path string) bool {
 
 // noSpace makes the system's error for a full disk an ErrNoSpace.
 func noSpace(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+	if refused(err) {
 		return errors.Join(ErrNoSpace, err)
 	}
 	return err

@@ -22,9 +22,9 @@ var fixed = map[string]string{
 	"a unit, or a stand-in for never": `host.maxFactor host.recordKinds registry.view replica.link replica.onLost replica.due replica.gatherFacts
 		replica.ticksPerSecond replica.leastStolen replica.propose router.never router.add router.lastSecond transfer.timeFor`,
 	"a check of what comes from outside": `registry.maxNameBytes replica.maxGateways transfer.maxPageBytes transfer.maxPages`,
-	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead replica.maxStepsAhead`,
+	"the size of a buffer":               `host.keptBufferBytes host.keptHitches host.sharedMessageBytes host.savedPartBytes host.minSlots router.timerSlots registry.maxAhead replica.maxStepsAhead replica.probeBytes`,
 	"it shapes only what is reported": `host.maxBlockedReported host.maxReasonBytes host.restingServices host.smoothing registry.defaultAuditLimit registry.maxAuditLimit
-		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.longApply router.send
+		registry.few registry.defaultMoveLimit registry.defaultServiceLimit replica.everySecond replica.hangsOn replica.longApply router.send
 		router.SpellLength router.busySpell router.watchLife router.maxSpells router.maxSpellsShown host.maxRefusedNamed`,
 	"a weight in a formula, with no code behind it": `consensus.spareFollowers host.calendarSlack host.longestRepayment host.restForSums host.strandedShare host.ownWindowShare host.gentleShare host.stepWork host.calleeWork
 		host.outcomeWork host.recordWork host.reviewWork host.readByteWork host.undoByteWork host.writeByteWork host.tolerance

@@ -101,6 +101,16 @@ type Replica struct {
 	// PrefetchPages is how many such pages may be under way, and so come between two long entries.
 	PrefetchPages Count `default:"48" draw:"1.."`
 
+	// Disks that hang.
+
+	// DiskProbeInterval is the time between the writes by which a replica tests each of its disks.
+	DiskProbeInterval Duration `default:"2s" draw:"100ms.."`
+	// DiskTimeout is how long a write may take before its replica says that it isn't ready. It must outlast the writes
+	// of a disk that is only slow.
+	DiskTimeout Duration `default:"5s" draw:"3s.."`
+	// MaxDiskProofs is how many questions may wait for a disk's next probe.
+	MaxDiskProofs Count `default:"64" draw:"1.."`
+
 	// Full disks.
 
 	// ReserveBytes is the size of the disk's reserve, unless both 64 MiB and an eighth of the disk are less. Package diskspace says who

@@ -156,7 +156,7 @@ func (g *Grid) checkOthers(ctx context.Context, id grid.NodeID) error {
 			if n.ID == id {
 				continue
 			}
-			if _, err := n.get(ctx, "/readyz"); err == nil {
+			if _, err := n.get(ctx, provenReady); err == nil {
 				ready++
 			}
 		}

@@ -99,6 +99,9 @@ func (g *Grid) Retired() map[grid.GroupID]bool {
 	return retired
 }
 
+// provenReady has a replica write to its disks before it answers, so that a hang counts from its first moment.
+const provenReady = "/readyz?disks"
+
 // WaitReady returns when the node is ready or retired, and fails if it ends first.
 func (n *Node) WaitReady(ctx context.Context) error {
 	for {
@@ -109,7 +112,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		if !running {
 			return fmt.Errorf("not running; %s ends:\n%s", n.LogPath(), n.lastWords())
 		}
-		_, why := n.get(ctx, "/readyz")
+		_, why := n.get(ctx, provenReady)
 		if why == nil {
 			return nil
 		}

@@ -53,8 +53,9 @@ func (k *keeper) forOperator(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (k *keeper) serveReady(w http.ResponseWriter, _ *http.Request) {
-	switch health := k.health(); {
+// serveReady first has the disks prove that they write, if it is asked with ?disks.
+func (k *keeper) serveReady(w http.ResponseWriter, r *http.Request) {
+	switch health := k.askHealth(r.URL.Query().Has("disks")); {
 	case health.Ready:
 		fmt.Fprintln(w, "ready")
 	case health.WaitingFor != "":
@@ -65,7 +66,7 @@ func (k *keeper) serveReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (k *keeper) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.health())
+	body, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(k.askHealth(false))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return

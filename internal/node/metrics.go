@@ -46,18 +46,14 @@ func (m replicaMetrics) Collect(out chan<- prometheus.Metric) {
 	s := sheet(out)
 	s.gauge("replica_group_size", "Replicas in this replica's group.", float64(m.config.Grid.Replicas))
 	s.counter("replica_reopens_total", "Times that the replica has stopped on an error and been opened again.", m.reopens.Load())
-	health := m.ask(&control.Question{Kind: &control.Question_Health{Health: true}}, scrapePatience).Health
-	if health == nil {
-		health = m.health()
-	}
-	s.health(health)
+	s.health(m.askHealth(false))
 	if load := m.ask(&control.Question{Kind: &control.Question_Load{Load: &control.LoadQuestion{}}}, scrapePatience).Load; load != nil {
 		s.load(load)
 	}
 }
 
 func (s sheet) health(h *control.Health) {
-	s.flag("replica_ready", "Whether the replica is caught up, votes, and hears from a leader.", h.Ready)
+	s.flag("replica_ready", "Whether the replica is caught up, votes, hears from a leader, and has disks that write.", h.Ready)
 	s.flag("replica_leader", "Whether the replica leads its group.", h.Role == "leader")
 	s.flag("replica_repaired", "Whether the replica's state has been rebuilt from its peers.", h.LastRepair != "")
 	if h.Term == 0 && h.Applied == 0 {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
@@ -229,11 +232,26 @@ func (k *keeper) health() *control.Health {
 	return &control.Health{Role: "recovering", WaitingFor: *k.waiting.Load()}
 }
 
+// askHealth doesn't take the last word of a replica that has stopped answering for readiness.
+func (k *keeper) askHealth(proveDisks bool) *control.Health {
+	q := &control.Question{Kind: &control.Question_Health{Health: true}, ProveDisks: proveDisks}
+	last := k.health()
+	if !last.Ready && last.Role != "leader" { // it may not have opened yet, and only a leader's answer says more
+		return last
+	}
+	if health := k.ask(q, scrapePatience).Health; health != nil {
+		return health
+	}
+	last = proto.CloneOf(k.health())
+	last.Ready, last.WaitingFor = false, cmp.Or(last.WaitingFor, fmt.Sprintf("its disk or a processor: it has not answered in %v", scrapePatience))
+	return last
+}
+
 // ask returns an empty report if the replica is closed, or too busy to answer in time.
 func (k *keeper) ask(q *control.Question, patience time.Duration) *control.Report {
 	answer := make(chan *control.Report, 1)
 	if r := k.open.Load(); r != nil {
-		r.Ask(q, func(report *control.Report) { answer <- report })
+		go r.Ask(q, func(report *control.Report) { answer <- report }) // its lane may borrow the goroutine, and hang
 		select {
 		case report := <-answer:
 			return report

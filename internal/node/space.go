@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -25,7 +24,7 @@ func (n *node) whenSpace(ctx context.Context, step func() error) error {
 	defer n.lacksSpace.Store(false)
 	for {
 		err := step()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, diskspace.ErrNoSpace) {
+		if !diskspace.Full(err) {
 			return err
 		}
 		if !n.lacksSpace.Swap(true) {

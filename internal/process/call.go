@@ -5,15 +5,24 @@ import (
 	"reflect"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"meridian/internal/timeline"
 )
 
+// sleepOut waits for a delay that may be shortened meanwhile, as when a disk that hung comes back.
+func sleepOut(delay *atomic.Int64) {
+	const poll = 50 * time.Millisecond
+	for slept := time.Duration(0); slept < time.Duration(delay.Load()); slept += poll {
+		time.Sleep(min(time.Duration(delay.Load())-slept, poll))
+	}
+}
+
 // call runs one of a lane's functions, and records it by name if calls may have waited long for it.
 func (l *lane) call(f func()) {
 	if delay := l.world.SyncDelay; l.syncs && delay != nil {
-		time.Sleep(time.Duration(delay.Load()))
+		sleepOut(delay)
 	}
 	r := l.world.Timeline
 	if r == nil || l.busy == 0 {

@@ -34,7 +34,7 @@ type Network interface {
 type World struct {
 	// Timeline, if it is set before the first lane is made, records the lanes' long functions.
 	Timeline *timeline.Recorder
-	// SyncDelay, if it is set, holds a time.Duration by which a fault switch delays each function of a Sync lane.
+	// SyncDelay, if it is set, holds a time.Duration by which a fault switch delays each function of a Sync or Probe lane.
 	SyncDelay *atomic.Int64
 
 	network   Network
@@ -76,7 +76,7 @@ func (w *World) Send(to grid.NodeID, channel grid.Channel, frame []byte) {
 
 // NewLane implements world.World.
 func (w *World) NewLane(_ string, work world.Work) world.Lane {
-	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync}
+	l := &lane{world: w, inline: work == world.Brief, syncs: work == world.Sync || work == world.Probe}
 	l.busy = map[world.Work]timeline.Kind{world.Brief: timeline.ControlBusy, world.Compute: timeline.MachineBusy}[work]
 	l.changed.L = &l.mu
 	w.mu.Lock()

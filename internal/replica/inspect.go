@@ -50,6 +50,9 @@ func (r *Replica) publishHealth() {
 		h.WaitingFor = wait
 	}
 	h.Ready = r.node.Trusted() && r.known.Known && r.fit() && !r.disk.starved
+	if wait := r.hangsOn(); wait != "" && !r.disk.starved {
+		h.Ready, h.WaitingFor = false, wait
+	}
 	r.health.Store(h)
 }
 
@@ -93,6 +96,8 @@ func (r *Replica) Ask(q *control.Question, done func(*control.Report)) {
 func (r *Replica) ask(q *control.Question, done func(*control.Report)) {
 	if needsConfirming(q) {
 		r.confirm(q, done)
+	} else if q.ProveDisks {
+		r.probes.prove(func() { r.publishHealth(); r.answer(q, done) })
 	} else {
 		r.answer(q, done)
 	}

@@ -62,6 +62,7 @@ type Replica struct {
 	stoodAt    time.Duration // when it last told the leader its standing
 	preparing  bool
 	disk       diskState
+	probes     diskProbes
 	steal      stealMeter
 	lastRepair string
 	restoredAt time.Duration
@@ -127,7 +128,7 @@ func Open(cfg Config, w world.World) (*Replica, error) {
 	if err := r.openState(); err != nil {
 		return nil, err
 	}
-	r.applier = newApplier(r)
+	r.applier, r.probes = newApplier(r), newDiskProbes(&r.cfg, w, r.control)
 	r.server = &transfer.Server{
 		Self: cfg.Self, Store: r.store, World: w, Lane: w.NewLane("serve", world.Background), Limits: &r.cfg.Limits.Transfer,
 		NeedCheckpoint: r.needCheckpoint,
@@ -172,7 +173,7 @@ func (r *Replica) Close() error {
 	if r.node != nil {
 		*r.cfg.Memory = r.node.Memory()
 	}
-	return errors.Join(r.store.Close(), r.log.Close())
+	return errors.Join(r.probes.close(), r.store.Close(), r.log.Close())
 }
 
 // fail stops the replica, from any goroutine. It sends nothing more, and heals when it is opened again.
@@ -511,6 +512,7 @@ func (r *Replica) tick() {
 		r.stand()
 	}
 	r.askWitnesses()
+	r.probes.tick()
 	if !r.limits.IdleBytes.Exceeded(r.log.Bytes(r.lastAtTick)) {
 		r.space.Idle()
 	}

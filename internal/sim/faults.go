@@ -32,6 +32,7 @@ func replicaFaults() []fault {
 		{"split group", (*simulation).split},
 		{"bad network", (*simulation).storm},
 		{"slow machine", (*simulation).slowDown},
+		{"hung disk", (*simulation).hangDisk},
 		{"wiped disk", (*simulation).wipe},
 		{"rewound disk", (*simulation).rewind},
 		{"damaged disk", (*simulation).damage},
@@ -337,6 +338,17 @@ func (s *simulation) slowDown(m *member) func() {
 	}
 	set(drag)
 	return func() { set(0) }
+}
+
+// The lanes that wait for each of a replica's disks.
+var (
+	logDiskLanes   = []string{"log", "log probe"}
+	storeDiskLanes = []string{"checkpoint", "store probe"}
+)
+
+func (s *simulation) hangDisk(m *member) func() {
+	m.hardware.Hung = pick(s.Rand, logDiskLanes, storeDiskLanes, slices.Concat(logDiskLanes, storeDiskLanes))
+	return func() { m.hardware.Hung = nil }
 }
 
 // passTime puts all clocks forward, the clients' too, so that deadlines pass and records expire.

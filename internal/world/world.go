@@ -27,6 +27,8 @@ const (
 	Compute
 	// Sync functions wait for a small write to reach the disk, and others wait for them.
 	Sync
+	// Probe functions wait for a small write to reach the disk, only to see that it does.
+	Probe
 	// Background functions take long, and nothing urgent waits for them.
 	Background
 )

@@ -3461,7 +3461,9 @@ type Question struct {
 	Kind isQuestion_Kind `protobuf_oneof:"kind"`
 	// Only a leader answers, and from a state that holds all that was committed before the question came. That costs
 	// a log entry. An export always begins so.
-	Confirmed     bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Answer only once each of the replica's disks has finished a write that began after the question.
+	ProveDisks    bool `protobuf:"varint,110,opt,name=prove_disks,json=proveDisks,proto3" json:"prove_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3587,6 +3589,13 @@ func (x *Question) GetUsage() *UsageQuestion {
 func (x *Question) GetConfirmed() bool {
 	if x != nil {
 		return x.Confirmed
+	}
+	return false
+}
+
+func (x *Question) GetProveDisks() bool {
+	if x != nil {
+		return x.ProveDisks
 	}
 	return false
 }
@@ -5782,7 +5791,7 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\vstate_bytes\x18\x01 \x01(\x03R\n" +
 	"stateBytes\x12\x1f\n" +
 	"\vfall_behind\x18\x02 \x01(\bR\n" +
-	"fallBehind\"\xf2\x03\n" +
+	"fallBehind\"\x93\x04\n" +
 	"\bQuestion\x127\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1b.meridian.control.AddressesH\x00R\aresolve\x12\x18\n" +
 	"\x06health\x18\x02 \x01(\bH\x00R\x06health\x124\n" +
@@ -5794,7 +5803,9 @@ const file_internal_grid_control_control_proto_rawDesc = "" +
 	"\btimeline\x182 \x01(\v2\".meridian.control.TimelineQuestionH\x00R\btimeline\x12\x1a\n" +
 	"\aretired\x18\b \x01(\bH\x00R\aretired\x127\n" +
 	"\x05usage\x18F \x01(\v2\x1f.meridian.control.UsageQuestionH\x00R\x05usage\x12\x1c\n" +
-	"\tconfirmed\x18\x14 \x01(\bR\tconfirmedB\x06\n" +
+	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12\x1f\n" +
+	"\vprove_disks\x18n \x01(\bR\n" +
+	"proveDisksB\x06\n" +
 	"\x04kindJ\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"'\n" +
 	"\rUsageQuestion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"u\n" +

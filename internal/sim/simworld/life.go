@@ -1,6 +1,7 @@
 package simworld
 
 import (
+	"slices"
 	"time"
 
 	"meridian/internal/grid"
@@ -26,7 +27,11 @@ type Hardware struct {
 	Skew time.Duration
 	// Drag is the most that is added to the service time of each kind of work.
 	Drag [world.Background + 1]time.Duration
+	// Hung names the lanes that run nothing, as if they waited for a disk that doesn't answer.
+	Hung []string
 }
+
+const hungPoll = 20 * time.Millisecond
 
 // serviceTimes are those of healthy hardware.
 var serviceTimes = [...]struct{ least, most time.Duration }{
@@ -115,8 +120,8 @@ func (l *Life) Spread(n int, job func(i int)) {
 }
 
 // NewLane implements world.World.
-func (l *Life) NewLane(_ string, work world.Work) world.Lane {
-	n := &lane{life: l, work: work}
+func (l *Life) NewLane(name string, work world.Work) world.Lane {
+	n := &lane{life: l, name: name, work: work}
 	n.step = n.runNext
 	l.lanes = append(l.lanes, n)
 	return n
@@ -124,6 +129,7 @@ func (l *Life) NewLane(_ string, work world.Work) world.Lane {
 
 type lane struct {
 	life    *Life
+	name    string
 	work    world.Work
 	waiting []func()
 	head    int           // of waiting
@@ -154,6 +160,9 @@ func (n *lane) wake(delay time.Duration) {
 
 func (n *lane) serviceTime() (d time.Duration) {
 	u := n.life.u
+	if n.work == world.Probe { // its order among other work changes nothing, so no chance is spent on it
+		return serviceTimes[world.Sync].least + n.life.hardware.Drag[world.Sync]/2
+	}
 	if n.work != world.Brief {
 		d = u.Between(serviceTimes[n.work].least, serviceTimes[n.work].most)
 	}
@@ -166,6 +175,10 @@ func (n *lane) serviceTime() (d time.Duration) {
 func (n *lane) runNext() {
 	if n.life.ended || n.life.paused {
 		n.awake = false
+		return
+	}
+	if slices.Contains(n.life.hardware.Hung, n.name) {
+		n.life.u.After(hungPoll, n.step)
 		return
 	}
 	f := n.waiting[n.head]

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"meridian/internal/diskspace"
+	"meridian/internal/limits"
+	"meridian/internal/world"
+)
+
+// A disk that hangs gives no error, and its replica goes on answering heartbeats. In an idle group nothing else would
+// touch that disk until the group needs it. So each replica keeps writing one block to the log's disk and to the
+// store's, and isn't ready while such a write is overdue. See journal/hung-disks.md.
+
+// ProbeFile is the name that a probe's file has for a moment. It is removed at once, and kept open.
+const ProbeFile = "probe"
+
+const probeBytes = 4 << 10
+
+// A diskProbe times durable writes to one folder.
+type diskProbe struct {
+	name string // of what the folder holds
+	fs   vfs.FS
+	dir  string
+	lane world.Lane
+	file vfs.File // belongs to that lane, and the rest to the control lane
+
+	writing bool
+	begunAt time.Duration // of the last write
+	owedAt  time.Duration // when the first write since the last success began
+	err     error         // of the last write
+	// Those who wait for the write that is under way, and for the one after it.
+	waiting, next []func()
+}
+
+// write runs on the probe's lane. A full disk has answered, and package diskspace deals with it.
+func (p *diskProbe) write() (err error) {
+	if p.file == nil {
+		path := p.fs.PathJoin(p.dir, ProbeFile)
+		var file vfs.File
+		if file, err = p.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			p.file, err = file, p.fs.Remove(path)
+		}
+	}
+	if err == nil {
+		_, err = p.file.WriteAt(make([]byte, probeBytes), 0)
+	}
+	if err == nil {
+		err = p.file.SyncData()
+	}
+	if diskspace.Full(err) {
+		return nil
+	}
+	return err
+}
+
+// silentFor returns how long the disk has owed a successful write.
+func (p *diskProbe) silentFor(now time.Duration) time.Duration {
+	if !p.writing && p.err == nil {
+		return 0
+	}
+	return now - p.owedAt
+}
+
+// diskProbes watches a replica's disks. It belongs to the control lane.
+type diskProbes struct {
+	world   world.World
+	control world.Lane
+	limits  *limits.Replica
+	all     []*diskProbe
+}
+
+func newDiskProbes(cfg *Config, w world.World, control world.Lane) diskProbes {
+	probe := func(name, dir string) *diskProbe {
+		return &diskProbe{name: name, fs: cfg.FS, dir: cfg.path(dir), lane: w.NewLane(name+" probe", world.Probe), begunAt: w.Elapsed()}
+	}
+	return diskProbes{w, control, &cfg.Limits.Replica, []*diskProbe{probe("log", logDir), probe("store", stateDir)}}
+}
+
+func (d *diskProbes) tick() {
+	for _, p := range d.all {
+		if d.limits.DiskProbeInterval.Reached(d.world.Elapsed() - p.begunAt) {
+			d.begin(p)
+		}
+	}
+}
+
+func (d *diskProbes) begin(p *diskProbe) {
+	if p.writing {
+		return
+	}
+	p.writing, p.begunAt, p.waiting, p.next = true, d.world.Elapsed(), p.next, nil
+	if p.err == nil {
+		p.owedAt = p.begunAt
+	}
+	p.lane.Do(func() {
+		err := p.write()
+		d.control.Do(func() {
+			p.writing, p.err = false, err
+			for _, done := range p.waiting {
+				done()
+			}
+			if p.waiting = nil; len(p.next) > 0 {
+				d.begin(p)
+			}
+		})
+	})
+}
+
+// prove calls done once each disk has answered a write that began after this call. If one hangs, it never does.
+func (d *diskProbes) prove(done func()) {
+	left := len(d.all)
+	for _, p := range d.all {
+		if d.limits.MaxDiskProofs.Reached(len(p.next)) {
+			p.next = p.next[1:] // whoever asked first has given up by now
+		}
+		p.next = append(p.next, func() {
+			if left--; left == 0 {
+				done()
+			}
+		})
+		d.begin(p)
+	}
+}
+
+// close is called once the probes' lanes have stopped.
+func (d *diskProbes) close() (err error) {
+	for _, p := range d.all {
+		if p.file != nil {
+			err, p.file = errors.Join(err, p.file.Close()), nil
+		}
+	}
+	return err
+}
+
+// hangsOn says what the replica has waited for so long that its group can't count on it, if anything.
+func (r *Replica) hangsOn() string {
+	now, timeout := r.world.Elapsed(), &r.limits.DiskTimeout
+	hung := func(name string, silence time.Duration) string {
+		return fmt.Sprintf("its %s's disk, which has not finished a write in %v: mend it, or replace the replica", name, silence.Truncate(time.Second))
+	}
+	if timeout.Reached(r.node.FlushingFor()) {
+		return hung("log", r.node.FlushingFor())
+	}
+	for _, p := range r.probes.all {
+		if p.err != nil {
+			return fmt.Sprintf("its %s's disk, which fails to write: %v", p.name, p.err)
+		} else if timeout.Reached(p.silentFor(now)) {
+			return hung(p.name, p.silentFor(now))
+		}
+	}
+	// One file may hang, or only reads, while the probes pass.
+	if s := &r.state; r.fit() && s.fed > s.applied && timeout.Reached(now-s.appliedAt) &&
+		r.cfg.Limits.Consensus.CaughtUpEntries.Exceeded(r.node.Commit()-min(r.node.Commit(), s.applied)) {
+		return fmt.Sprintf("its store: it has applied no entry in %v, while its group went on", (now - s.appliedAt).Truncate(time.Second))
+	}
+	return ""
+}
