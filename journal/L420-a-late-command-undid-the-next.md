@@ -11,10 +11,23 @@ The command line reads the index itself, and sends it with every copy, in the he
 The other changes can undo nothing: addresses, groups' numbers and generations are never used again, and a revocation is final.
 
 **What is left.** A client that sends no such header is safe only if its gateway sees it hang up before it has read the index. Nothing else can tell a request that was held up from a new one.
-A later command that finds nothing to do, such as a move or a plan that has a service where it is, sets nothing, and so stops nothing. That is open, and nothing was built for it: a plan would have to send what is in place too.
-The service then moves, whole. `TestALateOrderDoesNotMoveAServiceThatWasToldToStay` is expected to fail.
 
-**The tests.** `TestACommandThatAProxyHeldUpDoesNotUndoTheNext` in `e2e`, `TestAChangeWhoseClientHasHungUpDoesNotUndoItsNext` in `admin`, and `TestACommandThatWasHeldUpDoesNotUndoALaterOne` in `registry`, which has each kind.
+**Commands that move nothing.** At first only a move that was queued left its index. So `move` to where a service is, a plan that was in place and a `rebalance` with nothing to do stopped no late order.
+Now an order leaves its index on every service that it speaks of, whether that is moved, in place or refused.
+
+| command | what it sends |
+|---|---|
+| `move`, `swap`, `move --back` | as before. Their refusals now count |
+| `move --plan` | the whole plan, with `accept_in_place`. It used to send only what was left, or nothing |
+| `rebalance --apply` | `keep_others`, even with no moves. The registry keeps one index for all services, so that costs no write for each |
+| `drain` | as before. It names every service of its group, and a draining group refuses a late move to it |
+| `move --busiest` | as before. It says nothing of the services that it doesn't pick |
+
+Two other ways were weighed, and not built. A separate list of services that are in place would trust the command line's look at the grid, which a late order can outdate before the list arrives; with the whole plan the registry
+decides, and moves such a service back or refuses it aloud. Counting only the refusal "already there" would need more cases (on its way there, a swap within a group, the way back from an aborted move). The price of the one rule is
+that a mistyped order also shuts out an older one, which is refused in so many words.
+
+**The tests.** `TestACommandThatAProxyHeldUpDoesNotUndoTheNext` and `TestALateMoveDoesNotUndoACommandThatMovedNothing` in `e2e`, `TestAChangeWhoseClientHasHungUpDoesNotUndoItsNext` in `admin`, and `TestACommandThatWasHeldUpDoesNotUndoALaterOne` in `registry`, which has each kind, with `TestALateOrderDoesNotMoveAServiceThatWasToldToStay`.
 
 **What it costs.** One more entry of the registry before each such change, and for the command line one more request, which counts toward its token's rate. It waits for that rate, where it used to fail (`TestATokenWithTheLowestRateCanMakeAChange`).
 An order writes each of its services' records once more.

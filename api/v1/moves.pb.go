@@ -557,7 +557,12 @@ type OrderRequest struct {
 	BytesPerSecond int64        `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"` // for each move's copy; 0 is the replicas' default
 	// For moves that are planned afresh each time: names their goal. An order with the key and the goal of an earlier
 	// one is its repeat, whatever moves it has, or none.
-	Goal          string `protobuf:"bytes,6,opt,name=goal,proto3" json:"goal,omitempty"`
+	Goal string `protobuf:"bytes,6,opt,name=goal,proto3" json:"goal,omitempty"`
+	// A service that is on its group already, or on its way there, needs no move and gets no refusal. Don't leave such
+	// services out: an order shuts out older ones, which may still be on their way, only for the services that it names.
+	AcceptInPlace bool `protobuf:"varint,7,opt,name=accept_in_place,json=acceptInPlace,proto3" json:"accept_in_place,omitempty"`
+	// All other services are to stay where they are, so this order shuts out every older one. It may then have no moves.
+	KeepOthers    bool `protobuf:"varint,8,opt,name=keep_others,json=keepOthers,proto3" json:"keep_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +637,20 @@ func (x *OrderRequest) GetGoal() string {
 		return x.Goal
 	}
 	return ""
+}
+
+func (x *OrderRequest) GetAcceptInPlace() bool {
+	if x != nil {
+		return x.AcceptInPlace
+	}
+	return false
+}
+
+func (x *OrderRequest) GetKeepOthers() bool {
+	if x != nil {
+		return x.KeepOthers
+	}
+	return false
 }
 
 // An order's moves are accepted or refused one by one.
@@ -1467,7 +1486,8 @@ type PlanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Moves         []*Placement           `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"` // for an OrderRequest
 	Forecast      *Forecast              `protobuf:"bytes,2,opt,name=forecast,proto3" json:"forecast,omitempty"`
-	Notes         []string               `protobuf:"bytes,3,rep,name=notes,proto3" json:"notes,omitempty"` // what the plan can't do, and why
+	Notes         []string               `protobuf:"bytes,3,rep,name=notes,proto3" json:"notes,omitempty"`                              // what the plan can't do, and why
+	KeepOthers    bool                   `protobuf:"varint,4,opt,name=keep_others,json=keepOthers,proto3" json:"keep_others,omitempty"` // for the OrderRequest, which is then worth sending even with no moves
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1541,13 @@ func (x *PlanResponse) GetNotes() []string {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *PlanResponse) GetKeepOthers() bool {
+	if x != nil {
+		return x.KeepOthers
+	}
+	return false
 }
 
 type PinRequest struct {
@@ -2184,14 +2211,17 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"\"\n" +
 	"\x04Swap\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"\xce\x01\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\x97\x02\n" +
 	"\fOrderRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x12'\n" +
 	"\x05swaps\x18\x03 \x03(\v2\x11.meridian.v1.SwapR\x05swaps\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x03R\x0ebytesPerSecond\x12\x12\n" +
-	"\x04goal\x18\x06 \x01(\tR\x04goal\"\xeb\x01\n" +
+	"\x04goal\x18\x06 \x01(\tR\x04goal\x12&\n" +
+	"\x0faccept_in_place\x18\a \x01(\bR\racceptInPlace\x12\x1f\n" +
+	"\vkeep_others\x18\b \x01(\bR\n" +
+	"keepOthers\"\xeb\x01\n" +
 	"\rOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12'\n" +
 	"\x05moves\x18\x02 \x03(\v2\x11.meridian.v1.MoveR\x05moves\x120\n" +
@@ -2263,11 +2293,13 @@ const file_api_v1_moves_proto_rawDesc = "" +
 	"\x03hot\x18\x01 \x01(\x01R\x03hot\x12\x1b\n" +
 	"\tmax_moves\x18\x02 \x01(\rR\bmaxMoves\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytesB\x06\n" +
-	"\x04goal\"\x85\x01\n" +
+	"\x04goal\"\xa6\x01\n" +
 	"\fPlanResponse\x12,\n" +
 	"\x05moves\x18\x01 \x03(\v2\x16.meridian.v1.PlacementR\x05moves\x121\n" +
 	"\bforecast\x18\x02 \x01(\v2\x15.meridian.v1.ForecastR\bforecast\x12\x14\n" +
-	"\x05notes\x18\x03 \x03(\tR\x05notes\"B\n" +
+	"\x05notes\x18\x03 \x03(\tR\x05notes\x12\x1f\n" +
+	"\vkeep_others\x18\x04 \x01(\bR\n" +
+	"keepOthers\"B\n" +
 	"\n" +
 	"PinRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x16\n" +

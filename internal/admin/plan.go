@@ -216,7 +216,9 @@ func (s *Server) planRebalance(ctx context.Context, goal *apiv1.PlanRequest_Reba
 	if err != nil {
 		return nil, err
 	}
-	return land.describe(land.grid.Rebalance(limits)), nil
+	plan := land.describe(land.grid.Rebalance(limits))
+	plan.KeepOthers = true // it has judged the place of every service
+	return plan, nil
 }
 
 func (s *Server) planDrain(ctx context.Context, id uint32) (*apiv1.PlanResponse, error) {

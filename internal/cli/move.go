@@ -146,7 +146,7 @@ func (o *ordering) pursue(ctx context.Context, r *remote, goal *apiv1.PlanReques
 	for _, note := range plan.Notes {
 		r.note("%s", note)
 	}
-	return o.give(ctx, r, &apiv1.OrderRequest{Moves: plan.Moves, Goal: goalName(goal)})
+	return o.give(ctx, r, &apiv1.OrderRequest{Moves: plan.Moves, KeepOthers: plan.KeepOthers, Goal: goalName(goal)})
 }
 
 // goalName lets the grid tell a repeat of an order whose moves are chosen afresh each time.
@@ -165,7 +165,8 @@ func (o *ordering) give(ctx context.Context, r *remote, request *apiv1.OrderRequ
 }
 
 func (o *ordering) send(ctx context.Context, r *remote, request *apiv1.OrderRequest) (*apiv1.OrderResponse, error) {
-	if len(request.Moves)+len(request.Swaps) == 0 && (o.key == "" || o.forecasts()) { // a key may have an earlier order to report on
+	// An order with no moves may still have an earlier one with its key to report on, or older ones to shut out.
+	if len(request.Moves)+len(request.Swaps) == 0 && (o.key == "" && !request.KeepOthers || o.forecasts()) {
 		return &apiv1.OrderResponse{}, nil
 	}
 	request.Key, request.DryRun, request.BytesPerSecond = o.orderKey(), o.forecasts(), int64(o.rate)

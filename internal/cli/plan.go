@@ -53,8 +53,8 @@ func parsePlan(text []byte) (p plan, err error) {
 	return p, nil
 }
 
-// loadPlan returns the moves of a plan that remain to be made, so a plan that
-// was interrupted can be applied again.
+// loadPlan checks a plan against the grid, and waits for those of its moves that are under way, so a plan that was interrupted
+// can be applied again. It returns the whole plan: what is in place must shut out older orders too.
 func (o *ordering) loadPlan(ctx context.Context, r *remote, path string) (*apiv1.OrderRequest, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -70,22 +70,22 @@ func (o *ordering) loadPlan(ctx context.Context, r *remote, path string) (*apiv1
 		whole.Moves = append(whole.Moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
 	}
 	for {
-		left, err := p.remainder(ctx, r)
+		found, err := p.progress(ctx, r)
 		switch {
 		case err != nil:
 			return nil, err
-		case len(left.stale) > 0:
-			return nil, advise(errorOf(left.stale), "Nothing was moved. Make a new plan, or correct %s.", path)
-		case len(left.underWay) > 0:
-			r.note("Already under way: %s.", counted(len(left.underWay), "move"))
+		case len(found.stale) > 0:
+			return nil, advise(errorOf(found.stale), "Nothing was moved. Make a new plan, or correct %s.", path)
+		case len(found.underWay) > 0:
+			r.note("Already under way: %s.", counted(len(found.underWay), "move"))
 		}
-		if len(left.underWay) == 0 || o.noWait || o.forecasts() {
-			if there := len(p.Moves) - len(left.moves) - len(left.underWay); there > 0 {
-				r.note("Already in place: %s.", counted(there, "service"))
+		if len(found.underWay) == 0 || o.noWait || o.forecasts() {
+			if found.inPlace > 0 {
+				r.note("Already in place: %s.", counted(found.inPlace, "service"))
 			}
-			return &apiv1.OrderRequest{Moves: left.moves, Goal: goalName(whole)}, nil
+			return &apiv1.OrderRequest{Moves: whole.Moves, AcceptInPlace: true, Goal: goalName(whole)}, nil
 		}
-		ended, err := follow(ctx, r, &apiv1.ListMovesRequest{Ids: left.underWay})
+		ended, err := follow(ctx, r, &apiv1.ListMovesRequest{Ids: found.underWay})
 		if err != nil {
 			return nil, err
 		}
@@ -95,35 +95,34 @@ func (o *ordering) loadPlan(ctx context.Context, r *remote, path string) (*apiv1
 	}
 }
 
-// A remainder is what the grid lacks of a plan.
-type remainder struct {
-	moves    []*apiv1.Placement
+// A planProgress is how far the grid has come with a plan.
+type planProgress struct {
+	inPlace  int
 	underWay []uint64 // moves that are as planned
 	stale    []string // why the plan is out of date
 }
 
-func (p plan) remainder(ctx context.Context, r *remote) (left remainder, err error) {
+func (p plan) progress(ctx context.Context, r *remote) (found planProgress, err error) {
 	services, moves, err := p.lookUp(ctx, r)
 	if err != nil {
-		return left, err
+		return found, err
 	}
 	for _, m := range p.Moves {
 		s := services[m.Address]
 		switch move := moves[s.GetMove()]; {
 		case s == nil:
-			left.stale = append(left.stale, fmt.Sprintf("the plan has %s, but there is no such service", m.Address))
+			found.stale = append(found.stale, fmt.Sprintf("the plan has %s, but there is no such service", m.Address))
 		case move != nil && move.Destination != *m.Destination:
-			left.stale = append(left.stale, fmt.Sprintf("the plan has %s go to group %d, but it is in move %d to group %d", m.Address, *m.Destination, move.Id, move.Destination))
+			found.stale = append(found.stale, fmt.Sprintf("the plan has %s go to group %d, but it is in move %d to group %d", m.Address, *m.Destination, move.Id, move.Destination))
 		case move != nil:
-			left.underWay = append(left.underWay, move.Id)
+			found.underWay = append(found.underWay, move.Id)
 		case s.Group == *m.Destination:
+			found.inPlace++
 		case m.Source != nil && s.Group != *m.Source:
-			left.stale = append(left.stale, fmt.Sprintf("the plan has %s on group %d, but it is on group %d", m.Address, *m.Source, s.Group))
-		default:
-			left.moves = append(left.moves, &apiv1.Placement{Address: m.Address, Group: *m.Destination})
+			found.stale = append(found.stale, fmt.Sprintf("the plan has %s on group %d, but it is on group %d", m.Address, *m.Source, s.Group))
 		}
 	}
-	return left, nil
+	return found, nil
 }
 
 // lookUp returns a plan's services, and the moves that they are in.

@@ -18,10 +18,12 @@ type draft struct {
 	command  *request.Command // nil in a dry run
 	rate     int64
 	sizes    map[uint32]*request.Size
-	named    map[uint32]bool
+	named    map[string]bool
 	arriving map[uint32]int // by group, with this order's
 	moves    []*record.Move
 	refusals []*apiv1.Refusal
+
+	addresses []string // all that it speaks of: moved, refused or in place
 }
 
 // order queues the moves that are possible, and refuses each of the others with its reason.
@@ -41,6 +43,7 @@ func (r *Registry) order(c *request.Command, o *request.Order) (*apiv1.OrderResp
 	if err != nil {
 		return nil, err
 	}
+	d.shutOutOlderOrders(wanted.GetKeepOthers())
 	response := &apiv1.OrderResponse{Refusals: d.refusals, Sequence: r.env.Index}
 	if len(d.moves) == 0 {
 		return response, nil
@@ -65,10 +68,6 @@ func (r *Registry) launch(c *request.Command, order *record.Order, moves []*reco
 	for _, m := range moves {
 		r.state.LastMove++
 		m.View.Id, m.View.Order = r.state.LastMove, order.Id
-		if s := r.services[m.Service-1]; c.AsOf > s.OrderedAsOf {
-			s.OrderedAsOf = c.AsOf
-			r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
-		}
 		r.queue(m)
 	}
 	r.audit(c, order.Id, "order", "%s", some(len(moves), func(i int) string {
@@ -100,7 +99,7 @@ func (r *Registry) dryRun(o *request.Order) (*apiv1.OrderResponse, error) {
 func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 	wanted := o.GetRequest()
 	switch n := len(wanted.GetMoves()) + 2*len(wanted.GetSwaps()); {
-	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "":
+	case n == 0 && o.BackOf == 0 && wanted.GetGoal() == "" && !wanted.GetKeepOthers():
 		return nil, invalid("the order has no moves")
 	case r.limits.MaxBatch.Exceeded(n):
 		return nil, invalid("an order has at most %d moves", r.limits.MaxBatch.Get())
@@ -112,12 +111,16 @@ func (r *Registry) draft(c *request.Command, o *request.Order) (*draft, error) {
 	if err := r.vetDisks(diskspace.ClientCall, 0); err != nil {
 		return nil, err
 	}
-	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[uint32]bool), arriving: r.arriving()}
+	d := &draft{r: r, command: c, rate: wanted.GetBytesPerSecond(), sizes: make(map[uint32]*request.Size), named: make(map[string]bool), arriving: r.arriving()}
 	for _, size := range o.Sizes {
 		d.sizes[size.Service] = size
 	}
 	for _, p := range wanted.GetMoves() {
-		d.add(p.Address, p.Group)
+		if wanted.AcceptInPlace && d.inPlace(p) {
+			d.claim(p.Address)
+		} else {
+			d.add(p.Address, p.Group)
+		}
 	}
 	for _, swap := range wanted.GetSwaps() {
 		d.addSwap(swap)
@@ -139,7 +142,7 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case d.named[s.Id]:
+	case d.named[address]:
 		return nil, conflict("%q is named twice in this order", address)
 	case s.Owner == to:
 		return nil, conflict("%q is already on group %d", address, to)
@@ -154,13 +157,32 @@ func (d *draft) vet(address string, to uint32) (*record.Move, error) {
 	return &record.Move{Service: s.Id, View: view, Load: size.GetLoad()}, d.r.roomInGroup(to, d.arriving[to]+1)
 }
 
+// inPlace reports whether a service that the order has yet to name is on the group that is asked for, or on its way there.
+func (d *draft) inPlace(p *apiv1.Placement) bool {
+	s, err := d.r.live(p.Address)
+	if err != nil || d.named[p.Address] {
+		return false
+	}
+	if m := d.r.moving[s.Id]; m != nil {
+		return m.View.Destination == p.Group
+	}
+	return s.Owner == p.Group
+}
+
+// claim notes that the order has placed a service.
+func (d *draft) claim(address string) {
+	d.named[address] = true
+	d.addresses = append(d.addresses, address)
+}
+
 func (d *draft) accept(m *record.Move) {
-	d.named[m.Service] = true
+	d.claim(m.View.Address)
 	d.arriving[m.View.Destination]++
 	d.moves = append(d.moves, m)
 }
 
 func (d *draft) refuse(address string, err error) {
+	d.addresses = append(d.addresses, address)
 	d.refusals = append(d.refusals, &apiv1.Refusal{Address: fmt.Sprintf("%.*s", grid.MaxAddressBytes, address), Reason: err.Error()})
 }
 

@@ -20,9 +20,10 @@ func checkAsOf(c *request.Command, set uint64, format string, args ...any) error
 	return nil
 }
 
-// placedAsOf is the latest index that has said where a service is to be. A pin says that, and so does the end of its group's draining.
+// placedAsOf is the latest index that has said where a service is to be. An order says that, and so do a pin and the end of
+// its group's draining.
 func (r *Registry) placedAsOf(s *record.Service) uint64 {
-	asOf := s.OrderedAsOf
+	asOf := max(s.OrderedAsOf, r.state.OrderedAsOf)
 	if s.Pinned {
 		asOf = max(asOf, s.PinnedAsOf)
 	}
@@ -30,4 +31,19 @@ func (r *Registry) placedAsOf(s *record.Service) uint64 {
 		asOf = max(asOf, g.GetDrainingAsOf())
 	}
 	return asOf
+}
+
+// shutOutOlderOrders records an order's index for every service that it speaks of. It makes no difference whether the service
+// moves, is in place or is refused: the client has gone on from whatever it had asked for before.
+func (d *draft) shutOutOlderOrders(keepOthers bool) {
+	r, asOf := d.r, d.command.AsOf
+	if keepOthers {
+		r.state.OrderedAsOf = max(r.state.OrderedAsOf, asOf)
+	}
+	for _, address := range d.addresses {
+		if s, err := r.live(address); err == nil && asOf > s.OrderedAsOf {
+			s.OrderedAsOf = asOf
+			r.shelf.put(key(serviceKeys, uint64(s.Id)), s)
+		}
+	}
 }

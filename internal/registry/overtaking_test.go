@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "meridian/api/v1"
-	"meridian/internal/knownbug"
 	"meridian/internal/registry/request"
 )
 
@@ -106,20 +105,46 @@ func TestAnIndexFromTheFutureShutsNobodyOut(t *testing.T) {
 	must(0, h.do(unpin, nil))(t)
 }
 
-// What is left of L420: a command that finds nothing to do leaves no trace.
+// Service 1 is on group 0. The later order moves nothing, and still shuts out the late one.
 func TestALateOrderDoesNotMoveAServiceThatWasToldToStay(t *testing.T) {
-	if knownbug.Open(t, "L420", `the late order has moved it`) {
-		return
+	place := func(id, group uint32) []*apiv1.Placement {
+		return []*apiv1.Placement{{Address: address(id), Group: group}}
 	}
-	h := newHarness(t, true)
-	h.found(2, 1)
-	late, stay, answer := moveOf(1, 1), moveOf(1, 0), new(apiv1.OrderResponse)
-	for _, c := range []*request.Command{late, stay} {
-		h.apply(nil)
-		c.AsOf = h.listMoves(&apiv1.ListMovesRequest{Limit: 1}).Sequence
-	}
-	must(0, h.do(stay, nil))(t)
-	if must(0, h.do(late, answer))(t); len(answer.Moves) > 0 {
-		t.Fatal("the late order has moved it")
+	for name, c := range map[string]struct {
+		later    *apiv1.OrderRequest
+		refusals int
+		passes   bool
+	}{
+		"a move":                  {later: &apiv1.OrderRequest{Moves: place(1, 0)}, refusals: 1},
+		"a plan":                  {later: &apiv1.OrderRequest{Moves: place(1, 0), AcceptInPlace: true}},
+		"a plan that says both":   {later: &apiv1.OrderRequest{Moves: append(place(1, 0), place(1, 1)...), AcceptInPlace: true}, refusals: 1},
+		"a swap within the group": {later: &apiv1.OrderRequest{Swaps: []*apiv1.Swap{{A: address(1), B: address(3)}}}, refusals: 2},
+		"a rebalance":             {later: &apiv1.OrderRequest{KeepOthers: true}},
+		"another service's plan":  {later: &apiv1.OrderRequest{Moves: place(3, 0), AcceptInPlace: true}, passes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, true)
+			h.found(2, 3)
+			late, answer := moveOf(1, 1), new(apiv1.OrderResponse)
+			stay := &request.Command{Kind: &request.Command_Order{Order: &request.Order{Request: c.later}}}
+			askFor := func(c *request.Command) {
+				h.apply(nil)
+				c.AsOf = h.listMoves(&apiv1.ListMovesRequest{Limit: 1}).Sequence
+			}
+			askFor(late)
+			askFor(stay)
+			if must(0, h.do(stay, answer))(t); len(answer.Moves) > 0 || len(answer.Refusals) != c.refusals {
+				t.Fatalf("the later order is answered: %v", answer)
+			}
+			h.twin.restart(t)
+			if must(0, h.do(late, answer))(t); len(answer.Moves) > 0 != c.passes {
+				t.Fatalf("the late order is answered: %v", answer)
+			}
+			askFor(late)
+			late.GetOrder().Request.AcceptInPlace = true
+			if must(0, h.do(late, answer))(t); len(answer.Refusals) > 0 || len(answer.Moves) > 0 == c.passes {
+				t.Fatalf("asked for anew, it is answered: %v", answer)
+			}
+		})
 	}
 }

@@ -34,6 +34,7 @@ type State struct {
 	Replicas         []*v1.Replica          `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	DirectoryVersion uint64                 `protobuf:"varint,7,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	Autopilot        *Autopilot             `protobuf:"bytes,8,opt,name=autopilot,proto3" json:"autopilot,omitempty"`
+	OrderedAsOf      uint64                 `protobuf:"varint,60,opt,name=ordered_as_of,json=orderedAsOf,proto3" json:"ordered_as_of,omitempty"` // of the latest order that has spoken for every service: see overtaking.go
 	LastMove         uint64                 `protobuf:"varint,9,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
 	LastOrder        uint64                 `protobuf:"varint,10,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	LastAudit        uint64                 `protobuf:"varint,11,opt,name=last_audit,json=lastAudit,proto3" json:"last_audit,omitempty"`
@@ -140,6 +141,13 @@ func (x *State) GetAutopilot() *Autopilot {
 		return x.Autopilot
 	}
 	return nil
+}
+
+func (x *State) GetOrderedAsOf() uint64 {
+	if x != nil {
+		return x.OrderedAsOf
+	}
+	return 0
 }
 
 func (x *State) GetLastMove() uint64 {
@@ -1538,7 +1546,7 @@ var File_internal_registry_record_record_proto protoreflect.FileDescriptor
 
 const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\n" +
-	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a'internal/registry/request/request.proto\"\xf0\x06\n" +
+	"%internal/registry/record/record.proto\x12\x0fmeridian.record\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x13api/v1/stalls.proto\x1a\x14api/v1/tenants.proto\x1a'internal/registry/request/request.proto\"\x94\a\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
@@ -1547,7 +1555,8 @@ const file_internal_registry_record_record_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x16.meridian.record.GroupR\x06groups\x120\n" +
 	"\breplicas\x18\x06 \x03(\v2\x14.meridian.v1.ReplicaR\breplicas\x12+\n" +
 	"\x11directory_version\x18\a \x01(\x04R\x10directoryVersion\x128\n" +
-	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x12\x1b\n" +
+	"\tautopilot\x18\b \x01(\v2\x1a.meridian.record.AutopilotR\tautopilot\x12\"\n" +
+	"\rordered_as_of\x18< \x01(\x04R\vorderedAsOf\x12\x1b\n" +
 	"\tlast_move\x18\t \x01(\x04R\blastMove\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\n" +
