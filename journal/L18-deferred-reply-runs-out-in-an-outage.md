@@ -70,7 +70,7 @@ its callers' "no reply" as it does its own. It changes `savedFormat`, `entryForm
 
 A reply that comes by a call back is [L251](L251-a-call-back-through-an-outage.md).
 
-**Open.** Some of each pause still counts, so enough of them end a reply (`TestThousandsOfHitchesDoNotUseUpTheTimeForAReply`). No fix is left to try. A group that is up for a moment each second writes the same log
+**The limit.** Some of each pause still counts, so enough of them end a reply, unless the service [names its own time](#a-time-of-the-services-own). The default can't be made exact. A group that is up for a moment each second writes the same log
 as one whose every entry takes a second, and replicas decide by the log alone. In the second a forgotten reply must end (`TestAForgottenReplyEndsThoughEveryPulseIsLate`), so each such entry has to count for something. Less than 62 ms would only trade one for the other.
 
 **`recall`, attacked.** It held. An outcome that comes again, at once, after a restart, or while it is kept for a handler that fails, is handled once (`TestAnOutcomeThatComesTwiceIsHandledOnce`). In 50 new seeds of the twins about 400 services
@@ -82,3 +82,25 @@ With pulses at random points, word of an outage went up a chain of nine. On real
 **The hitches, attacked.** They held. In 500 seeds of the twins, which then also compared the hitches, no replica differed, and no frozen service changed. In circles of one to four groups, with restarts and links of 0 to 1.5 s drawn anew all the time, a forgotten reply ended within 2 min 4 s of the last hitch.
 
 **Found by** the independent reviews of `f65167d`.
+
+## A time of the service's own
+
+**The problem.** Whenever the platform ends a call, it guesses that the service has forgotten it. No measure of time makes that guess always right. So the service gets the last word:
+`defer_until` names a time and a handler, and only that handler ends the call ([`host/timeouts.go`](../internal/host/timeouts.go)). It then doesn't matter what counted toward the time.
+
+| option | |
+|---|---|
+| only a longer time | not built: it moves the guess, and 3,000 pauses become 60,000 |
+| a ticket with no end, and an ordinary timer | not built: a service that forgets the timer keeps its callers for ever, and each reply must cancel it by name. Timers are also limited to 1,024 |
+| a table of its own | not built: it would repeat the retries, full disks, trials, transcripts and `status` lines of timers |
+| **a timer that is named by its ticket** | chosen. It has a new kind of key, so no stored record changes |
+
+**What it took besides.** A service's timers were in a sorted slice, which was cheap only because there were at most 1,024. They are now in a tree.
+The first thought for gateways was to raise their longest timeout from 3 minutes to over an hour. That was wrong: a call could then wait at a gateway until it is too old to run, and be told `expired`. So the longer time
+counts only once the service has taken the call (`TestOnlyACallThatWasTakenHasTheLongerTimeout`). A client's own timeout is not stretched, since its caller relies on it.
+
+**What it costs.** A service with such a ticket keeps its pulse, two entries a second in an idle group, for up to an hour. Its callers may have default tickets, which need its word of outages.
+A timeout whose handler always traps keeps its call open, as a failing timer already did. It is charged to its service, `status` names it, and an upgrade or a delete ends it.
+
+**The tests** are `host/timeouts_test.go`, `sdk/sdktest/timeouts_test.go`, `TestATimeoutGivesItsReplyThroughAMoveAndAPowerCut` in `sim`, whose seeds draw timeouts and excuse no "no reply" for them, and
+`TestATimeoutGivesItsReplyAfterAMoveARestartAndAnUpgrade` on real processes.

@@ -110,9 +110,18 @@ func (c *Context) SendBy(deadline int64, address, method string, body []byte) er
 
 // Defer leaves the current call unanswered, for a later handler to ReplyTo.
 // If none does within two minutes, the caller's outcome is NoReply. Outages don't count,
-// nor does waiting for the outcomes of this handler's calls.
+// nor does waiting for the outcomes of this handler's calls, but pauses shorter than 3 s can.
+// DeferUntil doesn't depend on any of that.
 // Only a call's handler may defer, and only once.
 func (c *Context) Defer() Ticket { return Ticket(c.host.Defer()) }
+
+// DeferUntil is Defer with a time of the service's own: at, in Unix nanoseconds, at most an
+// hour after Now. If the call is still unanswered then, the timeout handler named onTimeout
+// gets its ticket and body, and gives the reply. The call stays open until that handler has
+// run, however late that is.
+func (c *Context) DeferUntil(at int64, onTimeout string, body []byte) Ticket {
+	return Ticket(c.host.DeferUntil(at, onTimeout, body))
+}
 
 // ReplyTo answers a deferred call. It fails with ErrNoTicket if it is too late.
 // After ErrNoRoom or ErrTooLarge the call is still to be answered.

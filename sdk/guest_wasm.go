@@ -9,6 +9,7 @@ var (
 	calls    index[func(*Context, []byte) ([]byte, error)]
 	outcomes index[func(*Context, Outcome) error]
 	timers   index[func(*Context, []byte) error]
+	timeouts index[func(*Context, Ticket, []byte) ([]byte, error)]
 	current  Context
 
 	// space holds the message and, after it, the handler's values and buffers.
@@ -24,6 +25,7 @@ func Serve(s Service) {
 	calls.fill(s.Calls)
 	outcomes.fill(s.Outcomes)
 	timers.fill(s.Timers)
+	timeouts.fill(s.Timeouts)
 }
 
 // header is the start of a message.
@@ -38,6 +40,7 @@ const (
 	kindCall = iota
 	kindOutcome
 	kindTimer
+	kindTimeout
 )
 
 //lint:ignore U1000 the host calls it
@@ -80,12 +83,28 @@ func handle(size uint32) uint64 {
 		if handler := timers.find(method); handler != nil {
 			return conclude(handler(c, body))
 		}
+	case kindTimeout:
+		if handler := timeouts.find(method); handler != nil {
+			return conclude(timeOut(handler, *(*Ticket)(data(context)), body))
+		}
 	}
 	if h.kind != kindCall {
 		panic("unknown method " + method) // a reject would end the timer or the outcome, and an upgrade may bring its handler
 	}
 	hostReject("unknown method " + method)
 	return 0
+}
+
+// timeOut sends what a timeout's handler returns, unless the handler has answered the call by itself.
+func timeOut(handler func(*Context, Ticket, []byte) ([]byte, error), t Ticket, body []byte) error {
+	reply, err := handler(&current, t, body)
+	if err != nil {
+		return err
+	}
+	if err := current.ReplyTo(t, reply); err != nil && err != ErrNoTicket {
+		panic("the reply was refused: " + err.Error()) // so the timeout is tried again
+	}
+	return nil
 }
 
 func finish(reply []byte, err error) uint64 {
@@ -164,6 +183,10 @@ func (host) CallBy(deadline int64, address, method string, body []byte, onOutcom
 	return refusals[hostCallBy(address, method, text(body), onOutcome, text(context), deadline)]
 }
 
+func (host) DeferUntil(at int64, onTimeout string, body []byte) uint64 {
+	return hostDeferUntil(at, onTimeout, text(body))
+}
+
 func (host) ReplyTo(ticket uint64, body []byte) error {
 	return refusals[hostReplyTo(ticket, text(body))]
 }
@@ -236,6 +259,10 @@ func hostCallBy(address, method, body, onOutcome, context string, deadline int64
 
 //go:wasmimport meridian1 defer
 func hostDefer() uint64
+
+//go:wasmimport meridian1 defer_until
+//go:noescape
+func hostDeferUntil(at int64, onTimeout, body string) uint64
 
 //go:wasmimport meridian1 reply_to
 //go:noescape

@@ -26,6 +26,7 @@ type Host interface {
 	Call(address, method string, body []byte, onOutcome string, context []byte) error
 	CallBy(deadline int64, address, method string, body []byte, onOutcome string, context []byte) error
 	Defer() uint64
+	DeferUntil(at int64, onTimeout string, body []byte) uint64
 	ReplyTo(ticket uint64, body []byte) error
 	SetTimer(name string, at int64, method string, body []byte)
 	CancelTimer(name string)

@@ -16,12 +16,13 @@ package sdk
 
 import "errors"
 
-// A Service is a set of named handlers. The three kinds have separate names, so
+// A Service is a set of named handlers. The kinds have separate names, so
 // that a caller can't forge an outcome or fire a timer.
 type Service struct {
 	Calls    Calls
 	Outcomes Outcomes
 	Timers   Timers
+	Timeouts Timeouts
 }
 
 // Calls are a service's methods. A method returns its reply, which is ignored if
@@ -34,6 +35,10 @@ type Outcomes map[string]func(c *Context, o Outcome) error
 
 // Timers handle the service's timers.
 type Timers map[string]func(c *Context, body []byte) error
+
+// Timeouts answer the calls that are still unanswered at the time given to DeferUntil.
+// A handler returns the call's reply. If it returns an error, the caller's outcome is NoReply.
+type Timeouts map[string]func(c *Context, t Ticket, body []byte) (reply []byte, err error)
 
 // An Outcome is how a call ended.
 type Outcome struct {

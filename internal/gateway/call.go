@@ -59,7 +59,8 @@ func routed(c *pipeline.Call, session grid.SessionID) router.Call {
 		timeout = pipeline.Duration(c.Timeout)
 	}
 	return router.Call{
-		Address: c.Address, Method: c.Method, Body: c.Body, Timeout: timeout, Patience: pipeline.Duration(c.Patience),
+		Address: c.Address, Method: c.Method, Body: c.Body,
+		Timeout: timeout, Patience: pipeline.Duration(c.Patience), DeferredTimeout: c.DeferredTimeout(),
 		Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
 		Deadline: grid.Time(min(c.Deadline, pipeline.MaxStamp)) * grid.Time(time.Millisecond),
 	}

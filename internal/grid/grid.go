@@ -117,4 +117,6 @@ const (
 	MaxGapWait = 5 * time.Second
 	// MaxReplyWait is how long a service may put off a reply.
 	MaxReplyWait = 2 * time.Minute
+	// MaxReplyTimeout is how far ahead a service may set a deferred reply's own timeout, which takes the place of MaxReplyWait.
+	MaxReplyTimeout = time.Hour
 )

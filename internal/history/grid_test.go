@@ -205,6 +205,10 @@ func (h *rigHost) Defer() (uint64, error) {
 	return uint64(len(h.tickets) - 1), nil
 }
 
+func (h *rigHost) DeferUntil(int64, []byte, []byte) (uint64, error) {
+	panic("the witness names no timeouts")
+}
+
 func (h *rigHost) ReplyTo(ticket uint64, body []byte) error {
 	h.tickets[ticket](sandbox.Replied, bytes.Clone(body))
 	return nil

@@ -29,7 +29,7 @@ type burial struct {
 var unkept = []store.Range{
 	{From: []byte{tagBody}, To: []byte{tagBody + 1}},
 	{From: []byte{tagOverdue}, To: []byte{tagData + 1}},
-	{From: []byte{tagTimer}, To: []byte{tagKept + 1}},
+	{From: []byte{tagTimer}, To: []byte{tagTimeout + 1}},
 }
 
 // bury begins to free a deleted service's data. Thousands may be deleted in one entry, so even the first page waits for a turn.
@@ -141,7 +141,7 @@ func (w *crew) buryPage(s *service) {
 		s.space, s.storedHead, s.buried = deletedSpace(s), store.Sum{}, true
 	}
 	s.sum, s.data, s.burial = b.sum.Plus(s.storedHead), store.Sum{}, nil
-	s.timers, s.timerOrder, s.timerBytes = records[timerName, timer]{}, timerOrder{}, 0
+	s.timers, s.timerOrder, s.timerBytes, s.timeouts = records[timerName, timer]{}, nil, 0, 0
 	s.kept, s.keptOrder, s.keptCharge, s.keptBytes, s.failedTimers = records[keptID, keptOutcome]{}, nil, 0, 0, 0
 	w.lackedRoom, s.lackedRoom = w.lackedRoom-s.lackedRoom, 0
 	s.chargeRecords(s.recordBytes())

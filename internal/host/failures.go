@@ -107,7 +107,7 @@ func readFailure(r *wire.Reader) *failure {
 func (s *service) hasten() {
 	if s.kept.len()+s.failedTimers > 0 && !s.frozen() {
 		s.chances, s.unsaved = s.chances+1, true
-		s.timerOrder.known, s.keptOrder = false, nil
+		s.timerOrder, s.keptOrder = nil, nil
 		s.enlist()
 	}
 }
@@ -268,8 +268,11 @@ func (h *Host) describeFailures() (lines []string) {
 }
 
 func (s *service) firstFailure() (kind string, handler []byte, f *failure) {
-	for _, slot := range s.sortedTimers() {
+	for slot := range s.sortedTimers().Scan {
 		if t, _ := s.timers.get(slot.name); t.failure != nil {
+			if slot.name.ticket != 0 {
+				return "timeout", t.method, t.failure
+			}
 			return "timer", t.method, t.failure
 		}
 	}

@@ -457,7 +457,7 @@ func FuzzTranscript(f *testing.F) {
 	for _, effects := range []handler{
 		{calls: []stagedCall{{pendingCall: pendingCall{callee: far, handler: 1, note: []byte("on")}}}},
 		{replies: []stagedReply{{ticket: 9}}},
-		{timers: []stagedTimer{{name: "set", timer: timer{at: 1}}, {name: "unset", cancel: true}}},
+		{timers: []stagedTimer{{name: timerName{text: "set"}, timer: timer{at: 1}}, {name: timerName{text: "unset"}, cancel: true}}},
 	} {
 		var transcript []byte
 		for range store.Parts {

@@ -155,7 +155,7 @@ func (w *crew) mayHold(s *service, message []byte) bool {
 func (t tally) charge() int { return t.calls*callBytes + t.bytes }
 
 func (t timer) charge(name timerName) int {
-	return timerBytes + len(name) + len(t.method) + len(t.body) + t.failure.charge()
+	return timerBytes + len(name.text) + len(t.method) + len(t.body) + t.failure.charge()
 }
 
 func (s *service) recordBytes() int {

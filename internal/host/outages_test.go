@@ -8,7 +8,6 @@ import (
 	"meridian/internal/diskspace"
 	"meridian/internal/grid"
 	"meridian/internal/grid/control"
-	"meridian/internal/knownbug"
 	"meridian/internal/machine"
 	"meridian/internal/sandbox"
 	"meridian/internal/wire"
@@ -366,21 +365,6 @@ func TestAForgottenReplyEndsThoughItsCalleesAlwaysHaveHitches(t *testing.T) {
 		g.stream(1, word.Append(nil))
 	}
 	g.expect(g.told(), "1 no reply")
-}
-
-// The group is up for a millisecond between pauses.
-func TestThousandsOfHitchesDoNotUseUpTheTimeForAReply(t *testing.T) {
-	if knownbug.Open(t, "L18", `got 1 no reply, want`) {
-		return
-	}
-	g := newBenchWithoutRoll(t)
-	g.farIsUp = true
-	g.client(1, g.now, "defer")
-	for range 3000 {
-		g.wait(time.Second)
-		g.wait(time.Millisecond)
-	}
-	g.expect(g.told(), "")
 }
 
 // strandOutcome has a come from group 2, which took the outcome of its call to b, and went down before it had passed that on. The

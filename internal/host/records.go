@@ -26,6 +26,7 @@ const (
 	tagSession   = 's'
 	tagTimer     = 't'
 	tagKept      = 'u'
+	tagTimeout   = 'v' // a ticket's timer: see timeouts.go
 	tagTicket    = 'w'
 )
 
@@ -279,8 +280,11 @@ func (id clientCallID) appendKey(b []byte) []byte {
 
 // A timer is a message that a service has left for itself.
 type (
-	timerName string
-	timer     struct {
+	timerName struct {
+		text   string   // that the service has given it
+		ticket ticketID // or, for a timeout, the reply that it is for
+	}
+	timer struct {
 		at           grid.Time
 		method, body []byte
 		failure      *failure // or nil
@@ -288,7 +292,12 @@ type (
 	}
 )
 
-func (n timerName) appendKey(b []byte) []byte { return append(append(b, tagTimer), n...) }
+func (n timerName) appendKey(b []byte) []byte {
+	if n.ticket != 0 {
+		return wire.Uint(append(b, tagTimeout), n.ticket)
+	}
+	return append(append(b, tagTimer), n.text...)
+}
 
 func (t timer) appendValue(b []byte) []byte {
 	return append(wire.Bytes(wire.Uint(wire.Uint(t.failure.append(b), t.serves), t.at), t.method), t.body...)

@@ -54,16 +54,17 @@ type service struct {
 	outcomeBytes   int // and for outcomes
 	unanswered     tally
 	timerBytes     int
+	timeouts       int // among its timers
 	clientTickets  int
 	failedTimers   int
-	lackedRoom     int                     // timers and kept outcomes: see countFailure
-	keptCharge     int                     // of its kept outcomes, in memory
-	keptBytes      int64                   // of their bodies, in the store
-	keptOrder      *btree.BTreeG[keptSlot] // or nil
-	chargedBytes   int                     // of records, as its crew has counted them
-	subjects       *holdings               // or nil
-	timerOrder     timerOrder
-	alarm          alarm // as it is in the host's queues
+	lackedRoom     int                      // timers and kept outcomes: see countFailure
+	keptCharge     int                      // of its kept outcomes, in memory
+	keptBytes      int64                    // of their bodies, in the store
+	keptOrder      *btree.BTreeG[keptSlot]  // or nil
+	chargedBytes   int                      // of records, as its crew has counted them
+	subjects       *holdings                // or nil
+	timerOrder     *btree.BTreeG[timerSlot] // or nil
+	alarm          alarm                    // as it is in the host's queues
 	storedHead     store.Sum
 	unsaved        bool
 	unsavedRecords int
@@ -259,8 +260,11 @@ func (s *service) restore(key, value []byte, sum store.Sum) {
 	case tagSession:
 		s.sessions.restore(readSessionID(&k), readSession(&v), sum)
 	case tagTimer:
-		s.timers.restore(timerName(key[1:]), readTimer(&v), sum)
-		s.timerOrder.known = false
+		s.timers.restore(timerName{text: string(key[1:])}, readTimer(&v), sum)
+		s.timerOrder = nil
+	case tagTimeout:
+		s.timers.restore(timerName{ticket: ticketID(k.Uint())}, readTimer(&v), sum)
+		s.timerOrder = nil
 	case tagKept:
 		s.kept.restore(keptID(k.Uint()), readKeptOutcome(&v), sum)
 		s.keptOrder = nil

@@ -26,6 +26,8 @@ import (
 //   - The calls and timers of the handler that put a reply off serve its ticket, and so do those of their handlers. The ticket
 //     doesn't expire while such a call has yet to be heard of, or such a timer is overdue, and it gets that time back. A callee's
 //     ticket is younger than the one that waits for it, so no two wait for each other.
+//
+// Some of each short pause still counts. A ticket with a timeout of its own (timeouts.go) depends on none of this.
 
 // replyClock is what tickets' deadlines are in.
 func (s *service) replyClock() grid.Time { return max(s.clock, s.countedTo).Add(-s.stoodStill) }
@@ -310,6 +312,9 @@ func (w *crew) expireTickets(s *service) grid.Time {
 	ids, next := due(s, func(yield func(ticketID, grid.Time) bool) {
 		for id, t := range s.tickets.rows.all {
 			at := t.deadline.Add(s.stoodStill)
+			if at <= s.clock && s.hasTimeout(id) {
+				at = grid.Never
+			}
 			if at <= s.clock && waits == nil {
 				waits = w.waits(s)
 			}
@@ -340,6 +345,7 @@ func (w *crew) redeem(s *service, id ticketID, status grid.Status, body []byte) 
 	t, _ := s.tickets.get(id)
 	s.tickets.remove(s, id)
 	s.countTicket(t.asker, -1)
+	s.cancelTimer(timerName{ticket: id})
 	if call := (clientCallID{t.session, t.number}); t.service == 0 {
 		// A ticket can outlast its call's record, and then its session. The name may then stand for another call.
 		known, ok := s.sessions.get(t.session)

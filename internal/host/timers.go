@@ -2,62 +2,56 @@ package host
 
 import (
 	"cmp"
-	"slices"
+
+	"github.com/tidwall/btree"
 
 	"meridian/internal/grid"
 	"meridian/internal/sandbox"
+	"meridian/internal/wire"
 )
-
-// A timerOrder is a service's timers by time. It is derived, and rebuilt after records were restored.
-type timerOrder struct {
-	known  bool
-	sorted []timerSlot
-}
 
 type timerSlot struct {
 	at   grid.Time
 	name timerName
 }
 
-func (a timerSlot) compare(b timerSlot) int {
-	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.name, b.name))
+func (a timerSlot) before(b timerSlot) bool {
+	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.name.ticket, b.name.ticket), cmp.Compare(a.name.text, b.name.text)) < 0
 }
 
 func (t timer) slot(s *service, name timerName) timerSlot {
 	return timerSlot{t.failure.due(s, t.at), name}
 }
 
-func (s *service) sortedTimers() []timerSlot {
-	if o := &s.timerOrder; !o.known {
-		o.known, o.sorted = true, o.sorted[:0]
+// sortedTimers is derived, and rebuilt after records were restored.
+func (s *service) sortedTimers() *btree.BTreeG[timerSlot] {
+	if s.timerOrder == nil {
+		s.timerOrder = btree.NewBTreeGOptions(timerSlot.before, btree.Options{NoLocks: true})
 		for name, t := range s.timers.rows.all {
-			o.sorted = append(o.sorted, t.slot(s, name))
+			s.timerOrder.Set(t.slot(s, name))
 		}
-		slices.SortFunc(o.sorted, timerSlot.compare)
 	}
-	return s.timerOrder.sorted
+	return s.timerOrder
 }
 
 func (s *service) nextTimer() timerSlot {
-	if sorted := s.sortedTimers(); len(sorted) > 0 {
-		return timerSlot{max(sorted[0].at, s.timersWait), sorted[0].name}
+	if s.timers.len() == 0 {
+		return timerSlot{at: grid.Never}
 	}
-	return timerSlot{at: grid.Never}
+	first, _ := s.sortedTimers().Min()
+	return timerSlot{max(first.at, s.timersWait), first.name}
 }
 
 func (s *service) setTimer(name timerName, t timer) {
 	s.cancelTimer(name)
-	slot := t.slot(s, name)
-	i, _ := slices.BinarySearchFunc(s.sortedTimers(), slot, timerSlot.compare)
-	s.timerOrder.sorted = slices.Insert(s.timerOrder.sorted, i, slot)
+	s.sortedTimers().Set(t.slot(s, name))
 	s.timers.put(s, name, t)
 	s.countTimer(name, t, +1)
 }
 
 func (s *service) cancelTimer(name timerName) {
 	if t, ok := s.timers.get(name); ok {
-		i, _ := slices.BinarySearchFunc(s.sortedTimers(), t.slot(s, name), timerSlot.compare)
-		s.timerOrder.sorted = slices.Delete(s.timerOrder.sorted, i, i+1)
+		s.sortedTimers().Delete(t.slot(s, name))
 		s.timers.remove(s, name)
 		s.countTimer(name, t, -1)
 	}
@@ -65,10 +59,21 @@ func (s *service) cancelTimer(name timerName) {
 
 // countTimer counts a timer in (+1) or out (-1) of the service's.
 func (s *service) countTimer(name timerName, t timer, sign int) {
+	if name.ticket != 0 {
+		s.timeouts += sign
+	}
 	if s.timerBytes += sign * t.charge(name); t.failure != nil {
 		s.failedTimers += sign
 		s.countFailure(t.failure, sign)
 	}
+}
+
+func (t timer) message(name timerName) sandbox.Message {
+	m := sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}
+	if name.ticket != 0 {
+		m.Kind, m.Context = sandbox.KindTimeout, wire.Fixed(nil, uint64(name.ticket))
+	}
+	return m
 }
 
 // fireTimer runs the earliest timer, which stays if its handler is stopped (failures.go). If that was for full disks, all
@@ -77,10 +82,13 @@ func (w *crew) fireTimer(s *service) int64 {
 	name := s.nextTimer().name
 	t, _ := s.timers.get(name)
 	s.cancelTimer(name)
-	used, err := w.run(s, sandbox.Message{Kind: sandbox.KindTimer, Method: t.method, Body: t.body}, nil, legacy{serves: t.serves, freed: t.charge(name)})
+	used, err := w.run(s, t.message(name), nil, legacy{serves: t.serves, freed: t.charge(name)})
 	switch w.handler.verdict {
 	case decided:
 		s.giveBack(t.serves, s.overdue(t))
+		if _, unanswered := s.tickets.get(name.ticket); unanswered {
+			w.redeem(s, name.ticket, grid.NoReply, nil)
+		}
 	case diskFull:
 		s.timersWait = s.calendar.Add(w.limits.TimerRetry.Use())
 		s.setTimer(name, t)

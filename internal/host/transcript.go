@@ -122,9 +122,10 @@ func (t *handler) appendEffects(b []byte, used int64) []byte {
 	}
 	for _, staged := range t.timers {
 		if staged.cancel {
-			b = wire.Bytes(append(b, opCancelTimer), staged.name)
+			b = wire.Bytes(append(b, opCancelTimer), staged.name.text)
 		} else {
-			b = wire.Bytes(wire.Bytes(wire.Uint(wire.Bytes(append(b, opSetTimer), staged.name), staged.at), staged.method), staged.body)
+			b = wire.Uint(wire.Bytes(append(b, opSetTimer), staged.name.text), staged.name.ticket)
+			b = wire.Bytes(wire.Bytes(wire.Uint(b, staged.at), staged.method), staged.body)
 		}
 	}
 	b = wire.Bytes(wire.Uint(wire.Uint(append(b, opDone), used), t.ticket), t.reply)
@@ -149,10 +150,10 @@ func (t *handler) read(r *wire.Reader) (used int64, err error) {
 		case opReplyTo:
 			t.replies = append(t.replies, stagedReply{ticketID(r.Uint()), r.Bytes()})
 		case opSetTimer:
-			name := timerName(r.Bytes())
+			name := timerName{string(r.Bytes()), ticketID(r.Uint())}
 			t.timers = append(t.timers, stagedTimer{name: name, timer: timer{at: grid.Time(r.Uint()), method: slices.Clone(r.Bytes()), body: slices.Clone(r.Bytes())}})
 		case opCancelTimer:
-			t.timers = append(t.timers, stagedTimer{name: timerName(r.Bytes()), cancel: true})
+			t.timers = append(t.timers, stagedTimer{name: timerName{text: string(r.Bytes())}, cancel: true})
 		case opFailed:
 			if t.verdict = min(verdict(r.Uint()), cutShort); t.verdict == cutShort && t.service.allowedFuel() == sandbox.MaxFuel {
 				t.verdict = stopped

@@ -34,7 +34,7 @@ func (s *service) newSeed() uint64 {
 
 func sourceOf(kind sandbox.Kind, from *asker, left legacy) int {
 	switch {
-	case kind == sandbox.KindTimer:
+	case kind == sandbox.KindTimer || kind == sandbox.KindTimeout:
 		return fromTimers
 	case left.kept:
 		return fromKept

@@ -33,8 +33,10 @@ const (
 	TagBits = 48
 	// MaxSessionBytes bounds the name of a session.
 	MaxSessionBytes = 128
-	// MaxTimeout bounds how long a gateway works on one call. It outlasts a reply that is put off.
+	// MaxTimeout bounds how long a gateway works on one call that its service has not taken. It ends before the call is too old to run.
 	MaxTimeout = grid.MaxReplyWait + time.Minute
+	// MaxDeferredTimeout bounds how long it waits for a deferred reply. A service's time may run a sixteenth slow.
+	MaxDeferredTimeout = grid.MaxReplyTimeout + 10*time.Minute
 	// MaxStamp is the last millisecond that a grid.Time can hold with room to spare: in the year 2200.
 	MaxStamp = 7_258_118_400_000
 
@@ -89,6 +91,11 @@ func (c *Call) Read(r *wire.Reader) {
 // Duration converts a number of milliseconds, up to MaxTimeout.
 func Duration(milliseconds uint64) time.Duration {
 	return time.Duration(min(milliseconds, uint64(MaxTimeout.Milliseconds()))) * time.Millisecond
+}
+
+// DeferredTimeout returns for how long a gateway waits if the call's reply is deferred.
+func (c *Call) DeferredTimeout() time.Duration {
+	return time.Duration(min(c.Timeout, uint64(MaxDeferredTimeout.Milliseconds()))) * time.Millisecond
 }
 
 // CheckTarget says what is wrong with a call's address, method or size, if anything is.

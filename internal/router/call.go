@@ -26,7 +26,9 @@ type Call struct {
 	// Patience, if it is above Timeout, is how long the caller will go on resending. It decides whether the call would
 	// wait too long. While the call waits in a backlog that is being served, it takes the place of Timeout.
 	Patience time.Duration
-	Tag      uint64 // comes back in the Outcome
+	// DeferredTimeout, if it is above Timeout, takes its place once the service has taken the call.
+	DeferredTimeout time.Duration
+	Tag             uint64 // comes back in the Outcome
 }
 
 // An Outcome ends a Call.
@@ -62,7 +64,8 @@ type waiter struct {
 	tag      uint64
 	joined   bool          // the call was under way when it came
 	until    time.Duration // its timeout
-	patience time.Duration // the latest to which that may be put off
+	patience time.Duration // the latest to which that may be put off in a backlog
+	deferred time.Duration // its timeout for a call that the service has taken
 }
 
 type callState uint8
@@ -143,11 +146,11 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 		s.setState(c, held)
 	}
 	f.received = max(f.received, in.Received)
-	w := waiter{done, in.Tag, len(c.waiters) > 0, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience)}
+	w := waiter{done, in.Tag, len(c.waiters) > 0, r.now + in.Timeout, r.now + max(in.Timeout, in.Patience), r.now + in.DeferredTimeout}
 	if len(in.Method)+len(in.Body) < len(c.payload) {
 		// It is no true resend. Its caller has counted fewer bytes than the call holds, so it may not keep the call here.
 		last := c.waiters[len(c.waiters)-1]
-		w.until, w.patience = min(w.until, last.until), min(w.patience, last.patience)
+		w.until, w.patience, w.deferred = min(w.until, last.until), min(w.patience, last.patience), min(w.deferred, last.deferred)
 	}
 	c.waiters = append(c.waiters, w)
 	r.reviewBy(c, w.until)
@@ -410,6 +413,9 @@ func (r *Router) review(c *call) {
 		w := &c.waiters[i]
 		if served && w.until <= r.now {
 			w.until = min(w.patience, r.now+r.limits.StandingWait.Get())
+		}
+		if c.takenAt != 0 && w.until <= r.now {
+			w.until = w.deferred
 		}
 		if w.until > r.now {
 			due = min(due, w.until)

@@ -62,6 +62,10 @@ func (r *recorder) Reply(body []byte) error {
 
 func (r *recorder) Defer() (uint64, error) { return 7, r.note("defer") }
 
+func (r *recorder) DeferUntil(at int64, method, body []byte) (uint64, error) {
+	return 7, r.note("defer until %d: %s(%s)", at, method, body)
+}
+
 func (r *recorder) ReplyTo(ticket uint64, body []byte) error {
 	r.note("reply to %d: %s", ticket, body)
 	return r.refusal

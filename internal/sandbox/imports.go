@@ -19,6 +19,7 @@ var serviceImports = map[string]hostFunc{
 	"call":         {"iiiiiiiiii:i", (*instance).call},
 	"call_by":      {"iiiiiiiiiiI:i", (*instance).callBy},
 	"defer":        {":I", (*instance).deferReply},
+	"defer_until":  {"Iiiii:I", (*instance).deferUntil},
 	"reply_to":     {"Iii:i", (*instance).replyTo},
 	"set_timer":    {"iiIiiii:", (*instance).setTimer},
 	"cancel_timer": {"ii:", (*instance).cancelTimer},
@@ -232,14 +233,28 @@ func (p *instance) makeCall(args []uint64, deadline int64) {
 	args[0] = p.codeOf(h.Call(address, method, body, onOutcome, context, deadline))
 }
 
-func (p *instance) deferReply(args []uint64) {
-	h := p.use(priceEffect, 0)
+// useToDefer is use for the one deferral that a call's handler may make.
+func (p *instance) useToDefer(price int64, bytes int) Host {
+	h := p.use(price, bytes)
 	if p.message.Kind != KindCall || p.deferred {
 		p.abort(errBadDefer)
 	}
-	ticket, err := h.Defer()
+	p.deferred = true
+	return h
+}
+
+func (p *instance) deferReply(args []uint64) {
+	ticket, err := p.useToDefer(priceEffect, 0).Defer()
 	p.must(err)
-	p.deferred, args[0] = true, ticket
+	args[0] = ticket
+}
+
+// deferUntil costs as much as a deferred reply and a timer.
+func (p *instance) deferUntil(args []uint64) {
+	method, body := p.limited(args[1:], "a method's name", MaxName), p.limited(args[3:], "a timeout's body", MaxContext)
+	ticket, err := p.useToDefer(2*priceEffect, len(method)+len(body)).DeferUntil(int64(args[0]), method, body)
+	p.must(err)
+	args[0] = ticket
 }
 
 func (p *instance) replyTo(args []uint64) {

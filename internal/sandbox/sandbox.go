@@ -20,6 +20,7 @@ const (
 	KindCall    Kind = iota // a call from a client or a service
 	KindOutcome             // the outcome of a call that this service made
 	KindTimer               // a timer that this service set
+	KindTimeout             // the time that this service named for a deferred reply, which it has yet to give
 )
 
 // Status says how a call ended.
@@ -37,7 +38,7 @@ type Message struct {
 	Kind     Kind
 	Method   []byte
 	Body     []byte
-	Context  []byte // for an outcome: what the service attached to its call
+	Context  []byte // for an outcome: what the service attached to its call; for a timeout: the ticket, as eight bytes
 	Status   Status // for an outcome
 	Self     string
 	Caller   string // "" for a client; the callee for an outcome
@@ -69,6 +70,8 @@ type Host interface {
 	// handler has not deferred. Only a call's handler can defer, and only once.
 	Reply(body []byte) error
 	Defer() (ticket uint64, err error)
+	// DeferUntil is Defer with a timeout: if the call is unanswered at that time, method gets body in a message of KindTimeout.
+	DeferUntil(at int64, method, body []byte) (ticket uint64, err error)
 	// ReplyTo may refuse with ErrNoTicket.
 	ReplyTo(ticket uint64, body []byte) error
 	SetTimer(name []byte, at int64, method, body []byte) error

@@ -388,7 +388,7 @@ func (m *member) Alarm(service, what string) {
 func (m *member) Failed(address string, kind sandbox.Kind, err error) {
 	if errors.Is(err, errStumble) {
 		m.s.count("timer or outcome put off by a trap")
-	} else if kind == sandbox.KindTimer && m.s.diskFull(err.Error()) {
+	} else if kind != sandbox.KindOutcome && m.s.diskFull(err.Error()) {
 		m.s.count("timer put off by a full disk")
 	} else if m.s.diskFull(err.Error()) {
 		m.s.count("outcome put off by a full disk")

@@ -33,6 +33,7 @@ type setup struct {
 	wandering, impatience, forgetfulness float64
 	// deadlines is the chance that a client gives a call a deadline, and that a task gives its own calls one.
 	deadlines float64
+	timeouts  float64 // the chance that a reply which a timer would give comes from its own timeout
 	hitches   float64 // the chance that a step takes a leader far longer than it is charged
 	steal     bool    // machines say that they are denied CPU time, now and then
 
@@ -94,6 +95,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.steal = u.Chance(0.1)
 	s.oneOldDisk = u.Chance(0.5)
 	s.stubborn, s.swayed = u.Chance(0.5), u.Chance(0.5)
+	s.timeouts = 0.5
 	return s
 }
 

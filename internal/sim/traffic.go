@@ -53,6 +53,9 @@ func (s *simulation) drawTask(to *service) witness.Task {
 	if t.Ending == witness.AfterTimer || s.Chance(0.1) {
 		t.Timer = s.Between(time.Millisecond, 2*time.Second)
 	}
+	if t.Ending == witness.AfterTimer && s.Chance(s.setup.timeouts) {
+		t.Ending = witness.AfterTimeout
+	}
 	if s.Chance(0.03) {
 		t.Work = s.Between(100*time.Microsecond, 50*time.Millisecond)
 	}

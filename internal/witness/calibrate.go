@@ -46,13 +46,14 @@ func Calibrate(module []byte) (speed Speed, err error) {
 // blankHost holds a blank head, keeps nothing, and allows no more than a plain call needs.
 type blankHost struct{}
 
-func (blankHost) Get([]byte) ([]byte, bool)                     { return make([]byte, 32), true }
-func (blankHost) Put(_, _ []byte) error                         { return nil }
-func (blankHost) Reply([]byte) error                            { return nil }
-func (blankHost) Next(_, _ []byte) (_, _ []byte, ok bool)       { return nil, nil, false }
-func (blankHost) Delete([]byte) error                           { return errors.ErrUnsupported }
-func (blankHost) Call(_, _, _, _, _ []byte, _ int64) error      { return errors.ErrUnsupported }
-func (blankHost) Defer() (uint64, error)                        { return 0, errors.ErrUnsupported }
-func (blankHost) ReplyTo(uint64, []byte) error                  { return errors.ErrUnsupported }
-func (blankHost) SetTimer(_ []byte, _ int64, _, _ []byte) error { return errors.ErrUnsupported }
-func (blankHost) CancelTimer([]byte) error                      { return errors.ErrUnsupported }
+func (blankHost) Get([]byte) ([]byte, bool)                        { return make([]byte, 32), true }
+func (blankHost) Put(_, _ []byte) error                            { return nil }
+func (blankHost) Reply([]byte) error                               { return nil }
+func (blankHost) Next(_, _ []byte) (_, _ []byte, ok bool)          { return nil, nil, false }
+func (blankHost) Delete([]byte) error                              { return errors.ErrUnsupported }
+func (blankHost) Call(_, _, _, _, _ []byte, _ int64) error         { return errors.ErrUnsupported }
+func (blankHost) Defer() (uint64, error)                           { return 0, errors.ErrUnsupported }
+func (blankHost) DeferUntil(int64, []byte, []byte) (uint64, error) { return 0, errors.ErrUnsupported }
+func (blankHost) ReplyTo(uint64, []byte) error                     { return errors.ErrUnsupported }
+func (blankHost) SetTimer(_ []byte, _ int64, _, _ []byte) error    { return errors.ErrUnsupported }
+func (blankHost) CancelTimer([]byte) error                         { return errors.ErrUnsupported }

@@ -18,14 +18,14 @@ import (
 
 // A Grid is a set of services and a clock. It is not safe for concurrent use.
 type Grid struct {
-	// ReplyDeadline is how long a reply may be deferred.
+	// ReplyDeadline is how long a reply may be deferred, unless the service names its own time.
 	ReplyDeadline time.Duration
 	// MaxUnanswered bounds each service's unanswered calls. Lower it to see sdk.ErrNoRoom.
 	MaxUnanswered int
 	// Delay is how far the clock moves while a call between services is on its way. Raise it to see deadlines pass.
 	// Timers that fall due meanwhile fire at the next Advance.
 	Delay time.Duration
-	// Failures are the errors of outcome and timer handlers, which have no caller to tell. A real grid
+	// Failures are the errors of outcome, timer and timeout handlers, which have no caller to tell. A real grid
 	// would try those again that have panicked.
 	Failures []error
 
@@ -58,8 +58,9 @@ type timer struct {
 }
 
 type deferredCall struct {
-	deadline int64
-	answer   answer
+	timer
+	named  bool // by DeferUntil; otherwise the timer has only a time
+	answer answer
 }
 
 // An answer takes a call's outcome to its caller.
@@ -207,11 +208,7 @@ func (g *Grid) nextEvent() (event, bool) {
 			}})
 		}
 		for _, ticket := range slices.Sorted(maps.Keys(s.deferred)) {
-			call := s.deferred[ticket]
-			events = append(events, event{call.deadline, func() {
-				delete(s.deferred, ticket)
-				call.answer(sdk.NoReply, nil)
-			}})
+			events = append(events, event{s.deferred[ticket].at, func() { g.endDeferred(s, ticket) }})
 		}
 	}
 	if len(events) == 0 {

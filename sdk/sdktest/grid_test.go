@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/sandbox"
 	"meridian/sdk"
 )
@@ -142,7 +143,7 @@ func TestAScanSeesItsOwnWrites(t *testing.T) {
 func TestLimitsAreTheSandboxes(t *testing.T) {
 	here := [...]int{maxBody, maxContext, maxKey, maxValue, maxName}
 	there := [...]int{sandbox.MaxBody, sandbox.MaxContext, sandbox.MaxKey, sandbox.MaxValue, sandbox.MaxName}
-	if here != there {
+	if here != there || maxTimeout != grid.MaxReplyTimeout {
 		t.Errorf("%v and %v", here, there)
 	}
 }

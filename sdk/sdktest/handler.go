@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"time"
 
 	"meridian/sdk"
 )
@@ -18,6 +20,9 @@ const (
 	maxName    = 255
 )
 
+// maxTimeout is how far ahead a real grid lets a deferred reply's timeout be.
+const maxTimeout = time.Hour
+
 // A handling is the sdk.Host of one message. It works on a copy of the service's state.
 type handling struct {
 	state
@@ -28,6 +33,8 @@ type handling struct {
 	outgoing []func() // to be queued if the handler succeeds
 }
 
+var errTrap = errors.New("trap")
+
 // atomically runs a handler, and keeps its effects only if it succeeds.
 func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handling, *sdk.Context) error) (err error) {
 	h := &handling{grid: g, service: s, caller: from, answer: a, state: state{
@@ -35,7 +42,7 @@ func (g *Grid) atomically(s *service, from caller, a answer, handler func(*handl
 	}}
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("trap: panic: %v", r)
+			err = fmt.Errorf("%w: panic: %v", errTrap, r)
 		}
 	}()
 	g.serial++
@@ -82,6 +89,34 @@ func (g *Grid) runTimer(s *service, t timer) {
 		}
 		return s.Timers[t.method](c, t.body)
 	}))
+}
+
+// endDeferred ends a deferred call whose time has come: with the reply of its timeout's handler, or else with none.
+// After a panic the call stays open, as it does while a real grid tries the handler again.
+func (g *Grid) endDeferred(s *service, ticket uint64) {
+	call := s.deferred[ticket]
+	if call.named {
+		err := g.atomically(s, caller{}, nil, func(h *handling, c *sdk.Context) error {
+			if s.Timeouts[call.method] == nil {
+				panic(unknown(call.method))
+			}
+			reply, err := s.Timeouts[call.method](c, sdk.Ticket(ticket), call.body)
+			if _, open := h.deferred[ticket]; err != nil || !open {
+				return err
+			}
+			limit("a reply", len(reply), maxBody)
+			return h.ReplyTo(ticket, reply)
+		})
+		if g.noteFailure(s, call.method, err); err == nil {
+			return
+		} else if errors.Is(err, errTrap) {
+			call.at = math.MaxInt64
+			s.deferred[ticket] = call
+			return
+		}
+	}
+	delete(s.deferred, ticket)
+	call.answer(sdk.NoReply, nil)
 }
 
 func (g *Grid) noteFailure(s *service, method string, err error) {
@@ -164,12 +199,25 @@ func (h *handling) CallBy(deadline int64, address, method string, body []byte, o
 }
 
 func (h *handling) Defer() uint64 {
+	return h.deferCall(deferredCall{timer: timer{at: h.grid.now + int64(h.grid.ReplyDeadline)}})
+}
+
+func (h *handling) DeferUntil(at int64, onTimeout string, body []byte) uint64 {
+	limit("a name", len(onTimeout), maxName)
+	limit("a timeout's body", len(body), maxContext)
+	if at > h.grid.now+int64(maxTimeout) {
+		panic(fmt.Sprintf("a deferred reply's timeout is at most %v ahead", maxTimeout))
+	}
+	return h.deferCall(deferredCall{timer: timer{at, onTimeout, bytes.Clone(body)}, named: true})
+}
+
+func (h *handling) deferCall(call deferredCall) uint64 {
 	if h.answer == nil {
 		panic("only a call's handler may defer its reply, and only once")
 	}
 	ticket := h.grid.serial
-	h.deferred[ticket] = deferredCall{h.grid.now + int64(h.grid.ReplyDeadline), h.answer}
-	h.answer = nil
+	call.answer, h.answer = h.answer, nil
+	h.deferred[ticket] = call
 	return ticket
 }
 

@@ -10,12 +10,13 @@ import (
 type Ending uint8
 
 const (
-	Reply      Ending = iota // at once
-	LargeReply               // at once, with padding
-	Reject                   // after making all its writes and calls, none of which may then happen
-	AfterCalls               // when the last of its own calls has an outcome
-	AfterTimer               // when its timer fires
-	Never                    // it defers its reply, and forgets
+	Reply        Ending = iota // at once
+	LargeReply                 // at once, with padding
+	Reject                     // after making all its writes and calls, none of which may then happen
+	AfterCalls                 // when the last of its own calls has an outcome
+	AfterTimer                 // when its timer fires
+	Never                      // it defers its reply, and forgets
+	AfterTimeout               // as AfterTimer, but the timer is the reply's own timeout
 )
 
 // A Task is the body of a call of Method.

@@ -213,10 +213,10 @@ func (r *run) task() {
 	r.observer.Began(debt.caller, t.Number)
 	debt.mark = r.write(Line{Deed: Ran, Peer: debt.caller, Number: t.Number})
 	r.changeData(&t)
-	if t.Ending >= AfterCalls && r.err == nil {
+	if t.Ending >= AfterCalls && t.Ending != AfterTimeout && r.err == nil {
 		debt.ticket, r.err = r.host.Defer()
 	}
-	if t.Timer > 0 || t.Ending == AfterTimer {
+	if t.Timer > 0 || t.Ending == AfterTimer || t.Ending == AfterTimeout {
 		r.setTimer(&t, debt)
 	}
 	callsBefore := r.head.calls
@@ -277,8 +277,11 @@ func (r *run) setTimer(t *Task, n note) {
 	n.number, n.due, n.owed = n.mark.Line, r.m.Now+int64(t.Timer), t.Ending == AfterTimer
 	name := strconv.AppendUint(nil, n.number, 10)
 	r.write(Line{Deed: SetTimer, Number: n.number})
-	r.open(t, sandbox.KindTimer, n.number)
-	if r.err == nil {
+	if t.Ending == AfterTimeout {
+		if r.open(t, sandbox.KindTimeout, n.number); r.err == nil {
+			_, r.err = r.host.DeferUntil(n.due, []byte("fired"), n.encode())
+		}
+	} else if r.open(t, sandbox.KindTimer, n.number); r.err == nil {
 		r.err = r.host.SetTimer(name, n.due, []byte("fired"), n.encode())
 	}
 }
@@ -308,13 +311,16 @@ func (r *run) callOn(t *Task, n note) (accepted bool) {
 	return accepted
 }
 
-// resume handles an outcome or a timer.
+// resume handles an outcome, a timer or a timeout.
 func (r *run) resume() {
 	encoded := r.m.Context
-	if r.m.Kind == sandbox.KindTimer {
+	if r.m.Kind != sandbox.KindOutcome {
 		encoded = r.m.Body
 	}
 	n, err := decodeNote(encoded)
+	if r.m.Kind == sandbox.KindTimeout {
+		n.owed, n.ticket = true, binary.LittleEndian.Uint64(r.m.Context)
+	}
 	r.check(r.host.Delete(roomKey(r.m.Kind, n.number)))
 	switch {
 	case err != nil:
