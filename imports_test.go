@@ -12,11 +12,11 @@ import (
 var floors = []string{
 	"cmd tools deploy e2e examples",
 	"cli",
-	"bench promises sim",
+	"bench promises sim rollout",
 	"node localgrid history",
 	"gateway console provision archive witness workload client",
 	"admin transport replica",
-	"stall router balance health token pki pipeline consensus transfer process guestbuild",
+	"stall router balance health token pki pipeline consensus transfer process guestbuild program",
 	"formats",
 	"host registry topology outcome",
 	"machine",

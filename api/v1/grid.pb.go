@@ -24,7 +24,7 @@ var File_api_v1_grid_proto protoreflect.FileDescriptor
 
 const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto2\xcc\x11\n" +
+	"\x11api/v1/grid.proto\x12\vmeridian.v1\x1a\x13api/v1/access.proto\x1a\x13api/v1/groups.proto\x1a\x12api/v1/moves.proto\x1a\x14api/v1/rollout.proto\x1a\x15api/v1/services.proto\x1a\x13api/v1/stalls.proto2\x92\x12\n" +
 	"\x04Grid\x12;\n" +
 	"\x04Call\x12\x18.meridian.v1.CallRequest\x1a\x19.meridian.v1.CallResponse\x12>\n" +
 	"\x05Where\x12\x19.meridian.v1.WhereRequest\x1a\x1a.meridian.v1.WhereResponse\x12A\n" +
@@ -55,7 +55,8 @@ const file_api_v1_grid_proto_rawDesc = "" +
 	"\n" +
 	"SetReplica\x12\x1e.meridian.v1.SetReplicaRequest\x1a\x1f.meridian.v1.SetReplicaResponse\x12M\n" +
 	"\n" +
-	"TrustDisks\x12\x1e.meridian.v1.TrustDisksRequest\x1a\x1f.meridian.v1.TrustDisksResponse\x12M\n" +
+	"TrustDisks\x12\x1e.meridian.v1.TrustDisksRequest\x1a\x1f.meridian.v1.TrustDisksResponse\x12D\n" +
+	"\aRollout\x12\x1b.meridian.v1.RolloutRequest\x1a\x1c.meridian.v1.RolloutResponse\x12M\n" +
 	"\n" +
 	"IssueToken\x12\x1e.meridian.v1.IssueTokenRequest\x1a\x1f.meridian.v1.IssueTokenResponse\x12P\n" +
 	"\vRevokeToken\x12\x1f.meridian.v1.RevokeTokenRequest\x1a .meridian.v1.RevokeTokenResponse\x12M\n" +
@@ -92,40 +93,42 @@ var file_api_v1_grid_proto_goTypes = []any{
 	(*RetireGroupRequest)(nil),   // 25: meridian.v1.RetireGroupRequest
 	(*SetReplicaRequest)(nil),    // 26: meridian.v1.SetReplicaRequest
 	(*TrustDisksRequest)(nil),    // 27: meridian.v1.TrustDisksRequest
-	(*IssueTokenRequest)(nil),    // 28: meridian.v1.IssueTokenRequest
-	(*RevokeTokenRequest)(nil),   // 29: meridian.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),    // 30: meridian.v1.ListTokensRequest
-	(*AuditRequest)(nil),         // 31: meridian.v1.AuditRequest
-	(*CallResponse)(nil),         // 32: meridian.v1.CallResponse
-	(*WhereResponse)(nil),        // 33: meridian.v1.WhereResponse
-	(*DeployResponse)(nil),       // 34: meridian.v1.DeployResponse
-	(*UpgradeResponse)(nil),      // 35: meridian.v1.UpgradeResponse
-	(*DeleteResponse)(nil),       // 36: meridian.v1.DeleteResponse
-	(*ListServicesResponse)(nil), // 37: meridian.v1.ListServicesResponse
-	(*ExportResponse)(nil),       // 38: meridian.v1.ExportResponse
-	(*ImportResponse)(nil),       // 39: meridian.v1.ImportResponse
-	(*OrderResponse)(nil),        // 40: meridian.v1.OrderResponse
-	(*ListMovesResponse)(nil),    // 41: meridian.v1.ListMovesResponse
-	(*WaitsResponse)(nil),        // 42: meridian.v1.WaitsResponse
-	(*SlowCallsResponse)(nil),    // 43: meridian.v1.SlowCallsResponse
-	(*Explanation)(nil),          // 44: meridian.v1.Explanation
-	(*CancelResponse)(nil),       // 45: meridian.v1.CancelResponse
-	(*SteerResponse)(nil),        // 46: meridian.v1.SteerResponse
-	(*PlanResponse)(nil),         // 47: meridian.v1.PlanResponse
-	(*PinResponse)(nil),          // 48: meridian.v1.PinResponse
-	(*Autopilot)(nil),            // 49: meridian.v1.Autopilot
-	(*StatusResponse)(nil),       // 50: meridian.v1.StatusResponse
-	(*TopResponse)(nil),          // 51: meridian.v1.TopResponse
-	(*DirectoryResponse)(nil),    // 52: meridian.v1.DirectoryResponse
-	(*AddGroupResponse)(nil),     // 53: meridian.v1.AddGroupResponse
-	(*DrainResponse)(nil),        // 54: meridian.v1.DrainResponse
-	(*RetireGroupResponse)(nil),  // 55: meridian.v1.RetireGroupResponse
-	(*SetReplicaResponse)(nil),   // 56: meridian.v1.SetReplicaResponse
-	(*TrustDisksResponse)(nil),   // 57: meridian.v1.TrustDisksResponse
-	(*IssueTokenResponse)(nil),   // 58: meridian.v1.IssueTokenResponse
-	(*RevokeTokenResponse)(nil),  // 59: meridian.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),   // 60: meridian.v1.ListTokensResponse
-	(*AuditResponse)(nil),        // 61: meridian.v1.AuditResponse
+	(*RolloutRequest)(nil),       // 28: meridian.v1.RolloutRequest
+	(*IssueTokenRequest)(nil),    // 29: meridian.v1.IssueTokenRequest
+	(*RevokeTokenRequest)(nil),   // 30: meridian.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),    // 31: meridian.v1.ListTokensRequest
+	(*AuditRequest)(nil),         // 32: meridian.v1.AuditRequest
+	(*CallResponse)(nil),         // 33: meridian.v1.CallResponse
+	(*WhereResponse)(nil),        // 34: meridian.v1.WhereResponse
+	(*DeployResponse)(nil),       // 35: meridian.v1.DeployResponse
+	(*UpgradeResponse)(nil),      // 36: meridian.v1.UpgradeResponse
+	(*DeleteResponse)(nil),       // 37: meridian.v1.DeleteResponse
+	(*ListServicesResponse)(nil), // 38: meridian.v1.ListServicesResponse
+	(*ExportResponse)(nil),       // 39: meridian.v1.ExportResponse
+	(*ImportResponse)(nil),       // 40: meridian.v1.ImportResponse
+	(*OrderResponse)(nil),        // 41: meridian.v1.OrderResponse
+	(*ListMovesResponse)(nil),    // 42: meridian.v1.ListMovesResponse
+	(*WaitsResponse)(nil),        // 43: meridian.v1.WaitsResponse
+	(*SlowCallsResponse)(nil),    // 44: meridian.v1.SlowCallsResponse
+	(*Explanation)(nil),          // 45: meridian.v1.Explanation
+	(*CancelResponse)(nil),       // 46: meridian.v1.CancelResponse
+	(*SteerResponse)(nil),        // 47: meridian.v1.SteerResponse
+	(*PlanResponse)(nil),         // 48: meridian.v1.PlanResponse
+	(*PinResponse)(nil),          // 49: meridian.v1.PinResponse
+	(*Autopilot)(nil),            // 50: meridian.v1.Autopilot
+	(*StatusResponse)(nil),       // 51: meridian.v1.StatusResponse
+	(*TopResponse)(nil),          // 52: meridian.v1.TopResponse
+	(*DirectoryResponse)(nil),    // 53: meridian.v1.DirectoryResponse
+	(*AddGroupResponse)(nil),     // 54: meridian.v1.AddGroupResponse
+	(*DrainResponse)(nil),        // 55: meridian.v1.DrainResponse
+	(*RetireGroupResponse)(nil),  // 56: meridian.v1.RetireGroupResponse
+	(*SetReplicaResponse)(nil),   // 57: meridian.v1.SetReplicaResponse
+	(*TrustDisksResponse)(nil),   // 58: meridian.v1.TrustDisksResponse
+	(*RolloutResponse)(nil),      // 59: meridian.v1.RolloutResponse
+	(*IssueTokenResponse)(nil),   // 60: meridian.v1.IssueTokenResponse
+	(*RevokeTokenResponse)(nil),  // 61: meridian.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),   // 62: meridian.v1.ListTokensResponse
+	(*AuditResponse)(nil),        // 63: meridian.v1.AuditResponse
 }
 var file_api_v1_grid_proto_depIdxs = []int32{
 	0,  // 0: meridian.v1.Grid.Call:input_type -> meridian.v1.CallRequest
@@ -156,44 +159,46 @@ var file_api_v1_grid_proto_depIdxs = []int32{
 	25, // 25: meridian.v1.Grid.RetireGroup:input_type -> meridian.v1.RetireGroupRequest
 	26, // 26: meridian.v1.Grid.SetReplica:input_type -> meridian.v1.SetReplicaRequest
 	27, // 27: meridian.v1.Grid.TrustDisks:input_type -> meridian.v1.TrustDisksRequest
-	28, // 28: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
-	29, // 29: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
-	30, // 30: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
-	31, // 31: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
-	32, // 32: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
-	33, // 33: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
-	34, // 34: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
-	35, // 35: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
-	36, // 36: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
-	37, // 37: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
-	38, // 38: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
-	39, // 39: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
-	40, // 40: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
-	40, // 41: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
-	41, // 42: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
-	42, // 43: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
-	43, // 44: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
-	44, // 45: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
-	45, // 46: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
-	46, // 47: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
-	47, // 48: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
-	48, // 49: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
-	49, // 50: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
-	49, // 51: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
-	50, // 52: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
-	51, // 53: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
-	52, // 54: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
-	53, // 55: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
-	54, // 56: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
-	55, // 57: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
-	56, // 58: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
-	57, // 59: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
-	58, // 60: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
-	59, // 61: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
-	60, // 62: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
-	61, // 63: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
-	32, // [32:64] is the sub-list for method output_type
-	0,  // [0:32] is the sub-list for method input_type
+	28, // 28: meridian.v1.Grid.Rollout:input_type -> meridian.v1.RolloutRequest
+	29, // 29: meridian.v1.Grid.IssueToken:input_type -> meridian.v1.IssueTokenRequest
+	30, // 30: meridian.v1.Grid.RevokeToken:input_type -> meridian.v1.RevokeTokenRequest
+	31, // 31: meridian.v1.Grid.ListTokens:input_type -> meridian.v1.ListTokensRequest
+	32, // 32: meridian.v1.Grid.Audit:input_type -> meridian.v1.AuditRequest
+	33, // 33: meridian.v1.Grid.Call:output_type -> meridian.v1.CallResponse
+	34, // 34: meridian.v1.Grid.Where:output_type -> meridian.v1.WhereResponse
+	35, // 35: meridian.v1.Grid.Deploy:output_type -> meridian.v1.DeployResponse
+	36, // 36: meridian.v1.Grid.Upgrade:output_type -> meridian.v1.UpgradeResponse
+	37, // 37: meridian.v1.Grid.Delete:output_type -> meridian.v1.DeleteResponse
+	38, // 38: meridian.v1.Grid.ListServices:output_type -> meridian.v1.ListServicesResponse
+	39, // 39: meridian.v1.Grid.Export:output_type -> meridian.v1.ExportResponse
+	40, // 40: meridian.v1.Grid.Import:output_type -> meridian.v1.ImportResponse
+	41, // 41: meridian.v1.Grid.Order:output_type -> meridian.v1.OrderResponse
+	41, // 42: meridian.v1.Grid.MoveBack:output_type -> meridian.v1.OrderResponse
+	42, // 43: meridian.v1.Grid.ListMoves:output_type -> meridian.v1.ListMovesResponse
+	43, // 44: meridian.v1.Grid.Waits:output_type -> meridian.v1.WaitsResponse
+	44, // 45: meridian.v1.Grid.SlowCalls:output_type -> meridian.v1.SlowCallsResponse
+	45, // 46: meridian.v1.Grid.Explain:output_type -> meridian.v1.Explanation
+	46, // 47: meridian.v1.Grid.Cancel:output_type -> meridian.v1.CancelResponse
+	47, // 48: meridian.v1.Grid.Steer:output_type -> meridian.v1.SteerResponse
+	48, // 49: meridian.v1.Grid.Plan:output_type -> meridian.v1.PlanResponse
+	49, // 50: meridian.v1.Grid.Pin:output_type -> meridian.v1.PinResponse
+	50, // 51: meridian.v1.Grid.GetAutopilot:output_type -> meridian.v1.Autopilot
+	50, // 52: meridian.v1.Grid.SetAutopilot:output_type -> meridian.v1.Autopilot
+	51, // 53: meridian.v1.Grid.Status:output_type -> meridian.v1.StatusResponse
+	52, // 54: meridian.v1.Grid.Top:output_type -> meridian.v1.TopResponse
+	53, // 55: meridian.v1.Grid.Directory:output_type -> meridian.v1.DirectoryResponse
+	54, // 56: meridian.v1.Grid.AddGroup:output_type -> meridian.v1.AddGroupResponse
+	55, // 57: meridian.v1.Grid.Drain:output_type -> meridian.v1.DrainResponse
+	56, // 58: meridian.v1.Grid.RetireGroup:output_type -> meridian.v1.RetireGroupResponse
+	57, // 59: meridian.v1.Grid.SetReplica:output_type -> meridian.v1.SetReplicaResponse
+	58, // 60: meridian.v1.Grid.TrustDisks:output_type -> meridian.v1.TrustDisksResponse
+	59, // 61: meridian.v1.Grid.Rollout:output_type -> meridian.v1.RolloutResponse
+	60, // 62: meridian.v1.Grid.IssueToken:output_type -> meridian.v1.IssueTokenResponse
+	61, // 63: meridian.v1.Grid.RevokeToken:output_type -> meridian.v1.RevokeTokenResponse
+	62, // 64: meridian.v1.Grid.ListTokens:output_type -> meridian.v1.ListTokensResponse
+	63, // 65: meridian.v1.Grid.Audit:output_type -> meridian.v1.AuditResponse
+	33, // [33:66] is the sub-list for method output_type
+	0,  // [0:33] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -207,6 +212,7 @@ func file_api_v1_grid_proto_init() {
 	file_api_v1_access_proto_init()
 	file_api_v1_groups_proto_init()
 	file_api_v1_moves_proto_init()
+	file_api_v1_rollout_proto_init()
 	file_api_v1_services_proto_init()
 	file_api_v1_stalls_proto_init()
 	type x struct{}

@@ -259,6 +259,7 @@ type StatusResponse struct {
 	Condition      Condition              `protobuf:"varint,40,opt,name=condition,proto3,enum=meridian.v1.Condition" json:"condition,omitempty"`      // of the worst group
 	Refusing       []string               `protobuf:"bytes,41,rep,name=refusing,proto3" json:"refusing,omitempty"`                                    // the lines of all groups
 	RegistrySilent bool                   `protobuf:"varint,42,opt,name=registry_silent,json=registrySilent,proto3" json:"registry_silent,omitempty"` // it has not answered in time, so the moves and the autopilot are unknown, and the services may be miscounted
+	Rollout        string                 `protobuf:"bytes,100,opt,name=rollout,proto3" json:"rollout,omitempty"`                                     // describes the one that is under way, if any
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -361,6 +362,13 @@ func (x *StatusResponse) GetRegistrySilent() bool {
 		return x.RegistrySilent
 	}
 	return false
+}
+
+func (x *StatusResponse) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
 }
 
 type GroupStatus struct {
@@ -1973,7 +1981,7 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"\x13api/v1/groups.proto\x12\vmeridian.v1\x1a\x12api/v1/moves.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"=\n" +
 	"\rStatusRequest\x12,\n" +
-	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\xef\x02\n" +
+	"\x03now\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x03now\"\x89\x03\n" +
 	"\x0eStatusResponse\x120\n" +
 	"\x06groups\x18\x01 \x03(\v2\x18.meridian.v1.GroupStatusR\x06groups\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1984,7 +1992,8 @@ const file_api_v1_groups_proto_rawDesc = "" +
 	"\x05stuck\x18\a \x03(\tR\x05stuck\x124\n" +
 	"\tcondition\x18( \x01(\x0e2\x16.meridian.v1.ConditionR\tcondition\x12\x1a\n" +
 	"\brefusing\x18) \x03(\tR\brefusing\x12'\n" +
-	"\x0fregistry_silent\x18* \x01(\bR\x0eregistrySilent\"\xa9\x03\n" +
+	"\x0fregistry_silent\x18* \x01(\bR\x0eregistrySilent\x12\x18\n" +
+	"\arollout\x18d \x01(\tR\arollout\"\xa9\x03\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x124\n" +

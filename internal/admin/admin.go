@@ -66,6 +66,7 @@ var Roles = map[string]token.Role{
 	apiv1connect.GridRetireGroupProcedure:  token.Operate,
 	apiv1connect.GridSetReplicaProcedure:   token.Operate,
 	apiv1connect.GridTrustDisksProcedure:   token.Operate,
+	apiv1connect.GridRolloutProcedure:      token.Operate,
 	apiv1connect.GridIssueTokenProcedure:   token.Operate,
 	apiv1connect.GridRevokeTokenProcedure:  token.Operate,
 	apiv1connect.GridListTokensProcedure:   token.Operate,
@@ -100,6 +101,8 @@ type Config struct {
 	// Known, if set, returns the groups that the node has addresses of, without those that it knows to be retired.
 	// They stand in for the registry's list while that doesn't answer.
 	Known func() []grid.GroupID
+	// Upgrader, if set, serves Rollout.
+	Upgrader Upgrader
 	// Groups are those that the grid began with.
 	Groups   []grid.GroupID
 	Replicas int // in every group

@@ -73,6 +73,8 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	if r.Msg.Now != nil {
 		askerAhead = r.Msg.Now.AsTime().Sub(s.cfg.Router.Now())
 	}
+	rollout := make(chan string, 1)
+	go func() { rollout <- s.describeRollout(ctx) }()
 	groups, survey := s.knownGroups(ctx)
 	refused := refusedOf(s.backlogs(ctx))
 	observed := inParallel(append(slices.Clip(groups), &apiv1.Group{Group: uint32(grid.Registry)}), func(g *apiv1.Group) health.Observation {
@@ -84,7 +86,9 @@ func (s *Server) Status(ctx context.Context, r *connect.Request[apiv1.StatusRequ
 	if survey == nil && observed[len(groups)].HasQuorum() { // the registry was electing a leader
 		survey, _ = s.survey(watching(ctx), false, glanceTimeout)
 	}
-	return connect.NewResponse(health.Judge(observed, survey)), nil
+	status := health.Judge(observed, survey)
+	status.Rollout = <-rollout
+	return connect.NewResponse(status), nil
 }
 
 func (s *Server) replicasOf(group grid.GroupID) []grid.NodeID {

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"path/filepath"
 
@@ -10,12 +13,14 @@ import (
 
 	"meridian/internal/formats"
 	"meridian/internal/node"
+	"meridian/internal/program"
 	"meridian/internal/topology"
 )
 
 func nodeCommand() *cobra.Command {
 	var given topology.Config
 	var found, verbose bool
+	var rehearsal string
 	cmd := &cobra.Command{
 		Use:   "node FOLDER",
 		Short: "Run one replica or gateway, on a real machine",
@@ -36,6 +41,9 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 			if err := override(config, &given); err != nil {
 				return err
 			}
+			if rehearsal != "" {
+				return rehearse(cmd, folder, config, rehearsal)
+			}
 			if found {
 				return node.Found(folder, config)
 			}
@@ -54,7 +62,28 @@ A replica whose disk is empty, old or damaged catches up from its group by itsel
 	f.StringVar(&given.Data, "data", "", "folder of a replica's log and state")
 	f.StringVar(&given.Cache, "cache", "", "folder of compiled modules")
 	f.BoolVar(&verbose, "verbose", false, "log details too")
+	f.StringVar(&rehearsal, program.RehearseFlag, "", "for a running node, which tries its next program so")
+	cobra.CheckErr(f.MarkHidden(program.RehearseFlag))
 	return cmd
+}
+
+// rehearse serves program.RehearseFlag.
+func rehearse(cmd *cobra.Command, folder topology.Folder, config *topology.Config, text string) error {
+	var rehearsal program.Rehearsal
+	if err := json.Unmarshal([]byte(text), &rehearsal); err != nil {
+		return fmt.Errorf("--%s: %w", program.RehearseFlag, err)
+	}
+	ended := make(chan error, 2)
+	go func() { ended <- node.Rehearse(folder, config, rehearsal) }()
+	go func() {
+		io.Copy(io.Discard, cmd.InOrStdin())
+		ended <- errors.New("the node has ended")
+	}()
+	if err := <-ended; err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), formats.Current)
+	return err
 }
 
 func versionCommand() *cobra.Command {
@@ -76,7 +105,7 @@ func formatsCommand() *cobra.Command {
 		Use:   "formats",
 		Short: "Print the formats of this build, to compare with another before an upgrade",
 		Long: `Formats prints the versions of all that this build keeps on a replica's disk. Only builds
-that print the same can share a disk or a grid, and the others are refused.`,
+that print the same can share a disk or a grid. "meridian rollout" takes a grid to newer formats.`,
 		Example: `  meridian formats`,
 		Args:    arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {

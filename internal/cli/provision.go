@@ -193,10 +193,18 @@ func changeGrid(cmd *cobra.Command, do func(context.Context, hold) error, replac
 
 // dialPlanned finds the gateways as dial does: --dir beats the environment. The token is always the plan's own,
 // so that no other grid obeys.
-func dialPlanned(cmd *cobra.Command, plan *provision.Plan) (c *client.Client, err error) {
-	config := client.Config{Gateways: plan.Endpoints(), CA: plan.Authority()}
-	if config.Token, err = plan.Pass(); err != nil {
+func dialPlanned(cmd *cobra.Command, plan *provision.Plan) (*client.Client, error) {
+	config, err := plannedConfig(cmd, plan)
+	if err != nil {
 		return nil, err
+	}
+	return client.New(config)
+}
+
+func plannedConfig(cmd *cobra.Command, plan *provision.Plan) (config client.Config, err error) {
+	config = client.Config{Gateways: plan.Endpoints(), CA: plan.Authority()}
+	if config.Token, err = plan.Pass(); err != nil {
+		return config, err
 	}
 	if endpoints := namedEndpoints(cmd); endpoints != "" {
 		config.Gateways = strings.Split(endpoints, ",")
@@ -204,11 +212,11 @@ func dialPlanned(cmd *cobra.Command, plan *provision.Plan) (c *client.Client, er
 	if path := setting(cmd, "ca", "MERIDIAN_CA"); path != "" {
 		other, err := os.ReadFile(path)
 		if err != nil {
-			return nil, fmt.Errorf("--ca: %w", err)
+			return config, fmt.Errorf("--ca: %w", err)
 		}
 		config.CA = append(config.CA, other...)
 	}
-	return client.New(config)
+	return config, nil
 }
 
 func addGroupCommand() *cobra.Command {

@@ -43,7 +43,7 @@ func sections() []section {
 			rebalanceCommand(), autopilotCommand(), pinCommand(), unpinCommand(),
 		}},
 		{"Look after a grid:", []*cobra.Command{
-			restartCommand(), replaceCommand(), addGroupCommand(),
+			rolloutCommand(), restartCommand(), replaceCommand(), addGroupCommand(),
 			drainCommand(), retireCommand(), trustDisksCommand(), tokenCommand(), auditCommand(),
 		}},
 		{"Measure and test:", []*cobra.Command{

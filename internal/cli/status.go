@@ -122,6 +122,9 @@ func writeGrid(w io.Writer, s *apiv1.StatusResponse) {
 		fmt.Fprintf(w, "\n%s at table version %d; %s running, %d queued; autopilot %s\n",
 			counted(int(s.Services), "service"), s.Version, counted(int(s.MovesRunning), "move"), s.MovesQueued, onOff(s.Autopilot))
 	}
+	if s.Rollout != "" {
+		writeLines(w, "Rollout", []string{s.Rollout})
+	}
 	writeLines(w, "Waiting", s.Stuck)
 	writeLines(w, "Refused", s.Refusing)
 }

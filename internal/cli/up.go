@@ -162,7 +162,7 @@ ready with a new program, the grid keeps its old one.
 Gateways are left alone unless they are asked for: a client rides out their restart only
 if it resends. For a grid on other machines, see docs/deploy.md.`,
 		Example: `  meridian restart
-  meridian restart --binary ./meridian --gateways    # an upgrade
+  meridian restart --binary ./meridian --gateways    # of the same formats; see rollout
   meridian restart 2/4 registry/0`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			g, err := openLocal(cmd, namedEndpoints(cmd))

@@ -37,6 +37,14 @@ func Parse(text string) (s Set) {
 	return s
 }
 
+// Of takes a set as messages hold it.
+func Of(versions []uint32) (s Set) {
+	for _, version := range versions {
+		s = append(s, int(version))
+	}
+	return s
+}
+
 func (s Set) String() string {
 	if len(s) == 0 {
 		return "unnamed"
@@ -52,7 +60,7 @@ func Compare(a string, ofA Set, b string, ofB Set) error {
 	case 1:
 		a, ofA, b, ofB = b, ofB, a, ofA
 	}
-	return fmt.Errorf("%s (formats %v) is older than %s (formats %v), and formats are not converted", a, ofA, b, ofB)
+	return fmt.Errorf("%s (formats %v) is older than %s (formats %v), and only `meridian rollout` takes a grid to newer formats", a, ofA, b, ofB)
 }
 
 // markPrefix begins the name of an empty file in a replica's data folder. A name needs no space, and no flipped
@@ -60,13 +68,23 @@ func Compare(a string, ofA Set, b string, ofB Set) error {
 const markPrefix = "formats-"
 
 // Mark returns the name of the file that marks a folder as written by this build.
-func Mark() string { return markPrefix + Current.String() }
+func Mark() string { return Current.Mark() }
+
+// Mark returns the name of the mark of the builds that have these formats.
+func (s Set) Mark() string { return markPrefix + s.String() }
+
+// Fence is the name of a further mark, which keeps d62a20c off a disk once a rollout has begun. That build can't switch to
+// another, and takes this for the mark of later formats. The zero sorts it first, where its `meridian up` looks.
+const Fence = markPrefix + "024.7.19.6.6.4.1"
+
+// IsMark reports whether a file's name is that of a mark, of any build.
+func IsMark(name string) bool { return strings.HasPrefix(name, markPrefix) }
 
 // Marked returns the sets that a folder is marked with. It has more than one only if folders have been mixed.
 func Marked(dir string) (sets []Set, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if text, is := strings.CutPrefix(entry.Name(), markPrefix); is {
+		if text, is := strings.CutPrefix(entry.Name(), markPrefix); is && entry.Name() != Fence {
 			sets = append(sets, Parse(text))
 		}
 	}

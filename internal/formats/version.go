@@ -12,9 +12,15 @@ type Version struct {
 	Formats  Set    `json:"formats"`
 }
 
+// archived is filled in by `git archive`: see .gitattributes.
+const archived = "$Format:%H$"
+
 // ThisVersion returns the version of this build.
 func ThisVersion() Version {
 	v := Version{Commit: "unknown", Formats: Current}
+	if archived[0] != '$' {
+		v.Commit = archived
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			switch setting.Key {

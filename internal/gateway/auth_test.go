@@ -31,7 +31,7 @@ var promisedRoles = map[token.Role]string{
 	token.Call:   "Call",
 	token.View:   "ListServices ListMoves Plan GetAutopilot Status Top Waits SlowCalls Explain Directory",
 	token.Deploy: "Deploy Upgrade Delete Export Import",
-	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks " +
+	token.Operate: "Order MoveBack Cancel Steer Pin SetAutopilot AddGroup Drain RetireGroup SetReplica TrustDisks Rollout " +
 		"IssueToken RevokeToken ListTokens Audit",
 }
 

@@ -48,11 +48,12 @@ type Config struct {
 	Replicas int
 	// Check reports whether the replicas would load a module.
 	Check func(code []byte) error
-	// Learn, Generation, Retire and Known are those of admin.Config.
+	// Learn, Generation, Retire, Known and Upgrader are those of admin.Config.
 	Learn      func(*apiv1.DirectoryResponse) error
 	Generation func(grid.NodeID) uint32
 	Retire     func([]grid.GroupID)
 	Known      func() []grid.GroupID
+	Upgrader   admin.Upgrader
 
 	// Dir keeps the list of revoked tokens, so that it holds after a restart while the registry is down. It is admin.Config's too.
 	Dir string
@@ -116,6 +117,7 @@ func New(cfg Config) (*Gateway, error) {
 	g.admin = admin.New(admin.Config{
 		Router: cfg.Router, Key: cfg.Key, Check: cfg.Check, Groups: cfg.Groups, Replicas: cfg.Replicas, Log: cfg.Log,
 		Timeline: cfg.Timeline, Learn: cfg.Learn, Generation: cfg.Generation, Retire: cfg.Retire, Known: cfg.Known, Dir: cfg.Dir,
+		Upgrader: cfg.Upgrader,
 	})
 	var err error
 	if g.bearers, err = newBearers(cfg.Key, cfg.Dir); err != nil {

@@ -11,10 +11,8 @@ import (
 	"meridian/internal/replica"
 )
 
-// checkFormats refuses a program that can't read the grid's disks, before it replaces the one that can, and before any
-// node is stopped for it. Most disks decide, so that one stray disk keeps only its own replica down.
-func (g *Grid) checkFormats(binary string) error {
-	var disks []formats.Set
+// diskFormats returns those of each disk that holds anything.
+func (g *Grid) diskFormats() (disks []formats.Set) {
 	for _, n := range g.Nodes() {
 		if n.ID.Group == grid.Gateways {
 			continue
@@ -25,6 +23,13 @@ func (g *Grid) checkFormats(binary string) error {
 			disks = append(disks, nil)
 		}
 	}
+	return disks
+}
+
+// checkFormats refuses a program that can't read the grid's disks, before it replaces the one that can, and before any
+// node is stopped for it. Most disks decide, so that one stray disk keeps only its own replica down.
+func (g *Grid) checkFormats(binary string) error {
+	disks := g.diskFormats()
 	if len(disks) == 0 {
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"meridian/internal/grid"
+	"meridian/internal/program"
 	"meridian/internal/topology"
 )
 
@@ -76,7 +77,7 @@ func (n *Node) LogPath() string {
 }
 
 func (n *Node) command() []string {
-	return []string{filepath.Join(n.grid.Dir(), binaryFile), "node", string(n.folder)}
+	return []string{n.grid.binary(), "node", string(n.folder)}
 }
 
 // PID returns the id of the node's process, or 0 if it has none.
@@ -114,7 +115,9 @@ func (n *Node) Restart() error {
 	return n.grid.writeManifest()
 }
 
-func (n *Node) launch() error {
+func (n *Node) launch() error { return n.launchWith(program.Handover{}) }
+
+func (n *Node) launchWith(handover program.Handover) error {
 	n.changes.Lock()
 	defer n.changes.Unlock()
 	if n.Running() {
@@ -130,6 +133,9 @@ func (n *Node) launch() error {
 	cmd.Stdout, cmd.Stderr, cmd.Env = output, output, append(os.Environ(), o.Env...)
 	if o.Cores > 0 && n.ID.Group != grid.Gateways {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(o.Cores))
+	}
+	if len(handover.Files) > 0 {
+		handover.Attach(cmd)
 	}
 	if err := spawn(cmd, n.cpus, o.Detach); err != nil {
 		return err

@@ -10,13 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meridian/internal/formats"
 	"meridian/internal/grid"
+	"meridian/internal/program"
 	"meridian/internal/provision"
 	"meridian/internal/topology"
 )
@@ -47,9 +47,11 @@ func (g *Grid) start(ctx context.Context) error {
 	}
 	idle := slices.DeleteFunc(g.Nodes(), (*Node).Running)
 	undo := func() error { return nil }
-	// Only Roll changes the program of a grid that runs.
-	if _, err := os.Stat(filepath.Join(g.Dir(), binaryFile)); err != nil || len(idle) == len(g.Nodes()) {
-		if undo, err = g.tryBinary(g.options.Binary); err != nil {
+	// Only Roll and a rollout change the program of a grid that runs.
+	if _, lost := os.Stat(g.binary()); lost != nil || len(idle) == len(g.Nodes()) {
+		if restore, err := g.tryBinary(g.options.Binary); err == nil {
+			undo = restore
+		} else if lost != nil || !g.knows(g.options.Binary) { // or else each node starts whichever build its disk needs
 			return err
 		}
 		defer g.dropOldBinary()
@@ -167,7 +169,7 @@ func (g *Grid) load(members []topology.Member) error {
 // tryBinary puts a program where each node's command names it. Running nodes keep the old one, and until
 // dropOldBinary, undo puts that back.
 func (g *Grid) tryBinary(binary string) (undo func() error, err error) {
-	path := filepath.Join(g.Dir(), binaryFile)
+	path := g.binary()
 	undo = func() error { return nil }
 	if binary == path {
 		return undo, nil
@@ -176,12 +178,12 @@ func (g *Grid) tryBinary(binary string) (undo func() error, err error) {
 		return nil, err
 	}
 	if _, err := os.Stat(path); err == nil {
-		if err := install(path, path+oldSuffix); err != nil {
+		if err := program.Link(path, path+oldSuffix); err != nil {
 			return nil, err
 		}
-		undo = func() error { return install(path+oldSuffix, path) }
+		undo = func() error { return program.Link(path+oldSuffix, path) }
 	}
-	if err := install(binary, path); err != nil {
+	if err := program.Link(binary, path); err != nil {
 		g.dropOldBinary()
 		return nil, err
 	}
@@ -190,38 +192,25 @@ func (g *Grid) tryBinary(binary string) (undo func() error, err error) {
 
 const oldSuffix = ".being-replaced"
 
-func (g *Grid) dropOldBinary() { _ = os.Remove(filepath.Join(g.Dir(), binaryFile+oldSuffix)) }
-
-func install(binary, path string) error {
-	source, err := filepath.EvalSymlinks(binary)
-	if err != nil {
-		return err
-	}
-	temp := path + ".new"
-	_ = os.Remove(temp)   // left by a crash, if it is there
-	defer os.Remove(temp) // a rename onto another link to the same file leaves both
-	if os.Link(source, temp) != nil {
-		// A child that another goroutine started meanwhile would hold the file open, and it couldn't be run.
-		syscall.ForkLock.RLock()
-		err := copyFile(source, temp, 0o700)
-		syscall.ForkLock.RUnlock()
-		if err != nil {
-			return err
-		}
-	}
-	return os.Rename(temp, path)
-}
+func (g *Grid) dropOldBinary() { _ = os.Remove(g.binary() + oldSuffix) }
 
 // bringUp starts nodes that aren't running, and returns when they are ready.
 func (g *Grid) bringUp(ctx context.Context, nodes []*Node) error {
 	var ports claims
 	defer ports.release()
+	if err := g.launchAll(nodes, &ports); err != nil {
+		return err
+	}
+	return waitReady(ctx, nodes)
+}
+
+func (g *Grid) launchAll(nodes []*Node, ports *claims) error {
 	var all errgroup.Group
 	all.SetLimit(16)
 	failures := make([]error, len(nodes))
 	for i, n := range nodes {
 		all.Go(func() error {
-			failures[i] = n.prepare(&ports)
+			failures[i] = n.prepare(ports)
 			return failures[i]
 		})
 	}
@@ -231,10 +220,7 @@ func (g *Grid) bringUp(ctx context.Context, nodes []*Node) error {
 	}
 	g.assignCPUs()
 	prepared := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return failures[slices.Index(nodes, n)] != nil })
-	if err := errors.Join(unprepared, each(prepared, (*Node).launch), g.writeManifest()); err != nil {
-		return err
-	}
-	return waitReady(ctx, nodes)
+	return errors.Join(unprepared, each(prepared, (*Node).launch), g.writeManifest())
 }
 
 // prepare founds a new replica's disk, finds a gateway its public port, and undoes any cut.

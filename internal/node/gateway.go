@@ -16,6 +16,7 @@ import (
 	"meridian/internal/gateway"
 	"meridian/internal/grid"
 	"meridian/internal/process"
+	"meridian/internal/program"
 	"meridian/internal/provision"
 	"meridian/internal/router"
 	"meridian/internal/sandbox"
@@ -41,14 +42,19 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		return known.Generation
 	}
 	config.Retire, config.Known = n.follower.retired, n.knownGroups
-	listener, err := listen("clients", n.config.Public)
+	config.Upgrader = n.surveyor
+	listener, err := n.listenOrInherit(program.FileClients, n.config.Public)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 
 	w := process.New(n.transport, &n.clock)
-	defer w.Stop()
+	defer func() {
+		if n.forward == nil {
+			w.Stop()
+		}
+	}()
 	w.Timeline, config.Timeline = n.timeline, n.timeline
 	config.Router = router.New(router.Config{
 		Gateway: n.self.Node.Index, Gateways: len(n.config.Grid.Group(grid.Gateways)),
@@ -67,7 +73,10 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 			config.Router.Meet(group)
 		}
 	}
-	n.life.Store(&life{w, config.Router})
+	n.life.Store(&life{w, config.Router, func() bool {
+		stats := config.Router.Stats()
+		return stats.Leaders > 0 && !stats.Unleased
+	}})
 	g, err := gateway.New(config)
 	if err != nil {
 		return err
@@ -79,9 +88,17 @@ func (n *node) runGateway(ctx context.Context, engine *sandbox.Engine) error {
 		served <- g.Serve(listener)
 		cancel()
 	}()
+	n.logOpened()
 	n.addFirstGroups(ctx, config.Router, config.Groups)
 	<-ctx.Done()
 
+	if successorOf(ctx) != nil || errors.Is(context.Cause(ctx), errHandBack) {
+		n.keepListening(ctx, program.FileClients, listener)
+		listener.Close()
+		<-served
+		n.forward = func(ctx context.Context) { _ = g.Forward(ctx, listener.Addr()) } // it can only fail to close a socket
+		return nil
+	}
 	g.GiveNotice()
 	grace, cancelGrace := context.WithTimeout(context.Background(), shutdownPatience)
 	defer cancelGrace()

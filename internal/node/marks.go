@@ -8,9 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"meridian/internal/formats"
+	"meridian/internal/program"
 	"meridian/internal/replica"
 	"meridian/internal/topology"
 )
@@ -33,6 +35,10 @@ func (e unmarkedError) Unwrap() error { return e.error }
 type marks struct {
 	data  string
 	owner string
+	// from are the formats that this build has been ordered to take over from, if it has.
+	from formats.Set
+	// fenced says that the node was fenced when it started. An emptied disk gets that mark again.
+	fenced bool
 }
 
 func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
@@ -45,7 +51,13 @@ func newMarks(folder topology.Folder, config *topology.Config) (marks, error) {
 		return marks{}, fmt.Errorf("%s is not PEM", folder.Path(topology.AuthorityFile))
 	}
 	digest := sha256.Sum256(certificate.Bytes)
-	return marks{folder.Path(config.Data), fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8])}, nil
+	programs := program.OpenStore(folder)
+	m := marks{data: folder.Path(config.Data), owner: fmt.Sprintf("replica-%s-of-grid-%x", topology.FolderName(config.ID()), digest[:8]), fenced: programs.Fenced()}
+	order, err := programs.Mark()
+	if slices.Equal(order.To, formats.Current) && !slices.Equal(order.From, order.To) {
+		m.from = order.From
+	}
+	return m, err
 }
 
 // folders returns the data folder, and then those of the replica's in it that exist.
@@ -97,6 +109,9 @@ func (m marks) check() error {
 }
 
 func (m marks) compare(set formats.Set) error {
+	if m.from != nil && slices.Equal(set, m.from) {
+		return nil
+	}
 	if err := formats.Compare("the data in "+m.data, set, "this build", formats.Current); err != nil {
 		return fmt.Errorf("%w: %w. Run the build that wrote it", errForeign, err)
 	}
@@ -105,8 +120,19 @@ func (m marks) compare(set formats.Set) error {
 
 // write marks folders that have passed check. The data folder must be marked before anything is kept in it.
 func (m marks) write(folders ...string) error {
+	names := []string{ownerPrefix + m.owner, formats.Mark()}
+	if m.fenced {
+		names = append(names, formats.Fence)
+	}
+	return writeMarks(folders, names...)
+}
+
+// fence adds formats.Fence.
+func (m marks) fence() error { return writeMarks(m.folders(), formats.Fence) }
+
+func writeMarks(folders []string, names ...string) error {
 	for _, dir := range folders {
-		for _, name := range []string{ownerPrefix + m.owner, formats.Mark()} {
+		for _, name := range names {
 			if path := filepath.Join(dir, name); !exists(path) {
 				if err := topology.WriteFile(path, nil); err != nil {
 					return err
@@ -117,9 +143,34 @@ func (m marks) write(folders ...string) error {
 	return nil
 }
 
+// newest returns the latest formats that any of the folders is marked with, or nil.
+func (m marks) newest() (newest formats.Set) {
+	for _, dir := range m.folders() {
+		sets, _ := formats.Marked(dir)
+		newest = slices.MaxFunc(append(sets, newest), slices.Compare)
+	}
+	return newest
+}
+
+// takeOver replaces the marks of the build that this one follows, which from then on refuses the data. Calls are waiting,
+// so nothing is synced: after a power cut the node's program.Mark still starts this build.
+func (m marks) takeOver() error {
+	for _, dir := range m.folders() {
+		if old := filepath.Join(dir, m.from.Mark()); m.from != nil && exists(old) {
+			if err := os.Rename(old, filepath.Join(dir, formats.Mark())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // claim checks the data folder, and marks it unless the marks inside it already speak for it: a full disk must not keep a replica from its data.
 func (m marks) claim() error {
-	if err := m.check(); err != nil || len(m.folders()) > 1 {
+	if err := m.check(); err != nil {
+		return err
+	}
+	if err := m.takeOver(); err != nil || len(m.folders()) > 1 {
 		return err
 	}
 	return m.write(m.data)
@@ -138,5 +189,5 @@ func (m marks) claimAgain() error {
 // isMark reports whether a name in a data folder is a mark's, or what a crash has left of the making of one.
 func isMark(name string) bool {
 	name = strings.TrimPrefix(name, ".")
-	return strings.HasPrefix(name, ownerPrefix) || strings.HasPrefix(name, formats.Mark())
+	return strings.HasPrefix(name, ownerPrefix) || formats.IsMark(name)
 }

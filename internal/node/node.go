@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -20,9 +19,11 @@ import (
 	"syscall"
 	"time"
 
+	"meridian/internal/formats"
 	"meridian/internal/grid"
 	"meridian/internal/pki"
 	"meridian/internal/process"
+	"meridian/internal/program"
 	"meridian/internal/sandbox"
 	"meridian/internal/timeline"
 	"meridian/internal/topology"
@@ -45,12 +46,22 @@ type node struct {
 	flushDelay atomic.Int64         // a time.Duration, from the fault switch
 	life       atomic.Pointer[life] // nil between lives
 	lacksSpace atomic.Bool          // see whenSpace
+
+	programs *program.Store
+	upgrader *upgrader
+	surveyor *surveyor
+	// What one program gives the next: see successor.go.
+	inherited, handover program.Handover
+	lock                *os.File // of the folder; a stand-in has none
+	peers               net.Listener
+	forward             func(context.Context) // ends the connections of a gateway whose sockets another process serves
 }
 
 // A life is a world, and what it delivers to.
 type life struct {
 	world *process.World
 	node  world.Node
+	ready func() bool
 }
 
 // stopPatience has room for a gateway's notice and its last requests, and ends before systemd's does.
@@ -61,11 +72,37 @@ const stopPatience = 20 * time.Second
 //
 // A clean stop waits for the disk, which may never answer. Run then gives up, with the node's locks still
 // held, and the caller must end the process. That is a crash like any other, and loses nothing.
+//
+// If the node is to run another program, Run starts that in this process, and doesn't return.
 func Run(ctx context.Context, folder topology.Folder, config *topology.Config, log *slog.Logger) error {
+	n := &node{folder: folder, config: config, log: log.With("node", config.ID().String()), programs: program.OpenStore(folder)}
+	n.inherited, n.handover.Files = program.Inherit(), map[string]*os.File{}
+	if n.inherited.Switched {
+		logStep(n.log, "started")
+	}
+	err := n.runUntilStopped(ctx)
+	if errors.Is(err, errHung) {
+		return err
+	}
+	defer n.lock.Close()
+	if next, is := errors.AsType[*successor](err); is {
+		return n.succeed(ctx, next)
+	} else if errors.Is(err, errHandBack) {
+		return n.handBack(ctx)
+	}
+	return err
+}
+
+var errHung = errors.New("ends as in a crash")
+
+func (n *node) runUntilStopped(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	if n.standsIn() {
+		go n.obeyOwner(cancel)
+	}
 	ended := make(chan error, 1)
-	go func() { ended <- run(ctx, cancel, folder, config, log) }()
+	go func() { ended <- n.run(ctx, cancel) }()
 	select {
 	case err := <-ended:
 		return err
@@ -75,38 +112,32 @@ func Run(ctx context.Context, folder topology.Folder, config *topology.Config, l
 	case err := <-ended:
 		return err
 	case <-time.After(stopPatience):
-		return fmt.Errorf("node %v has not stopped cleanly in %v, and ends as in a crash: suspect its disk. It was stopping for this: %w",
-			config.ID(), stopPatience, context.Cause(ctx))
+		return fmt.Errorf("node %v has not stopped cleanly in %v, and %w: suspect its disk. It was stopping for this: %w",
+			n.config.ID(), stopPatience, errHung, context.Cause(ctx))
 	}
 }
 
-func run(ctx context.Context, cancel context.CancelCauseFunc, folder topology.Folder, config *topology.Config, log *slog.Logger) (err error) {
+func (n *node) run(ctx context.Context, cancel context.CancelCauseFunc) (err error) {
+	folder, config := n.folder, n.config
 	// Whoever sees the lock may signal at once.
 	cuts := make(chan os.Signal, 1)
 	signal.Notify(cuts, syscall.SIGUSR1)
 	defer signal.Stop(cuts)
-	n := &node{folder: folder, config: config, log: log.With("node", config.ID().String())}
 	defer func() {
 		if errors.Is(err, errStoppedWaiting) {
 			err = nil
 		}
 	}()
-	var lock io.Closer
-	if err := n.whenSpace(ctx, func() (err error) { lock, err = folder.Lock(); return err }); err != nil {
-		return err
+	if n.lock = n.inherited.Files[program.FileLock]; n.lock == nil && !n.standsIn() {
+		if err := n.whenSpace(ctx, func() (err error) { n.lock, err = folder.Lock(); return err }); err != nil {
+			return err
+		}
 	}
-	defer lock.Close()
 	if exists(folder.Path(topology.RetiredFile)) {
 		return errRetired
 	}
-	if config.ID().Group != grid.Gateways { // before any peer hears of it, and again once the data is locked
-		marks, err := newMarks(folder, config)
-		if err != nil {
-			return err
-		}
-		if err := marks.check(); errors.Is(err, errForeign) {
-			return err
-		}
+	if err := n.checkDisk(); err != nil {
+		return err
 	}
 
 	var background sync.WaitGroup
@@ -116,6 +147,9 @@ func run(ctx context.Context, cancel context.CancelCauseFunc, folder topology.Fo
 		return err
 	}
 	defer n.transport.Close()
+	defer n.upgrader.world.Stop()
+	go n.upgrader.run(ctx, cancel) // nothing waits for these two, which may be waiting for the disk
+	go n.surveyor.run(ctx)
 	background.Go(func() { n.follower.run(ctx) })
 	background.Go(func() { n.introduce(ctx) })
 	background.Go(func() { n.followCuts(ctx, cuts) })
@@ -129,18 +163,58 @@ func run(ctx context.Context, cancel context.CancelCauseFunc, folder topology.Fo
 	defer engine.Close()
 
 	n.log.Info("starting", "pid", os.Getpid(), "generation", n.self.Generation, "listen", config.Listen)
-	if config.ID().Group == grid.Gateways {
+	if n.isGateway() {
 		err = n.runGateway(ctx, engine)
 	} else {
 		err = n.runReplica(ctx, engine)
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errRetired) {
+	if cause := context.Cause(ctx); errors.Is(cause, errReplaced) || errors.Is(cause, errRetired) || errors.Is(cause, errHandBack) {
 		return cause
+	}
+	if next := successorOf(ctx); next != nil {
+		if n.keepListening(ctx, program.FilePeers, n.peers); err != nil {
+			n.log.Warn("has not stopped cleanly for the next program", "error", err)
+		}
+		return next
 	}
 	if err == nil {
 		n.log.Info("stopped")
 	}
 	return err
+}
+
+func (n *node) isGateway() bool { return n.config.ID().Group == grid.Gateways }
+
+// checkDisk returns a successor if the disk needs another program. It refuses data that is not this node's before any peer
+// hears of it, and that is checked again once the data is locked.
+func (n *node) checkDisk() error {
+	var data formats.Set
+	var refusal error
+	if !n.isGateway() {
+		marks, err := newMarks(n.folder, n.config)
+		if err != nil {
+			return err
+		}
+		if data, refusal = marks.newest(), marks.check(); !errors.Is(refusal, errForeign) {
+			refusal = nil
+		}
+	}
+	if n.inherited.Files[program.FileLock] != nil || n.standsIn() { // the choice has been made
+		return refusal
+	}
+	path, err := n.programs.Choose(data)
+	if path != "" {
+		return &successor{path: path}
+	}
+	return errors.Join(refusal, err)
+}
+
+// logOpened logs the last step of an upgrade.
+func (n *node) logOpened() {
+	if n.inherited.Switched {
+		n.inherited.Switched = false
+		logStep(n.log, "opened")
+	}
 }
 
 // connect puts the node on the network. It calls stop if it turns out to have a successor, or a retired group.
@@ -157,15 +231,18 @@ func (n *node) connect(stop func(error)) error {
 	if n.self = credentials.Self; n.self.ID() != n.config.ID() {
 		return fmt.Errorf("%s configures node %v, but holds the credentials of %v", n.folder, n.config.ID(), n.self.ID())
 	}
+	n.relieveStandIn()
 	if n.directory, err = openDirectory(n.folder, n.config.Grid.Members, n.self, n.log); err != nil {
 		return err
 	}
-	listener, err := listen("peers", n.config.Listen)
-	if err != nil {
+	if n.peers, err = n.listenOrInherit(program.FilePeers, n.config.Listen); err != nil {
 		return err
 	}
 	n.retirees = openRetirees(n.folder, n.log)
-	n.transport = transport.New(transport.Config{Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Log: n.log})
+	n.upgrader, n.surveyor = newUpgrader(n, credentials), newSurveyor(n)
+	n.transport = transport.New(transport.Config{
+		Credentials: credentials, Directory: n.directory, Retired: n.retirees.has, Node: n, Foreign: n.upgrader.greet, Log: n.log,
+	})
 	n.directory.changed, n.directory.replaced = n.transport.Refresh, stop
 	n.follower = newFollower(n.directory, n.transport, n.config.Grid.Replicas)
 	n.follower.retired = func(groups []grid.GroupID) {
@@ -178,7 +255,8 @@ func (n *node) connect(stop func(error)) error {
 	n.readCut()
 	n.readClockOffset()
 	n.readFlushDelay()
-	n.transport.Serve(listener)
+	n.upgrader.start()
+	n.transport.Serve(n.peers)
 	return nil
 }
 
@@ -194,6 +272,14 @@ func listen(purpose, address string) (net.Listener, error) {
 
 // Receive implements world.Node.
 func (n *node) Receive(from grid.NodeID, frame []byte) {
+	switch grid.FrameKind(frame[0]) {
+	case grid.FrameUpgrade:
+		n.upgrader.receive(from, frame)
+		return
+	case grid.FrameRollout:
+		n.surveyor.receive(from, frame)
+		return
+	}
 	if n.follower.take(from, frame) {
 		return
 	}

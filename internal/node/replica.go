@@ -40,7 +40,8 @@ type keeper struct {
 }
 
 func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
-	k := &keeper{node: n}
+	k := &keeper{node: n, memory: replica.DecodeMemory(n.inherited.Memory)}
+	defer func() { n.handover.Memory = k.memory.Encode() }()
 	k.waiting.Store(new("its disk to open"))
 	err := n.whenSpace(ctx, func() (err error) { k.data, err = lockData(n.folder.Path(n.config.Data)); return err })
 	if err != nil {
@@ -53,6 +54,7 @@ func (n *node) runReplica(ctx context.Context, engine *sandbox.Engine) error {
 	if err := n.whenSpace(ctx, k.marks.claim); err != nil {
 		return err
 	}
+	_ = os.RemoveAll(filepath.Join(k.data.Name(), scratchDir)) // left by a crash, if it is there
 	if err := spendPermit(n.folder, k.data.Name()); err != nil {
 		return err
 	}
@@ -172,6 +174,7 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 		}
 	}
 	config.Timeline, config.Memory = k.timeline, &k.memory
+	config.Upgrade = k.upgrader.agent.Load()
 	var w *process.World
 	var r *replica.Replica
 	err = k.whenSpace(ctx, func() (err error) {
@@ -194,12 +197,15 @@ func (k *keeper) live(ctx context.Context, engine *sandbox.Engine) (err error) {
 			k.log.Warn("could not mark every folder of the data", "error", err)
 		}
 	}
-	k.life.Store(&life{w, r})
+	k.life.Store(&life{w, r, func() bool { return r.Health().Ready }})
 	k.open.Store(r)
+	k.logOpened()
 	select {
 	case err = <-stopped:
 	case <-ctx.Done():
-		k.handOver(r)
+		if next := successorOf(ctx); next == nil || next.sharesLog { // a group that has halted needs no leader
+			k.handOver(r)
+		}
 	}
 	k.waiting.Store(new("its disk to close"))
 	k.open.Store(nil)

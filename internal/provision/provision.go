@@ -249,6 +249,9 @@ func (p *Plan) Local() bool { return p.FaultSwitch && p.ListenHost == "" }
 // Authority returns the certificate that clients check the gateways against.
 func (p *Plan) Authority() []byte { return p.authority.Certificate() }
 
+// Sign signs an instruction to the nodes with the authority's key.
+func (p *Plan) Sign(message []byte) ([]byte, error) { return p.authority.Sign(message) }
+
 // Token returns the operator's token.
 func (p *Plan) Token() string { return p.token }
 

@@ -33,6 +33,9 @@ const (
 // Folders are those in a replica's folder that hold its data.
 var Folders = []string{logDir, stateDir, damagedDir}
 
+// StateFolder is the one of those that holds the store.
+const StateFolder = stateDir
+
 func formatError(err error) error {
 	if errors.Is(err, wal.ErrFormat) || errors.Is(err, store.ErrFormat) || errors.Is(err, machine.ErrFormat) {
 		return fmt.Errorf("%w: %w", ErrFormat, err)

@@ -191,6 +191,24 @@ func RemoveFile(path string) error {
 	return syncDir(filepath.Dir(path))
 }
 
+// Rename renames a file within its folder, so that no power cut undoes it.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(to))
+}
+
+// MakeFolder makes a folder in one that exists, unless it is there, so that no power cut takes it away.
+func MakeFolder(path string) error {
+	if err := os.Mkdir(path, 0o700); errors.Is(err, os.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
 func syncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {

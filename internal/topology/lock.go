@@ -3,14 +3,13 @@ package topology
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"syscall"
 )
 
 // Lock claims the folder for this process, until the result is closed or the process ends. It is a
 // POSIX record lock because the kernel then knows the holder, where a pid file would go stale.
-func (f Folder) Lock() (io.Closer, error) {
+func (f Folder) Lock() (*os.File, error) {
 	file, err := os.OpenFile(f.Path(LockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

@@ -32,11 +32,17 @@ var (
 var errLegacy = errors.New("the peer's build can't take part in an upgrade, and one has begun: restart it with the bridge")
 
 // checkFormats says which side is the older, where TLS would only say that they have nothing in common.
-func checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (t *Transport) checkFormats(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	for _, name := range hello.SupportedProtos {
-		if text, is := strings.CutPrefix(name, legacyPrefix); is && !slices.Contains(hello.SupportedProtos, upgradeProtocol) {
-			return nil, formats.Compare("the peer's build", formats.Parse(text), "this one", spoken)
+		text, is := strings.CutPrefix(name, legacyPrefix)
+		if !is {
+			continue
 		}
+		err := formats.Compare("the peer's build", formats.Parse(text), "this one", spoken)
+		if err == nil || !slices.Contains(hello.SupportedProtos, upgradeProtocol) {
+			return nil, err
+		}
+		t.complain("only a rollout's messages pass to a peer", "from", hello.Conn.RemoteAddr().String(), "reason", err.Error())
 	}
 	return nil, nil
 }

@@ -104,7 +104,7 @@ func New(config Config) *Transport {
 		links:      map[linkID]*link{},
 	}
 	t.tls.NextProtos, t.tls.DynamicRecordSizingDisabled = protocols, true
-	t.tls.GetConfigForClient = checkFormats
+	t.tls.GetConfigForClient = t.checkFormats
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.workers.Go(t.sweep)
 	return t

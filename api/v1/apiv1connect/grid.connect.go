@@ -89,6 +89,8 @@ const (
 	GridSetReplicaProcedure = "/meridian.v1.Grid/SetReplica"
 	// GridTrustDisksProcedure is the fully-qualified name of the Grid's TrustDisks RPC.
 	GridTrustDisksProcedure = "/meridian.v1.Grid/TrustDisks"
+	// GridRolloutProcedure is the fully-qualified name of the Grid's Rollout RPC.
+	GridRolloutProcedure = "/meridian.v1.Grid/Rollout"
 	// GridIssueTokenProcedure is the fully-qualified name of the Grid's IssueToken RPC.
 	GridIssueTokenProcedure = "/meridian.v1.Grid/IssueToken"
 	// GridRevokeTokenProcedure is the fully-qualified name of the Grid's RevokeToken RPC.
@@ -160,6 +162,9 @@ type GridClient interface {
 	// learn the replicas' lives, and one that names them. So a late copy can't vouch for a disk that has started since.
 	// Role: operate.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
+	// Rollout says which build each node runs, or takes one step toward another: see `meridian rollout`. Role: operate.
+	// Nodes run a program only on the signature of the grid's authority.
+	Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error)
 	// IssueToken makes a token. Role: operate.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
 	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate.
@@ -349,6 +354,12 @@ func NewGridClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(gridMethods.ByName("TrustDisks")),
 			connect.WithClientOptions(opts...),
 		),
+		rollout: connect.NewClient[v1.RolloutRequest, v1.RolloutResponse](
+			httpClient,
+			baseURL+GridRolloutProcedure,
+			connect.WithSchema(gridMethods.ByName("Rollout")),
+			connect.WithClientOptions(opts...),
+		),
 		issueToken: connect.NewClient[v1.IssueTokenRequest, v1.IssueTokenResponse](
 			httpClient,
 			baseURL+GridIssueTokenProcedure,
@@ -406,6 +417,7 @@ type gridClient struct {
 	retireGroup  *connect.Client[v1.RetireGroupRequest, v1.RetireGroupResponse]
 	setReplica   *connect.Client[v1.SetReplicaRequest, v1.SetReplicaResponse]
 	trustDisks   *connect.Client[v1.TrustDisksRequest, v1.TrustDisksResponse]
+	rollout      *connect.Client[v1.RolloutRequest, v1.RolloutResponse]
 	issueToken   *connect.Client[v1.IssueTokenRequest, v1.IssueTokenResponse]
 	revokeToken  *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
@@ -552,6 +564,11 @@ func (c *gridClient) TrustDisks(ctx context.Context, req *connect.Request[v1.Tru
 	return c.trustDisks.CallUnary(ctx, req)
 }
 
+// Rollout calls meridian.v1.Grid.Rollout.
+func (c *gridClient) Rollout(ctx context.Context, req *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error) {
+	return c.rollout.CallUnary(ctx, req)
+}
+
 // IssueToken calls meridian.v1.Grid.IssueToken.
 func (c *gridClient) IssueToken(ctx context.Context, req *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error) {
 	return c.issueToken.CallUnary(ctx, req)
@@ -633,6 +650,9 @@ type GridHandler interface {
 	// learn the replicas' lives, and one that names them. So a late copy can't vouch for a disk that has started since.
 	// Role: operate.
 	TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error)
+	// Rollout says which build each node runs, or takes one step toward another: see `meridian rollout`. Role: operate.
+	// Nodes run a program only on the signature of the grid's authority.
+	Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error)
 	// IssueToken makes a token. Role: operate.
 	IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error)
 	// RevokeToken ends a token, at every gateway within a few seconds. Role: operate.
@@ -818,6 +838,12 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(gridMethods.ByName("TrustDisks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gridRolloutHandler := connect.NewUnaryHandler(
+		GridRolloutProcedure,
+		svc.Rollout,
+		connect.WithSchema(gridMethods.ByName("Rollout")),
+		connect.WithHandlerOptions(opts...),
+	)
 	gridIssueTokenHandler := connect.NewUnaryHandler(
 		GridIssueTokenProcedure,
 		svc.IssueToken,
@@ -900,6 +926,8 @@ func NewGridHandler(svc GridHandler, opts ...connect.HandlerOption) (string, htt
 			gridSetReplicaHandler.ServeHTTP(w, r)
 		case GridTrustDisksProcedure:
 			gridTrustDisksHandler.ServeHTTP(w, r)
+		case GridRolloutProcedure:
+			gridRolloutHandler.ServeHTTP(w, r)
 		case GridIssueTokenProcedure:
 			gridIssueTokenHandler.ServeHTTP(w, r)
 		case GridRevokeTokenProcedure:
@@ -1027,6 +1055,10 @@ func (UnimplementedGridHandler) SetReplica(context.Context, *connect.Request[v1.
 
 func (UnimplementedGridHandler) TrustDisks(context.Context, *connect.Request[v1.TrustDisksRequest]) (*connect.Response[v1.TrustDisksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.TrustDisks is not implemented"))
+}
+
+func (UnimplementedGridHandler) Rollout(context.Context, *connect.Request[v1.RolloutRequest]) (*connect.Response[v1.RolloutResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("meridian.v1.Grid.Rollout is not implemented"))
 }
 
 func (UnimplementedGridHandler) IssueToken(context.Context, *connect.Request[v1.IssueTokenRequest]) (*connect.Response[v1.IssueTokenResponse], error) {

@@ -1,0 +1,204 @@
+package localgrid
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meridian/internal/formats"
+	"meridian/internal/grid"
+	"meridian/internal/program"
+)
+
+// A bridge takes a grid to a build that has its formats, and can switch to another. Nodes that can't do that are restarted.
+type bridge struct {
+	grid    *Grid
+	path    string  // of that build
+	install bool    // it is to replace the grid's own program
+	nodes   []*Node // that are to run
+}
+
+// planBridge changes nothing.
+func (g *Grid) planBridge(via string, nodes []*Node) (b *bridge, err error) {
+	own, ownErr := program.Inspect(g.binary())
+	b = &bridge{grid: g, path: g.binary(), install: ownErr != nil, nodes: nodes}
+	needed := own.Formats
+	if needed == nil { // its program is lost or damaged
+		needed = g.Formats()
+	}
+	if via != "" {
+		if via, err = filepath.Abs(via); err != nil {
+			return nil, err
+		}
+		version, err := program.Inspect(via)
+		if err != nil {
+			return nil, fmt.Errorf("--via: %w", err)
+		} else if b.install && !slices.Equal(version.Formats, needed) && !slices.Equal(formats.Current, needed) {
+			return nil, fmt.Errorf("%w, and %s is not their bridge: it has the formats %v, and they have %v", ErrNeedsBridge, via, version.Formats, needed)
+		}
+	}
+	switch {
+	case !b.install:
+	case slices.Equal(formats.Current, needed):
+		b.path = program.Self()
+	case via == "":
+		return nil, fmt.Errorf("%w (formats %v)", ErrNeedsBridge, needed)
+	default:
+		b.path = via
+	}
+	return b, nil
+}
+
+// tooOld returns the nodes that are running a build which can't switch.
+func (b *bridge) tooOld() []*Node {
+	verdicts := map[uint64]bool{} // by the program's inode
+	return slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {
+		path := fmt.Sprintf("/proc/%d/exe", n.PID())
+		var file syscall.Stat_t
+		if syscall.Stat(path, &file) != nil { // without /proc, it is taken to run the grid's own program
+			return !n.Running() || !b.install
+		}
+		if _, known := verdicts[file.Ino]; !known {
+			if _, err := program.Inspect(path); err == nil || errors.Is(err, program.ErrTooOld) { // or it has just died
+				verdicts[file.Ino] = err != nil
+			}
+		}
+		return !verdicts[file.Ino]
+	})
+}
+
+func (b *bridge) cross(ctx context.Context, note func(string, ...any)) error {
+	g, old, undo := b.grid, b.tooOld(), func() error { return nil }
+	if b.install {
+		sum, err := program.Hash(b.path)
+		if err != nil {
+			return err
+		}
+		if undo, err = g.tryBinary(program.OpenStore(b.nodes[0].folder).Path(sum)); err != nil {
+			return err
+		}
+		defer g.dropOldBinary()
+	}
+	// Nodes that have returned to a grid that has gone on without them serve nobody.
+	fenced := slices.ContainsFunc(g.Nodes(), func(n *Node) bool { return program.OpenStore(n.folder).Fenced() })
+	if fenced {
+		if err := each(old, (*Node).Stop); err != nil {
+			return err
+		}
+		old = nil
+	}
+	if idle := slices.DeleteFunc(slices.Clone(b.nodes), (*Node).Running); len(idle) > 0 {
+		note("Starting the nodes that are stopped: %d.", len(idle))
+		g.options.Partly = true
+		var ports claims
+		defer ports.release()
+		if err := g.launchAll(idle, &ports); err != nil {
+			note("Not all can start: %v", err)
+		}
+		if len(old) == 0 && len(idle) < len(b.nodes) {
+			return nil // the rollout waits for them, and may have to finish first
+		}
+		if err := awaitRest(ctx, idle); !slices.ContainsFunc(b.nodes, func(n *Node) bool { return n.ID.Group != grid.Gateways && n.Running() }) {
+			return errors.Join(err, each(idle, (*Node).Kill), undo())
+		}
+	}
+	if len(old) == 0 {
+		return nil
+	}
+	note("Restarting the nodes with the bridge, one of each group at a time.")
+	if err := b.restart(ctx, old[0]); err != nil {
+		return errors.Join(err, undo(), old[0].Restart())
+	}
+	return b.restartAll(ctx, old[1:])
+}
+
+// restartAll takes the groups side by side, and then the gateways.
+func (b *bridge) restartAll(ctx context.Context, nodes []*Node) error {
+	inTurn := func(group grid.GroupID) error {
+		for _, n := range nodes {
+			if n.ID.Group != group {
+				continue
+			}
+			if err := b.restart(ctx, n); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var all errgroup.Group
+	for _, group := range append(b.grid.plan.Grid.Groups(), grid.Registry) {
+		all.Go(func() error { return inTurn(group) })
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	return inTurn(grid.Gateways)
+}
+
+// restart stops a replica only if the rest of its group can do without it. One that dies meanwhile is started again.
+func (b *bridge) restart(ctx context.Context, n *Node) (err error) {
+	const attempts = 3
+	if n.ID.Group == grid.Gateways {
+		return n.cycleKeepingPort(ctx)
+	}
+	others := slices.DeleteFunc(slices.Clone(b.nodes), func(o *Node) bool { return o == n || o.ID.Group != n.ID.Group || o.Running() })
+	_ = errors.Join(each(others, (*Node).Restart), awaitRest(ctx, others)) // a majority will do
+	if grid.Minority(b.grid.plan.Grid.Replicas) > 0 {
+		if err := b.grid.checkOthers(ctx, n.ID); err != nil && n.isReady(ctx) {
+			return fmt.Errorf("not restarting node %v: %w", n.ID, err)
+		} else if err != nil { // the group is down already
+			return errors.Join(n.Stop(), n.Restart())
+		}
+	}
+	for range attempts {
+		if err = n.cycle(ctx); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (n *Node) isReady(ctx context.Context) bool {
+	_, err := n.get(context.WithoutCancel(ctx), "/readyz")
+	return err == nil
+}
+
+// lastCallsTimeout is how long a gateway that has closed its port may go on with its open calls, while all new ones wait.
+const lastCallsTimeout = 1500 * time.Millisecond
+
+// cycleKeepingPort restarts a gateway that can't hand its socket over. This process takes the port the moment that it is
+// free, and gives it to the new one, so that clients wait instead of being refused.
+func (n *Node) cycleKeepingPort(ctx context.Context) error {
+	pid := n.PID()
+	if err := errors.Join(n.signal(syscall.SIGTERM), n.Resume()); err != nil {
+		return err
+	}
+	var listener net.Listener
+	// No sleep is short enough. A gateway that a load balancer watches keeps its port for some seconds.
+	for began := time.Now(); listener == nil && time.Since(began) < stopPatience; {
+		listener, _ = net.Listen("tcp", strings.TrimPrefix(n.Admin(), "http://"))
+	}
+	if listener == nil {
+		return n.cycle(ctx)
+	}
+	socket, err := program.Duplicate(listener.(syscall.Conn))
+	if listener.Close(); err != nil {
+		return n.cycle(ctx)
+	}
+	for began := time.Now(); dying(pid) && time.Since(began) < lastCallsTimeout; time.Sleep(exitPoll) {
+	}
+	err = errors.Join(n.Kill(), n.launchWith(program.Handover{Files: map[string]*os.File{program.FileClients: socket}}))
+	if err := errors.Join(err, socket.Close(), n.grid.writeManifest()); err != nil {
+		return fmt.Errorf("node %v: %w", n.ID, err)
+	}
+	return waitReady(ctx, []*Node{n})
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"meridian/internal/formats"
+	"meridian/internal/grid"
+	"meridian/internal/program"
+	"meridian/internal/replica"
+	"meridian/internal/sandbox"
+	"meridian/internal/store"
+	"meridian/internal/topology"
+)
+
+const (
+	// scratchDir, in a replica's data folder, is where the next build rehearses.
+	scratchDir = "rehearsal"
+	// copyAttempts allows for copies that a compaction has spoiled.
+	copyAttempts        = 5
+	rehearsalCacheBytes = 32 << 20
+)
+
+// Rehearse tries whether this build could take over a node that an earlier one is running: see program.RehearseFlag. It
+// converts a copy of the last checkpoint, and leaves the modules in use compiled in the node's cache.
+func Rehearse(folder topology.Folder, config *topology.Config, r program.Rehearsal) error {
+	if slices.Compare(r.From, formats.Current) > 0 {
+		return formats.Compare("the running build", r.From, "this one", formats.Current)
+	}
+	if config.ID().Group == grid.Gateways {
+		_, err := (&node{folder: folder, config: config}).gatewayConfig()
+		return err
+	}
+	engine, err := sandbox.NewEngine(folder.Path(config.Cache))
+	if err != nil {
+		return err
+	}
+	defer engine.Close()
+	cfg := replicaConfig(folder, config)
+	cfg.Load = engine.Load
+	for attempt := 1; ; attempt++ {
+		if err := rehearseOnCopy(cfg, r); !errors.Is(err, store.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) || attempt == copyAttempts {
+			return err
+		}
+	}
+}
+
+func rehearseOnCopy(cfg replica.Config, r program.Rehearsal) error {
+	state := filepath.Join(cfg.Dir, replica.StateFolder)
+	if !exists(state) {
+		return nil
+	}
+	if err := os.Mkdir(r.Scratch, 0o700); err != nil {
+		return err
+	}
+	defer os.RemoveAll(r.Scratch)
+	// Tables never change, so they are linked. Doing that both before and after the manifest is copied misses only one
+	// that came and went in between.
+	for _, tables := range []bool{true, false, true} {
+		if err := copyState(state, r.Scratch, tables); err != nil {
+			return err
+		}
+	}
+	s, err := store.Open(cfg.FS, r.Scratch, store.Options{CacheBytes: rehearsalCacheBytes, BlockCacheBytes: rehearsalCacheBytes})
+	if err != nil {
+		return err
+	}
+	return errors.Join(replica.Rehearse(cfg, s, r.From), s.Close())
+}
+
+// copyState links the large files of a store that is in use, or copies the others.
+func copyState(from, to string, tables bool) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		name := entry.Name()
+		source, target := filepath.Join(from, name), filepath.Join(to, name)
+		isTable := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob")
+		switch {
+		case entry.IsDir() || isTable != tables || strings.HasSuffix(name, ".staged") || strings.HasSuffix(name, store.IncrementSuffix):
+			continue
+		case tables:
+			err = os.Link(source, target)
+		default:
+			var data []byte
+			if data, err = os.ReadFile(source); err == nil {
+				err = os.WriteFile(target, data, 0o600)
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
+}

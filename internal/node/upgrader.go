@@ -1,0 +1,158 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/internal/formats"
+	"meridian/internal/grid"
+	"meridian/internal/pki"
+	"meridian/internal/process"
+	"meridian/internal/program"
+	"meridian/internal/upgrade"
+)
+
+// programPoll is how often a node that has been ordered to switch looks for a program that it lacks.
+const programPoll = 250 * time.Millisecond
+
+// An upgrader gives a node's upgrade.Agent a disk and a network, and carries out its decision to switch.
+//
+// Each step is logged as "upgrade", in this order: staged, rehearsed, fenced, ordered, switching, marked, forwarding (only by
+// a gateway), exec, and then by the new program started and opened.
+type upgrader struct {
+	node        *node
+	credentials *pki.Credentials
+	world       *process.World
+	agent       atomic.Pointer[upgrade.Agent] // frames may come before there is one
+	orders      chan *upgrade.Order           // holds the latest that is due
+	trouble     atomic.Pointer[error]         // why that has not been obeyed
+	logged      uint64                        // the last order that save has seen
+
+	fencing sync.Mutex
+	fenced  atomic.Bool
+}
+
+func newUpgrader(n *node, credentials *pki.Credentials) *upgrader {
+	return &upgrader{node: n, credentials: credentials, orders: make(chan *upgrade.Order, 1)}
+}
+
+func logStep(log *slog.Logger, step string) { log.Info("upgrade", "step", step) }
+
+// start needs the node's transport.
+func (u *upgrader) start() {
+	n := u.node
+	if u.fenced.Store(n.programs.Fenced()); u.fenced.Load() {
+		n.transport.Fence()
+	}
+	// A node that has never switched saves reading its program at each start. At worst it switches once to the one that it runs.
+	var running program.Sum
+	if mark, _ := n.programs.Mark(); mark.Program != "" {
+		running, _ = program.OwnSum()
+	}
+	u.world = process.New(n.transport, &n.clock)
+	u.agent.Store(upgrade.NewAgent(upgrade.Config{
+		Self: n.self.ID(), Replicas: n.config.Grid.Replicas, World: u.world, Log: n.log,
+		Formats: formats.Current, Program: running.Bytes(), Members: n.memberIDs, Verify: u.verify,
+		Saved: n.programs.Saved(), Save: u.save,
+		Switch: func(order *upgrade.Order) {
+			select {
+			case <-u.orders:
+			default:
+			}
+			u.orders <- order
+		},
+	}))
+}
+
+func (u *upgrader) verify(order *upgrade.Order) error {
+	return u.credentials.CheckSignature(order.Signed(), order.Signature)
+}
+
+// pending returns the order that this node has yet to obey, or nil.
+func (u *upgrader) pending() *upgrade.Order { return u.agent.Load().View().Order }
+
+func (u *upgrader) receive(from grid.NodeID, frame []byte) {
+	if agent := u.agent.Load(); agent != nil {
+		agent.Receive(from, frame)
+	}
+}
+
+func (u *upgrader) greet(peer grid.NodeID) {
+	if agent := u.agent.Load(); agent != nil {
+		agent.Greet(peer)
+	}
+}
+
+func (u *upgrader) save(data []byte) error {
+	if err := u.fence(); err != nil { // it was down while the others did
+		u.node.log.Warn("can't mark the disk against builds that can't switch", "error", err)
+	}
+	if err := u.node.programs.Save(data); err != nil {
+		return err
+	}
+	if id := u.pending().GetId(); id > u.logged {
+		u.logged = id
+		logStep(u.node.log, "ordered")
+	}
+	return nil
+}
+
+// fence makes this node refuse the builds that can't switch, and makes those refuse its disk. They would run the entries
+// of a rollout differently.
+func (u *upgrader) fence() error {
+	u.fencing.Lock()
+	defer u.fencing.Unlock()
+	n := u.node
+	if u.fenced.Load() {
+		return nil
+	}
+	if n.transport.Fence(); !n.isGateway() {
+		if err := (marks{data: n.folder.Path(n.config.Data)}).fence(); err != nil {
+			return err
+		}
+	}
+	if err := n.programs.Fence(); err != nil {
+		return err
+	}
+	u.fenced.Store(true)
+	logStep(n.log, "fenced")
+	return nil
+}
+
+// run calls stop with a successor, once the disk says that this is the program to start.
+func (u *upgrader) run(ctx context.Context, stop func(error)) {
+	var order *upgrade.Order
+	for again := (<-chan time.Time)(nil); ; {
+		select {
+		case order = <-u.orders:
+			logStep(u.node.log, "switching")
+		case <-again:
+		case <-ctx.Done():
+			return
+		}
+		if u.node.isGateway() {
+			u.agent.Load().Drained() // its open calls go on through its successor
+		}
+		path, err := u.mark(order)
+		if err == nil {
+			logStep(u.node.log, "marked")
+			stop(&successor{path: path, ordered: program.SumOf(order.Program), sharesLog: !order.ChangesFormats()})
+			return
+		}
+		if last := u.trouble.Swap(&err); last == nil || (*last).Error() != err.Error() {
+			u.node.log.Error("can't switch to the program that the grid has been ordered to run", "sha256", program.SumOf(order.Program), "error", err)
+		}
+		again = time.After(programPoll)
+	}
+}
+
+func (u *upgrader) mark(order *upgrade.Order) (path string, err error) {
+	programs, mark := u.node.programs, program.Mark{Program: program.SumOf(order.Program), From: formats.Current, To: formats.Of(order.To)}
+	if err := programs.Obtain(mark.Program); err != nil {
+		return "", err
+	}
+	return programs.Path(mark.Program), programs.SetMark(mark)
+}
