@@ -29,9 +29,10 @@ const connectTimeout = 3 * time.Second
 // A connection is a pipeline to one gateway.
 type connection struct {
 	net.Conn
-	socket   net.Conn // under any TLS
-	in       *bufio.Reader
-	extended time.Time
+	socket    net.Conn // under any TLS
+	in        *bufio.Reader
+	extended  time.Time
+	takesEras bool // an older gateway does not
 }
 
 // Read fails when the gateway has missed its heartbeats: a paused process breaks no connection.
@@ -88,6 +89,7 @@ func (c *Client) upgrade(conn *connection, gateway *url.URL) error {
 		return err
 	}
 	if response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == pipeline.Protocol {
+		conn.takesEras = response.Header.Get(pipeline.ErasHeader) != ""
 		return nil
 	}
 	var problem outcome.Problem

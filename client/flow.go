@@ -33,6 +33,7 @@ import (
 type flow struct {
 	flowKey
 	address    []byte
+	era        *grid.Era // the last that its service has given: see eras.go
 	generation uint64
 	name       []byte // of the session, as the grid sees it
 	made       uint64 // how many calls it has had
@@ -76,6 +77,7 @@ type call struct {
 	number    uint64
 	firstSent int64         // in milliseconds since 1970
 	stampedAt time.Duration // the same moment, by the steady clock
+	era       grid.Era      // its flow's at that moment
 	sentAt    time.Duration // of the latest attempt
 	tag       uint64        // of the attempt that is in flight; 0 if none is
 	doubted   bool          // some earlier attempt may have run, or may yet
@@ -114,8 +116,8 @@ const (
 	longestPause  = time.Second
 )
 
-func newFlow(key flowKey) *flow {
-	f := &flow{flowKey: key, address: []byte(key.target)}
+func newFlow(key flowKey, era *grid.Era) *flow {
+	f := &flow{flowKey: key, address: []byte(key.target), era: era}
 	f.begin(key.session.floor.Load())
 	return f
 }
@@ -203,7 +205,7 @@ func (l *link) advance(f *flow) {
 	stamp := time.Now().UnixMilli()
 	for ; f.held != nil; f.held = f.held.next {
 		f.number++
-		f.held.number, f.held.firstSent, f.held.stampedAt = f.number, stamp, l.now
+		f.held.number, f.held.firstSent, f.held.stampedAt, f.held.era = f.number, stamp, l.now, *f.era
 		l.send(f.held)
 	}
 }
@@ -281,7 +283,7 @@ func (l *link) send(c *call) {
 	l.write(&pipeline.Call{
 		Tag: c.tag, Address: f.address, Method: c.payload[:c.methodLen], Body: c.payload[c.methodLen:],
 		Session: f.name, Number: c.number, Received: f.first.number - 1,
-		FirstSent: uint64(c.firstSent), Deadline: beginBy,
+		FirstSent: uint64(c.firstSent), Era: c.era, UsesEras: l.conn != nil && l.conn.takesEras, Deadline: beginBy,
 		Timeout: uint64(min(patience, attemptTimeout).Milliseconds()), Patience: uint64(patience.Milliseconds()),
 	})
 }
@@ -294,6 +296,9 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		f.refusal.Code, f.refusal.RetryAfter, f.refusal.Body = o.Code, o.RetryAfter, append(f.refusal.Body[:0], o.Body...)
 	}
 	c.doubted = c.doubted && o.Code != outcome.Forbidden // every attempt had this token
+	if *f.era = cmp.Or(o.Era, *f.era); o.Code == outcome.StaleEra && c.doubted && c.prev == nil {
+		o.Code = outcome.Expired // a later call waits, since the refusal of one before it may yet show that it has not run
+	}
 	switch code := o.Code; {
 	case code == outcome.Timeout:
 		c.doubted = true
@@ -312,7 +317,7 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		if l.report(c, o); !f.behindHole(c) {
 			f.hole = c
 		}
-	case f.behindHole(c) && (code.Retryable() || isGap(code)):
+	case f.behindHole(c) && (code.Retryable() || isGap(code) || refusedForEra(o)):
 		c.refusal = outcome.Overloaded // it will have another number
 	case c.doubted && !(c.orphaned && isGap(code)) || c.prev != nil && isGap(code):
 		c.refusal = code
@@ -321,6 +326,8 @@ func (l *link) settle(c *call, o *pipeline.Outcome) {
 		// The calls before it have ended, so the service has lost the session, or its last number.
 		c.refusal = code
 		l.unnumber(c)
+	case refusedForEra(o):
+		l.renew(c, o.Era)
 	case code.Retryable():
 		c.refusal = code
 		l.tryAgain(c)
@@ -443,10 +450,13 @@ func (l *link) sweep(f *flow) {
 }
 
 func (l *link) dropIdleFlows() {
+	clear(l.eras)
 	for key, f := range l.flows {
 		if f.first == nil && l.now-f.idleSince >= flowLife {
 			f.session.raiseFloor(f.generation + 1)
 			delete(l.flows, key)
+		} else {
+			l.eras[key.target] = f.era
 		}
 	}
 }

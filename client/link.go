@@ -47,6 +47,7 @@ type link struct {
 	backAt    time.Duration // when a connection last ended a silence of flowLife
 	fruitful  time.Duration // when the connection was made, or last brought an outcome
 	flows     map[flowKey]*flow
+	eras      eras
 	busy      []*flow          // all that have calls, and until the next sweep some that no longer do
 	attempts  map[uint64]*call // by tag
 	acks      map[uint64]*ack  // likewise
@@ -63,7 +64,10 @@ type ending struct {
 }
 
 func newLink(c *Client, index int) *link {
-	return &link{client: c, gateway: index, wake: make(chan struct{}, 1), flows: map[flowKey]*flow{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{}}
+	return &link{
+		client: c, gateway: index, wake: make(chan struct{}, 1),
+		flows: map[flowKey]*flow{}, eras: eras{}, attempts: map[uint64]*call{}, acks: map[uint64]*ack{},
+	}
 }
 
 var spareEndings = sync.Pool{New: func() any { return new([]ending) }}
@@ -128,7 +132,7 @@ func (l *link) add(key flowKey, c *call) {
 	}
 	f := l.flows[key]
 	if f == nil {
-		f = newFlow(key)
+		f = newFlow(key, l.eras.of(key.target))
 		l.flows[key] = f
 	}
 	if !f.listed {

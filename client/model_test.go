@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"meridian/internal/grid"
 	"meridian/internal/outcome"
 	"meridian/internal/pipeline"
 	"meridian/internal/wire"
@@ -34,6 +35,10 @@ type model struct {
 	expired  int  // stamps below this are too old
 	forgot   bool // a session, and far sooner than a real service would
 
+	// The service's era is the step. If its clocks were ahead, it has forgotten every stamp, and runs only calls with recent eras.
+	wasAhead bool
+	staleEra grid.Era // and all below it
+
 	ran  []int // calls, in the order in which they did
 	told map[int]error
 }
@@ -48,6 +53,7 @@ type modelSession struct {
 	bodies  [][]byte // of the calls that have run
 	dropped uint64
 	newest  int
+	era     grid.Era // the highest of those calls
 }
 
 func (m *model) collect() {
@@ -66,6 +72,11 @@ func (m *model) collect() {
 			if m.stamps[identity] == 0 {
 				m.stamps[identity] = m.step
 			}
+			if slices.ContainsFunc(m.attempts, func(open modelAttempt) bool {
+				return open.Era != a.Era && open.Number == a.Number && bytes.Equal(open.Session, a.Session) && bytes.Equal(open.Body, a.Body)
+			}) {
+				m.Fatalf("call %s has changed its era while an attempt is open", a.Body)
+			}
 			a.stamp = m.stamps[identity]
 			m.attempts = append(m.attempts, a)
 		}
@@ -74,8 +85,8 @@ func (m *model) collect() {
 
 // serve follows the host's onClientCall.
 func (m *model) serve(a modelAttempt) pipeline.Outcome {
-	s := m.sessions[string(a.Session)]
-	if s == nil || s.newest < m.expired && m.step < m.steps && m.IntN(16) == 0 {
+	s, era := m.sessions[string(a.Session)], grid.Era(m.step)
+	if s == nil || m.step < m.steps && (s.newest < m.expired && m.IntN(16) == 0 || m.wasAhead && s.era <= m.staleEra && m.IntN(2) == 0) {
 		m.forgot, s = m.forgot || s != nil, new(modelSession)
 		m.sessions[string(a.Session)] = s
 	}
@@ -86,6 +97,8 @@ func (m *model) serve(a modelAttempt) pipeline.Outcome {
 	switch {
 	case a.Number <= s.dropped || a.IsAck() || a.stamp < m.expired && (a.Number > ran || m.IntN(2) == 0):
 		return pipeline.Outcome{Code: outcome.Expired}
+	case a.Number > ran && m.wasAhead && a.Era <= m.staleEra:
+		return pipeline.Outcome{Code: outcome.StaleEra, Era: era}
 	case a.Number > ran+1:
 		return pipeline.Outcome{Code: outcome.Gap}
 	case a.Number > ran:
@@ -93,10 +106,10 @@ func (m *model) serve(a modelAttempt) pipeline.Outcome {
 		if len(m.ran) > 0 && call <= m.ran[len(m.ran)-1] {
 			m.Fatalf("call %d has run after %v", call, m.ran)
 		}
-		m.ran = append(m.ran, call)
+		m.ran, s.era = append(m.ran, call), max(s.era, a.Era)
 		s.bodies, s.newest, s.dropped = append(s.bodies, a.Body), max(s.newest, a.stamp), max(s.dropped, min(a.Received, ran))
 	}
-	return pipeline.Outcome{Code: outcome.Replied, Body: append(bytes.Repeat([]byte(" "), m.IntN(2)*ackIdleBytes), s.bodies[a.Number-1]...)}
+	return pipeline.Outcome{Code: outcome.Replied, Era: era, Body: append(bytes.Repeat([]byte(" "), m.IntN(2)*ackIdleBytes), s.bodies[a.Number-1]...)}
 }
 
 // pick takes the first of a list half of the time, and else any.
@@ -195,6 +208,11 @@ func (m *model) settle() {
 }
 
 func TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal(t *testing.T) {
+	t.Run("with right clocks", func(t *testing.T) { searchModel(t, false) })
+	t.Run("after clocks were ahead", func(t *testing.T) { searchModel(t, true) })
+}
+
+func searchModel(t *testing.T, wasAhead bool) {
 	for seed := range uint64(5000) {
 		c, err := New(Config{Gateways: []string{"http://localhost:1"}, Connections: 1, Timeout: 20 * time.Second})
 		if err != nil {
@@ -203,7 +221,7 @@ func TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal(t *testing.T) {
 		socket, far := net.Pipe()
 		far.Close()
 		m := &model{
-			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket},
+			T: t, Rand: rand.New(rand.NewPCG(seed, 0)), link: c.links[0], conn: &connection{Conn: socket, socket: socket, takesEras: true}, wasAhead: wasAhead,
 			sessions: map[string]*modelSession{}, stamps: map[string]int{}, acked: map[string]uint64{}, told: map[int]error{},
 		}
 		m.link.started, m.link.conn = true, m.conn // the test plays the link's goroutines
@@ -222,6 +240,8 @@ func TestNoCallRunsTwiceOutOfOrderOrAfterItsRefusal(t *testing.T) {
 				m.pass(time.Duration(m.IntN(1500)) * time.Millisecond)
 			case roll < 93:
 				m.reconnect()
+			case roll < 97 && wasAhead:
+				m.staleEra = max(m.staleEra, grid.Era(max(0, m.step-m.IntN(20))))
 			case roll < 99 && faults != 1:
 				m.expired = max(m.expired, m.step-m.IntN(20))
 			case roll == 99 && faults != 2:

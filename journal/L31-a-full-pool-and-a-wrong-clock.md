@@ -17,14 +17,13 @@ It is now a set of spans ([`host/stamps.go`](../internal/host/stamps.go)). A ser
 lower ones. So the gap that a jump leaves stays open, even if one session spans it. With too many spans a gap is closed, which only refuses more. That is the one that is shortest for its distance from the wall time: the true time
 can only be in the gap of a jump that is longer than the time since. Clients that scatter stamps all over that gap can still close it, and then the service refuses what it did before.
 
-**Open: when the true time comes to those spans,** fresh calls are told `expired`, for as long as the clocks were wrong. No fix is possible while a call is known only by what its client chose for it. A service with finite
+**When the true time comes to those spans,** fresh calls were told `expired`, for as long as the clocks were wrong. No fix is possible while a call is known only by what its client chose for it. A service with finite
 space has fewer states than there are sets of first calls, so two sets leave the same state, and a call that is a resend after one is fresh after the other. When the clocks show its stamp, the service must refuse it in both, or run it twice in one.
-Nor can it refuse new sessions in place of forgetting: it can't tell a wrong time from the true one, so it could never forget any. More room only takes more sessions. No fix is left to try.
+Nor can it refuse new sessions in place of forgetting: it can't tell a wrong time from the true one, so it could never forget any. More room only takes more sessions. So a call now also carries a number that the service has chosen: its [era](eras.md).
 
 **The tests.** In `internal/sim`: `TestAFullPoolMakesNoSmallServiceForgetOnAWrongClock`, and `TestAServiceThatIsShortOfRoomForgetsItsSessionsAfterAnOutage` for the other side;
 `TestAServiceThatIsShortOfRoomServesOnceClocksAreRightAgain`, `TestFreshCallsAreServedOnceClocksAreRightAgain` and `TestFreshCallsAreServedAfterAMoveOnceClocksAreRightAgain`. In `host`:
-`TestStampsFromTheFutureStopOnlyTheirOwnSessions` and `TestNoCallRunsAgainOnceItsMarkHasGone`. For the spans, `TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain` in `internal/sim`, and those of `host/stamps_test.go`,
-of which `TestFreshCallsAreServedWhenTheTrueTimeReachesForgottenStamps` is expected to fail.
+`TestStampsFromTheFutureStopOnlyTheirOwnSessions` and `TestNoCallRunsAgainOnceItsMarkHasGone`. For the spans, `TestAServiceWhoseMarksOverflowedServesOnceClocksAreRightAgain` in `internal/sim`, and those of `host/stamps_test.go`.
 
 **What it costs.** After a jump, services keep up to half of their allowance of sessions for longer. Marks take up to 16 MiB of each service's disk, and move with it. While there are marks from the future, a new call
 looks for one in the store. It changes what an entry does (`entryFormat`), and a service's head (`savedFormat`). The spans add up to 18 bytes each to that head, and a search among them to each client's call.

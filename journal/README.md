@@ -133,7 +133,7 @@ Those that are still open are in [the known issues](../README.md#known-issues).
 - [L29](L29-a-step-of-the-clients-clock.md): a step of the client's clock let a later call pass one in doubt.
 - [L30](L30-a-divergence-with-a-sound-disk.md): a leader with a sound disk diverged once, under orders of 550 moves.
 - [L31](L31-a-dispute-is-settled-by-a-guess.md): a dispute is settled by a guess.
-- [L31](L31-a-full-pool-and-a-wrong-clock.md): a full pool made services forget sessions on a wrong clock.
+- [L31](L31-a-full-pool-and-a-wrong-clock.md): a full pool made services forget sessions on a wrong clock. [Eras](eras.md) tell fresh calls from forgotten ones.
 - [L31](L31-a-retired-group-answers.md): a retired group that came back answered from a stale copy.
 - [L32](L32-a-diverged-replica-is-believed.md): a diverged replica is believed before its peers have compared.
 - [L37](L37-old-ticket-answers-a-new-call.md): a ticket that had outlasted its session answered another call.

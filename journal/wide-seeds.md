@@ -22,6 +22,7 @@ its handlers don't fail, and its network may deliver a frame twice, so that no g
 | a group is retired as dead that is only cut off, paused or switched off, and comes back. A gateway reaches little else, and restarts, also with an old disk | no attempt that is made after the second step is answered by that group, and no service hears a reply that it gave after the last |
 | replicas diverge, mostly scribes, while some followers get their entries late | each is rebuilt, and misleads nobody |
 | a minority can't fetch a move's copy, another is lost at the commit, and the one holder is long out of touch | once that is back, the group answers without the lost or the source |
+| all clocks are ahead while services run calls and forget them, and then the true time comes to those stamps | those calls, sent again among fresh ones with [eras](eras.md), don't run |
 
 Their gateways have the [lease](L31-a-retired-group-answers.md). The gateway's side of `retire --dead` can't run in the simulation, so [`presumed_dead.go`](../internal/sim/presumed_dead.go) takes the same steps.
 

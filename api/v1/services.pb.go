@@ -276,8 +276,11 @@ type CallIdentity struct {
 	Session         string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Number          uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`                                              // from 1, for each session and service; calls run in this order
 	FirstSentUnixMs int64                  `protobuf:"varint,3,opt,name=first_sent_unix_ms,json=firstSentUnixMs,proto3" json:"first_sent_unix_ms,omitempty"` // the same in every resend
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last era that the service had given when the call was first sent, or 0. It is the same in every resend.
+	// Without it, a service whose clocks were once ahead may answer "expired" to a fresh call: see docs/http.md.
+	Era           *uint64 `protobuf:"varint,4,opt,name=era,proto3,oneof" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallIdentity) Reset() {
@@ -331,11 +334,19 @@ func (x *CallIdentity) GetFirstSentUnixMs() int64 {
 	return 0
 }
 
+func (x *CallIdentity) GetEra() uint64 {
+	if x != nil && x.Era != nil {
+		return *x.Era
+	}
+	return 0
+}
+
 type CallResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"` // where the call ran
 	Epoch         uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Era           uint64                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // for the next calls to this service, if the identity had that field
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +398,13 @@ func (x *CallResponse) GetGroup() uint32 {
 func (x *CallResponse) GetEpoch() uint32 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CallResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1504,15 +1522,18 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x125\n" +
 	"\bidentity\x18\x04 \x01(\v2\x19.meridian.v1.CallIdentityR\bidentity\x12(\n" +
-	"\x10deadline_unix_ms\x18\x05 \x01(\x04R\x0edeadlineUnixMs\"m\n" +
+	"\x10deadline_unix_ms\x18\x05 \x01(\x04R\x0edeadlineUnixMs\"\x8c\x01\n" +
 	"\fCallIdentity\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12+\n" +
-	"\x12first_sent_unix_ms\x18\x03 \x01(\x03R\x0ffirstSentUnixMs\"N\n" +
+	"\x12first_sent_unix_ms\x18\x03 \x01(\x03R\x0ffirstSentUnixMs\x12\x15\n" +
+	"\x03era\x18\x04 \x01(\x04H\x00R\x03era\x88\x01\x01B\x06\n" +
+	"\x04_era\"`\n" +
 	"\fCallResponse\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"[\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\x04R\x03era\"[\n" +
 	"\fWhereRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\"\n" +
 	"\n" +
@@ -1656,6 +1677,7 @@ func file_api_v1_services_proto_init() {
 		return
 	}
 	file_api_v1_tenants_proto_init()
+	file_api_v1_services_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_services_proto_msgTypes[14].OneofWrappers = []any{}

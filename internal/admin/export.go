@@ -195,7 +195,7 @@ func (s *Server) call(ctx context.Context, address, method string, body []byte) 
 	caller := Caller(ctx)
 	call := router.Call{
 		Address: []byte(address), Method: []byte(method), Body: body,
-		Session: caller.Session([]byte(rand.Text())), Number: 1,
+		Session: caller.Session([]byte(rand.Text())), Number: 1, Eras: router.RoutersEra,
 		FirstSent: grid.Time(s.cfg.Router.Now().UnixNano()), Timeout: within(ctx, pageTimeout),
 	}
 	o, err := await(ctx, func(done func(router.Outcome, error)) {

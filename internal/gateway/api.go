@@ -82,7 +82,7 @@ func (a api) Call(ctx context.Context, r *connect.Request[apiv1.CallRequest]) (*
 	if a.gateway.metrics.count(e.Code); e.Code != outcome.Replied {
 		return nil, apiError(e)
 	}
-	return connect.NewResponse(&apiv1.CallResponse{Body: e.Body, Group: uint32(e.Route.Owner), Epoch: uint32(e.Route.Epoch)}), nil
+	return connect.NewResponse(&apiv1.CallResponse{Body: e.Body, Group: uint32(e.Route.Owner), Epoch: uint32(e.Route.Epoch), Era: uint64(e.Era)}), nil
 }
 
 func (a api) call(ctx context.Context, r *apiv1.CallRequest, header http.Header) ending {
@@ -90,6 +90,7 @@ func (a api) call(ctx context.Context, r *apiv1.CallRequest, header http.Header)
 	c := pipeline.Call{
 		Address: []byte(r.Address), Method: []byte(r.Method), Body: r.Body, Deadline: r.DeadlineUnixMs,
 		Session: []byte(id.GetSession()), Number: id.GetNumber(), FirstSent: uint64(id.GetFirstSentUnixMs()),
+		UsesEras: id != nil && id.Era != nil, Era: grid.Era(id.GetEra()),
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		c.Timeout = uint64(max(1, time.Until(deadline).Milliseconds()))
@@ -126,6 +127,7 @@ var apiCodes = map[outcome.Code]connect.Code{
 	outcome.RateLimited:     connect.CodeResourceExhausted,
 	outcome.Gap:             connect.CodeFailedPrecondition,
 	outcome.UnknownSession:  connect.CodeFailedPrecondition,
+	outcome.StaleEra:        connect.CodeFailedPrecondition,
 	outcome.BadStamp:        connect.CodeInvalidArgument,
 	outcome.Malformed:       connect.CodeInvalidArgument,
 	outcome.TooLarge:        connect.CodeInvalidArgument,
@@ -143,5 +145,6 @@ func apiError(e ending) *connect.Error {
 	err.Meta().Set("Meridian-Retryable", strconv.FormatBool(p.Retryable))
 	setRetryAfter(err.Meta(), e.RetryAfter)
 	setRoute(err.Meta(), e.Route)
+	setEra(err.Meta(), e.Era)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -58,7 +59,12 @@ func routed(c *pipeline.Call, session grid.SessionID) router.Call {
 	if c.Timeout != 0 {
 		timeout = pipeline.Duration(c.Timeout)
 	}
+	eras := router.NoEras
+	if c.UsesEras {
+		eras = router.ClientsEra
+	}
 	return router.Call{
+		Eras: eras, Era: c.Era,
 		Address: c.Address, Method: c.Method, Body: c.Body,
 		Timeout: timeout, Patience: pipeline.Duration(c.Patience), DeferredTimeout: c.DeferredTimeout(),
 		Session: session, Number: c.Number, Received: c.Received, FirstSent: grid.Time(c.FirstSent) * grid.Time(time.Millisecond),
@@ -78,7 +84,11 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		session.id = b.Session(c.Session)
 	}
 	ended := make(chan router.Outcome, 1)
-	g.cfg.Router.Call([]router.Call{routed(c, session.id)}, func(o router.Outcome) {
+	call := routed(c, session.id)
+	if lent {
+		call.Eras = router.RoutersEra
+	}
+	g.cfg.Router.Call([]router.Call{call}, func(o router.Outcome) {
 		if lent && o.Code.Ran() {
 			g.sessions.put(borrower{b.Subject, address}, pooledSession{session.id, session.number + 1, began, session.name})
 		} else if lent && o.Code == outcome.Overloaded && session.number > 0 {
@@ -94,11 +104,16 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 	case <-ctx.Done():
 	}
 	if e.Returned != nil {
-		c.Body = *e.Returned
+		if c.Body = *e.Returned; lent && e.Era != 0 {
+			c.UsesEras, c.Era = true, e.Era
+		}
 		e.Outcome = g.resend(ctx, b, c, began.Add(routed(c, session.id).Timeout), !e.TurnedAway)
 	}
 	if len(e.Body) <= maxCopiedBytes {
 		e.Body = bytes.Clone(e.Body) // so that a client that doesn't read it pins no frame of answers
+	}
+	if lent {
+		e.Era = 0 // it is of use only in an identity
 	}
 	g.metrics.seconds.Observe(time.Since(began).Seconds())
 
@@ -109,7 +124,7 @@ func (g *Gateway) call(ctx context.Context, b *bearer, c *pipeline.Call, room in
 		e.retryable, e.Body = false, []byte("the call had no identity of the client's, so sending it again could run it twice")
 	case lent && (e.Code == outcome.Gap || e.Code == outcome.UnknownSession):
 		e.Code, e.retryable = outcome.Unavailable, true // the lent session had expired, which is not the client's affair
-	case lent && e.Code == outcome.Expired && e.TurnedAway:
+	case lent && (e.Code == outcome.Expired && e.TurnedAway || e.Code == outcome.StaleEra):
 		e.Code, e.retryable = outcome.Unavailable, true
 		e.Body = []byte("the service can't tell this call from those that it has forgotten, as happens just after its group " +
 			"was retired while it was down, or if clocks are or were wrong: see `meridian status`")
@@ -124,6 +139,7 @@ func (g *Gateway) serveCall(w http.ResponseWriter, r *http.Request, b *bearer) {
 	e := g.callFromRequest(w, r, b)
 	g.metrics.count(e.Code)
 	setRoute(w.Header(), e.Route)
+	setEra(w.Header(), e.Era)
 	g.forwarder.sayLast(w.Header())
 	if e.Code != outcome.Replied {
 		setRetryAfter(w.Header(), e.RetryAfter)
@@ -200,7 +216,7 @@ func parseCall(escapedPath string, header http.Header) (c pipeline.Call, identif
 	// A header that is present but empty is an error: its sender believes that it may resend.
 	identities := header["Meridian-Call"]
 	if identified = len(identities) > 0; identified && (len(identities) > 1 || !parseIdentity(identities[0], &c)) {
-		return c, true, &denial{outcome.Malformed, "send one Meridian-Call header, as SESSION/NUMBER/FIRST_SENT_UNIX_MS"}
+		return c, true, &denial{outcome.Malformed, "send one Meridian-Call header, as SESSION/NUMBER/FIRST_SENT_UNIX_MS or SESSION/NUMBER/FIRST_SENT_UNIX_MS/ERA"}
 	}
 	if !parseNumber(header.Get("Meridian-Received"), &c.Received) {
 		return c, identified, &denial{outcome.Malformed, "Meridian-Received is a call's number"}
@@ -224,7 +240,10 @@ func keyWithoutIdentity(header http.Header, identified bool) *denial {
 
 func parseIdentity(text string, c *pipeline.Call) bool {
 	parts := strings.Split(text, "/")
-	if len(parts) != 3 || parts[1] == "" || parts[2] == "" {
+	if c.UsesEras = len(parts) == 4; len(parts) != 3 && !c.UsesEras || slices.Contains(parts[1:], "") {
+		return false
+	}
+	if c.UsesEras && !parseNumber(parts[3], (*uint64)(&c.Era)) {
 		return false
 	}
 	c.Session = []byte(parts[0])
@@ -245,6 +264,12 @@ func setRoute(header http.Header, route grid.Route) {
 	if route.Epoch != 0 {
 		header.Set("Meridian-Group", route.Owner.String())
 		header.Set("Meridian-Epoch", strconv.FormatUint(uint64(route.Epoch), 10))
+	}
+}
+
+func setEra(header http.Header, era grid.Era) {
+	if era != 0 {
+		header.Set("Meridian-Era", strconv.FormatUint(uint64(era), 10))
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"meridian/api/v1/apiv1connect"
-	"meridian/internal/grid"
 	"meridian/internal/pipeline"
 	"meridian/internal/process"
 )
@@ -22,7 +21,7 @@ const (
 	// can cross a request, which is unlikely only after such a silence.
 	idleGrace = 5 * time.Second
 	// forwardLimit outlasts any call that a service has taken.
-	forwardLimit = grid.MaxReplyWait + time.Minute
+	forwardLimit = pipeline.MaxDeferredTimeout
 	forwardPoll  = 20 * time.Millisecond
 )
 

@@ -206,7 +206,7 @@ func (p *pipe) takeOutcome(o router.Outcome) {
 	if p.gateway.release(p.bearer, int64(o.Tag&^ackMark>>pipeline.TagBits)); o.Tag&ackMark == 0 {
 		p.gateway.metrics.count(o.Code)
 	}
-	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, RetryAfter: o.RetryAfter, Body: o.Body})
+	p.answer(&pipeline.Outcome{Tag: o.Tag & (1<<pipeline.TagBits - 1), Code: o.Code, Route: o.Route, RetryAfter: o.RetryAfter, Era: o.Era, Body: o.Body})
 }
 
 func (p *pipe) answer(o *pipeline.Outcome) {
@@ -239,7 +239,7 @@ func (p *pipe) discard() {
 // writeOutcomes sends all that gathered during its last write, so batches grow with the load.
 func (p *pipe) writeOutcomes(conn net.Conn) error {
 	conn.SetWriteDeadline(time.Now().Add(bodyTimeout))
-	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n\r\n")
+	_, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+pipeline.Protocol+"\r\n"+pipeline.ErasHeader+": 1\r\n\r\n")
 	heartbeat := time.NewTicker(pipeline.Heartbeat)
 	defer heartbeat.Stop()
 	var outcomes unsent

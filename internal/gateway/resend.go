@@ -22,9 +22,11 @@ func (g *Gateway) resend(ctx context.Context, b *bearer, c *pipeline.Call, until
 	for pause := forwardPoll; ; pause = min(2*pause, time.Second/2) {
 		c.Timeout = uint64(max(1, time.Until(until).Milliseconds()))
 		o := g.uplinkOf(b).call(ctx, c)
-		mayRun = mayRun || o.Code.Kind() != outcome.Refusal
+		if mayRun = mayRun || o.Code.Kind() != outcome.Refusal; mayRun && o.Code == outcome.StaleEra {
+			o.Code = outcome.Expired
+		}
 		if !mayRun || o.Code.Ran() || o.Code == outcome.Expired {
-			return router.Outcome{Code: o.Code, Route: o.Route, Body: o.Body, RetryAfter: o.RetryAfter}
+			return router.Outcome{Code: o.Code, Route: o.Route, Era: o.Era, Body: o.Body, RetryAfter: o.RetryAfter}
 		}
 		if time.Now().After(until) || !process.Sleep(ctx, pause) {
 			return router.Outcome{Code: outcome.Timeout}

@@ -16,6 +16,10 @@ func (id SessionID) Subject() uint32 { return uint32(id[0] >> 32) }
 // An AttemptID tells a gateway's attempts at one call apart, across its lives too.
 type AttemptID uint32
 
+// An Era is a rising number that a service gives its clients, and that they put in the identities of later calls. It proves that
+// such a call is too new to have run and been forgotten, whatever its stamp says: see host/eras.go. 0 is none.
+type Era uint64
+
 // A ClientCall is one attempt at a call from outside. Unlike a call between services it is in no group's
 // custody until it runs: any attempt may be lost, and the gateway resends.
 type ClientCall struct {
@@ -28,6 +32,7 @@ type ClientCall struct {
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number, and won't ask again
 	FirstSent Time
+	Era       Era
 	Deadline  Time          // the wall time after which it is rejected instead of begun, or 0
 	Waited    time.Duration // since an earlier attempt was Taken, which counts toward MaxGapWait
 	Method    []byte        // empty, like the body, if the gateway takes the deadline to have passed; then it is Busy until it has
@@ -75,10 +80,17 @@ func CallerOf(rest []byte) Caller {
 	return caller
 }
 
+// hasEra is set in the encoding of the gateway, if an Era comes before the session.
+const hasEra = 1 << 16
+
 // Append encodes c as a message of KindClientCall.
 func (c *ClientCall) Append(b []byte) []byte {
 	b = appendHeader(b, KindClientCall, c.To, c.Epoch)
-	b = c.appendAttempt(wire.Uint(b, c.Gateway))
+	if c.Era == 0 {
+		b = c.appendAttempt(wire.Uint(b, c.Gateway))
+	} else {
+		b = wire.Uint(c.appendAttempt(wire.Uint(b, uint64(c.Gateway)|hasEra)), c.Era)
+	}
 	b = wire.Fixed(wire.Fixed(b, c.Session[0]), c.Session[1])
 	b = wire.Uint(wire.Uint(b, c.Number), c.Received)
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.FirstSent), c.Deadline), c.Waited)
@@ -91,8 +103,12 @@ func (c *ClientCall) Decode(b []byte) error {
 	if Kind(r.Uint()) != KindClientCall {
 		return wire.ErrMalformed
 	}
-	c.To, c.Epoch, c.Gateway = ServiceID(r.Uint()), Epoch(r.Uint()), uint16(r.Uint())
+	c.To, c.Epoch = ServiceID(r.Uint()), Epoch(r.Uint())
+	gateway := r.Uint()
 	c.Attempt, c.Caller = readAttempt(&r)
+	if c.Gateway, c.Era = uint16(gateway), 0; gateway&hasEra != 0 {
+		c.Era = Era(r.Uint())
+	}
 	c.Session = SessionID{r.Fixed(), r.Fixed()}
 	c.Number, c.Received, c.FirstSent, c.Deadline = r.Uint(), r.Uint(), Time(r.Uint()), Time(r.Uint())
 	c.Waited, c.Method, c.Body = time.Duration(r.Uint()), r.Bytes(), r.Rest()
@@ -123,7 +139,7 @@ const (
 	Gap
 	// UnknownSession: as Gap, but the service has no record of the session, which may have expired.
 	UnknownSession
-	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time.
+	// BadStamp: this attempt was not accepted, because its stamp is too far from the group's wall time, or its era has yet to come.
 	BadStamp
 	// OverShare: as Busy, but what has no room is this session's subject. Others' calls should not wait behind it.
 	OverShare
@@ -154,6 +170,8 @@ type Answer struct {
 	Route   Route     // where the call ran, or for Moved where to go
 	// Wait is about how long a further call from a client would wait for the service, to the millisecond.
 	Wait time.Duration
+	// Era is the service's. It comes with an outcome, and with Expired or BadStamp if the call's own era is the reason for those.
+	Era  Era
 	Body []byte
 }
 
@@ -163,7 +181,7 @@ func (a *Answer) Append(b []byte) []byte {
 	b = wire.Fixed(wire.Fixed(b, a.Session[0]), a.Session[1])
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Number), a.Status), a.Attempt)
 	b = wire.Uint(wire.Uint(wire.Uint(b, a.Route.Owner), a.Route.Epoch), a.Wait.Milliseconds())
-	return wire.Bytes(b, a.Body)
+	return wire.Bytes(wire.Uint(b, a.Era), a.Body)
 }
 
 // Read takes the next Answer from r.
@@ -171,5 +189,6 @@ func (a *Answer) Read(r *wire.Reader) {
 	a.Service, a.Session = ServiceID(r.Uint()), SessionID{r.Fixed(), r.Fixed()}
 	a.Number, a.Status, a.Attempt = r.Uint(), Status(r.Uint()), AttemptID(r.Uint())
 	a.Route = Route{Owner: GroupID(r.Uint()), Epoch: Epoch(r.Uint())}
-	a.Wait, a.Body = time.Duration(min(r.Uint(), uint64(MaxSpan.Milliseconds())))*time.Millisecond, r.Bytes()
+	a.Wait = time.Duration(min(r.Uint(), uint64(MaxSpan.Milliseconds()))) * time.Millisecond
+	a.Era, a.Body = Era(r.Uint()), r.Bytes()
 }

@@ -28,7 +28,7 @@ import (
 // Clocks only decide when to forget, and so whether new calls are served: those need stamps outside forgotten.
 // That is why it grows as late as can be, and records only give way to marks when their stamps are old by the settled
 // wall time, which leaves out recent forward jumps. A stamp that is merely out of step with the wall time is refused with no record, so that the call can be
-// sent again when the clocks agree.
+// sent again when the clocks agree. A call that carries a recent era needs no stamp outside forgotten: eras.go has that argument.
 
 // An outcome is saved as its status, the route at which the call ran, its expiry, the call's stamp, and its body.
 type outcome struct {
@@ -84,12 +84,16 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		w.answer(s, c.Gateway, id, o)
 		return 0
 	}
+	if c.Era > s.era() && !s.standIn {
+		w.refuseForEra(s, &c, grid.BadStamp)
+		return 0
+	}
 	recorded := c.Number <= known.ran && c.FirstSent <= known.newestStamp
 	if !recorded && w.tooOld(&c) {
 		// Only now can the service still say that the call is behind a hole, and has not run. That frees all the calls behind it
 		// too. Else each of those might be too old by the time that it is the first, and its client would wait for them all.
-		stuck := c.Number > known.ran+1 && c.Received == c.Number-1 && !s.forgot(id.session, c.FirstSent)
-		s.forget(id.session, c.FirstSent) // so that Expired stays true if the wall time goes back
+		stuck := c.Number > known.ran+1 && c.Received == c.Number-1 && !s.mayBeForgotten(&c)
+		s.expire(&c)
 		if stuck {
 			w.refuse(message, s.gapStatus(id.session))
 			return 0
@@ -99,15 +103,19 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		w.dropOutcomes(s, id.session, &known, min(c.Received, known.ran), grid.Never)
 		s.sessions.put(s, id.session, known)
 	}
-	switch wall := w.env.Wall(); {
+	switch {
 	case c.Number <= known.dropped:
 		w.refuse(message, grid.Expired)
 	case c.Number <= known.ran:
 		w.answerAgain(s, id, &c, message)
-	case s.forgot(id.session, c.FirstSent):
+	case s.mayBeForgotten(&c):
+		if c.FirstSent > 0 && !s.standIn && !w.outOfStep(c.FirstSent) {
+			w.refuseForEra(s, &c, grid.Expired)
+			break
+		}
 		w.env.Note("expired resend")
 		w.refuse(message, grid.Expired)
-	case lifetimes.OutcomeLife.Exceeded(wall.Sub(c.FirstSent)) || lifetimes.MaxStampLead.Exceeded(c.FirstSent.Sub(wall)):
+	case w.outOfStep(c.FirstSent):
 		w.env.Note("stamp out of step")
 		w.refuse(message, grid.BadStamp)
 	case c.Number > known.ran+1 && !w.mayHold(s, message):
@@ -119,7 +127,7 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		w.holdEarly(s, id, slices.Clone(message), s.clock.Add(max(0, left)))
 		w.taken(s, &c)
 		s.sweepBy(s.earlyClients[id].until)
-	case len(c.Method) == 0 && c.Deadline >= wall:
+	case len(c.Method) == 0 && c.Deadline >= w.env.Wall():
 		w.env.Note("call without its body before its deadline")
 		w.refuse(message, grid.Busy)
 	default:
@@ -137,6 +145,12 @@ func (w *crew) onClientCall(s *service, message []byte) int64 {
 		}
 	}
 	return 0
+}
+
+// outOfStep reports whether a stamp is too far from the wall time for its call to run.
+func (w *crew) outOfStep(stamp grid.Time) bool {
+	wall, l := w.env.Wall(), &w.env.Limits.Client
+	return l.OutcomeLife.Exceeded(wall.Sub(stamp)) || l.MaxStampLead.Exceeded(stamp.Sub(wall))
 }
 
 // gapStatus is the refusal of a call that lacks a lower number.
@@ -191,9 +205,14 @@ func (w *crew) runClientCall(s *service, c *grid.ClientCall, known session) int6
 
 // taken tells a gateway that a call has left the mailbox, though it has no outcome yet.
 func (w *crew) taken(s *service, c *grid.ClientCall) {
-	w.tell(c.Gateway, &grid.Answer{
-		Service: s.id, Session: c.Session, Number: c.Number, Status: grid.Taken, Attempt: c.Attempt, Route: w.host.rows[s.id].Route, Wait: s.clientsWait(),
-	})
+	a := w.answerToAttempt(s, c, grid.Taken)
+	w.tell(c.Gateway, &a)
+}
+
+func (w *crew) answerToAttempt(s *service, c *grid.ClientCall, status grid.Status) grid.Answer {
+	return grid.Answer{
+		Service: s.id, Session: c.Session, Number: c.Number, Status: status, Attempt: c.Attempt, Route: w.host.rows[s.id].Route, Wait: s.clientsWait(),
+	}
 }
 
 // announceDeparture tells the gateways where a service has gone, if it has put off replies or has had clients' calls copied. A gateway
@@ -271,7 +290,7 @@ func (w *crew) answerAgain(s *service, id clientCallID, c *grid.ClientCall, mess
 
 func (w *crew) answer(s *service, gateway uint16, id clientCallID, o outcome) {
 	w.tell(gateway, &grid.Answer{
-		Service: s.id, Session: grid.SessionID(id.session), Number: id.number, Status: o.status, Route: o.route, Wait: s.clientsWait(), Body: o.body,
+		Service: s.id, Session: grid.SessionID(id.session), Number: id.number, Status: o.status, Route: o.route, Wait: s.clientsWait(), Era: s.era(), Body: o.body,
 	})
 }
 

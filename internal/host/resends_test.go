@@ -18,7 +18,7 @@ import (
 var resendSeeds = flag.Uint64("resends.seeds", 20, "how many seeds the test of random resends runs")
 
 // Any call that was ever made may come again, or for the first time, among jumps of the clock, full disks, restarts and a delete.
-// A session's name is used again once the service has forgotten it.
+// A session's name is used again once the service has forgotten it. Half of the sessions use eras.
 func TestRandomResendsRunOnceAndGetOnlyTheirOwnOutcomes(t *testing.T) {
 	for seed := range *resendSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { resendAtRandom(t, rand.New(rand.NewPCG(seed, 0))) })
@@ -32,6 +32,7 @@ func resendAtRandom(t *testing.T, random *rand.Rand) {
 	g.setWall(0)
 	var calls []grid.ClientCall // the body and the attempt are the place in this
 	var latest [6]grid.ClientCall
+	var era grid.Era
 	ran, expired := map[string]bool{}, map[string]bool{}
 	g.handler = func(h sandbox.Host, m *sandbox.Message) error {
 		if ran[string(m.Body)] || expired[string(m.Body)] {
@@ -44,7 +45,7 @@ func resendAtRandom(t *testing.T, random *rand.Rand) {
 		g.answers = nil
 		g.apply(machine.Inputs{}.Calls(wire.Bytes(nil, c.Append(nil))))
 		for _, answer := range g.answers {
-			if answer.Session != c.Session || answer.Number != c.Number {
+			if era = max(era, answer.Era); answer.Session != c.Session || answer.Number != c.Number {
 				continue
 			} else if answer.Status == grid.Expired && answer.Attempt == c.Attempt {
 				expired[string(c.Body)] = true
@@ -63,6 +64,9 @@ func resendAtRandom(t *testing.T, random *rand.Rand) {
 			}
 			c.To, c.Epoch, c.Session, c.Method = a, 1, grid.SessionID{uint64(name)}, []byte("echo")
 			c.Number, c.Received, c.FirstSent = c.Number+1, c.Number*random.Uint64N(2), g.now.Add(ahead)
+			if c.Era = 0; name%2 == 1 {
+				c.Era = era
+			}
 			c.Attempt, c.Body = grid.AttemptID(len(calls)), fmt.Append(nil, len(calls))
 			if calls = append(calls, *c); random.IntN(8) > 0 {
 				send(*c)

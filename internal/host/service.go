@@ -98,7 +98,8 @@ type head struct {
 	stripped   bool // it is deleted, and all but its records and copies of outcomes has been freed: see burial.go
 	standIn    bool // it is deleted, and its records were lost with a dead group
 
-	seen, forgotten        stamps // each stamp that a client has sent is in one, and no call with one of the second may run: see clients.go
+	seen, forgotten        stamps       // each stamp that a client has sent is in one, and no call with one of the second may run: see clients.go
+	expired                expiredCalls // see eras.go
 	marks, overdueOutcomes shelf
 	givenBytes             int64 // see given.go
 	drawn                  seeds // see trials.go
@@ -119,7 +120,8 @@ func (d *head) appendValue(b []byte) []byte {
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, d.stoodStill), d.countedTo), d.largeBytes), d.buried)
 	b = wire.Uint(d.overdueOutcomes.append(d.marks.append(wire.Bool(wire.Bool(b, d.standIn), d.stripped))), d.givenBytes)
 	b = d.drawn.append(b)
-	return wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
+	b = wire.Bool(wire.Bool(wire.Uint(wire.Uint(appendSum(b, d.data), d.savedBytes), d.largest), d.importing), d.deleted)
+	return d.expired.append(b)
 }
 
 func readHead(r *wire.Reader) head {
@@ -130,6 +132,7 @@ func readHead(r *wire.Reader) head {
 		stoodStill: time.Duration(r.Uint()), countedTo: grid.Time(r.Uint()), largeBytes: int64(r.Uint()), buried: r.Bool(), standIn: r.Bool(),
 		stripped: r.Bool(), marks: readShelf(r), overdueOutcomes: readShelf(r), givenBytes: int64(r.Uint()), drawn: readSeeds(r),
 		data: readSum(r), savedBytes: int64(r.Uint()), largest: int(r.Uint()), importing: r.Bool(), deleted: r.Bool(),
+		expired: readExpiredCalls(r),
 	}
 }
 

@@ -42,6 +42,7 @@ const (
 	NotFound
 	WrongMethod
 	Overloaded
+	StaleEra
 )
 
 type meaning struct {
@@ -72,6 +73,7 @@ var meanings = [...]meaning{
 	NotFound:        {"not_found", Refusal, false, http.StatusNotFound, "there is nothing at this path"},
 	WrongMethod:     {"wrong_method", Refusal, false, http.StatusMethodNotAllowed, "this path takes another HTTP method"},
 	Overloaded:      {"overloaded", Refusal, true, http.StatusServiceUnavailable, "the service has more calls than it can take in time"},
+	StaleEra:        {"stale_era", Refusal, false, http.StatusConflict, "the service can't tell this call from those that it has forgotten: make it with the service's era"},
 }
 
 func (c Code) meaning() *meaning {

@@ -26,6 +26,8 @@ const (
 	Path = "/v1/pipeline"
 	// Protocol is the value of the Upgrade header. Its number is the version of all that follows.
 	Protocol = "meridian-pipeline/2"
+	// ErasHeader is in the answer to the upgrade, if the gateway takes calls that have eras.
+	ErasHeader = "Meridian-Eras"
 	// Heartbeat is the longest that a gateway stays silent.
 	Heartbeat = 500 * time.Millisecond
 
@@ -40,6 +42,7 @@ const (
 	// MaxStamp is the last millisecond that a grid.Time can hold with room to spare: in the year 2200.
 	MaxStamp = 7_258_118_400_000
 
+	hasEra        = 1 << TagBits // is added to the tag of a record in which an era follows the tag
 	headerBytes   = 8
 	frameBytes    = 128 << 10                        // at which a frame is closed
 	maxFrameBytes = frameBytes + 2*grid.MaxBodyBytes // so a call that is a little too large gets an answer
@@ -63,6 +66,9 @@ type Call struct {
 	Patience  uint64 // in milliseconds: how long the client will go on resending, if that is longer than Timeout
 	Deadline  uint64 // in milliseconds since 1970: if it has not begun by then, it gets a reject; 0 is none
 	Body      []byte
+
+	UsesEras bool     // the client wants to be told eras, and understands outcome.StaleEra
+	Era      grid.Era // that the service had last given it when the call was first sent, or 0
 }
 
 // IsAck reports whether c is no call, but only acknowledges the outcomes up to its own number. It has no method and no
@@ -71,16 +77,32 @@ func (c *Call) IsAck() bool {
 	return c.Received == c.Number && len(c.Method)+len(c.Body) == 0 && c.FirstSent == 0
 }
 
+func appendTag(b []byte, tag uint64, withEra bool, era grid.Era) []byte {
+	if !withEra {
+		return wire.Uint(b, tag)
+	}
+	return wire.Uint(wire.Uint(b, tag|hasEra), era)
+}
+
+func readTag(r *wire.Reader) (tag uint64, withEra bool, era grid.Era) {
+	if tag = r.Uint(); tag&hasEra == 0 {
+		return tag, false, 0
+	}
+	return tag &^ hasEra, true, grid.Era(r.Uint())
+}
+
 // Append encodes c.
 func (c *Call) Append(b []byte) []byte {
-	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Uint(b, c.Tag), c.Address), c.Method), c.Session)
+	b = appendTag(b, c.Tag, c.UsesEras, c.Era)
+	b = wire.Bytes(wire.Bytes(wire.Bytes(b, c.Address), c.Method), c.Session)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Number), c.Received), c.FirstSent), c.Timeout)
 	return wire.Bytes(wire.Uint(wire.Uint(b, c.Patience), c.Deadline), c.Body)
 }
 
 // Read takes the next Call from r.
 func (c *Call) Read(r *wire.Reader) {
-	c.Tag, c.Address, c.Method, c.Session = r.Uint(), r.Bytes(), r.Bytes(), r.Bytes()
+	c.Tag, c.UsesEras, c.Era = readTag(r)
+	c.Address, c.Method, c.Session = r.Bytes(), r.Bytes(), r.Bytes()
 	c.Number, c.Received, c.FirstSent, c.Timeout = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	c.Patience, c.Deadline, c.Body = r.Uint(), r.Uint(), r.Bytes()
 	if c.Tag>>TagBits != 0 {
@@ -132,18 +154,20 @@ type Outcome struct {
 	Code       outcome.Code
 	Route      grid.Route    // where the call ran; the epoch is 0 if it didn't
 	RetryAfter time.Duration // after a refusal for want of capacity, when to try again; to the millisecond
+	Era        grid.Era      // for the next calls to the service; 0 if it gave none, or the call did not use eras
 	Body       []byte        // the reply, or else details for a person to read
 }
 
 // Append encodes o.
 func (o *Outcome) Append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(b, o.Tag), o.Code), o.RetryAfter.Milliseconds())
+	b = wire.Uint(wire.Uint(appendTag(b, o.Tag, o.Era != 0, o.Era), o.Code), o.RetryAfter.Milliseconds())
 	return wire.Bytes(wire.Uint(wire.Uint(b, o.Route.Owner), o.Route.Epoch), o.Body)
 }
 
 // Read takes the next Outcome from r.
 func (o *Outcome) Read(r *wire.Reader) {
-	o.Tag, o.Code = r.Uint(), outcome.Code(min(r.Uint(), 255))
+	o.Tag, _, o.Era = readTag(r)
+	o.Code = outcome.Code(min(r.Uint(), 255))
 	o.RetryAfter = Duration(r.Uint())
 	o.Route = grid.Route{Owner: grid.GroupID(r.Uint()), Epoch: grid.Epoch(r.Uint())}
 	o.Body = r.Bytes()

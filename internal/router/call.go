@@ -21,6 +21,8 @@ type Call struct {
 	Number    uint64 // from 1, for each session and service
 	Received  uint64 // the client has the outcomes up to this number; if that is Number, this is no call but only an acknowledgement
 	FirstSent grid.Time
+	Eras      EraSource
+	Era       grid.Era
 	Deadline  grid.Time // the wall time after which it is rejected instead of begun, or 0
 	Timeout   time.Duration
 	// Patience, if it is above Timeout, is how long the caller will go on resending. It decides whether the call would
@@ -37,6 +39,8 @@ type Outcome struct {
 	Code  outcome.Code
 	Route grid.Route // where the call ran, if it did
 	Body  []byte     // the reply, or the reason for a reject or refusal; it may be kept, but not changed
+	// Era is the service's, if it has given one and the call uses eras. With Returned it is the call's own.
+	Era grid.Era
 	// RetryAfter says when to try again, after a refusal for want of capacity.
 	RetryAfter time.Duration
 	// TurnedAway says that none of this router's attempts has run or will. Another router's may have.
@@ -83,6 +87,7 @@ type call struct {
 	*flow
 	number    uint64
 	firstSent grid.Time
+	era       grid.Era
 	deadline  grid.Time
 	payload   []byte // the method and then the body; a copy, so that a slow call pins no one's batch
 	methodLen int
@@ -90,6 +95,7 @@ type call struct {
 	arrived   time.Duration
 
 	state    callState
+	eras     EraSource
 	refusal  outcome.Code // what to report if it ends with no attempt open
 	doubted  bool         // an attempt that is not among the open ones may run
 	sent     bool
@@ -160,10 +166,10 @@ func (r *Router) accept(in *Call, done func(Outcome)) {
 	r.release(s)
 }
 
-// stampsApart reports whether two calls of one number have different stamps. A service judges each by its own, so what it says of
+// stampsApart reports whether two calls of one number have different stamps or eras. A service judges each by its own, so what it says of
 // the one, such as that it has expired, must not be told to whoever waits for the other. An acknowledgement has no stamp.
 func stampsApart(c *call, in *Call) bool {
-	return c.firstSent != in.FirstSent && !c.ack && in.Received != in.Number
+	return (c.firstSent != in.FirstSent || c.era != in.Era || c.eras != in.Eras) && !c.ack && in.Received != in.Number
 }
 
 func (r *Router) newCall(f *flow, in *Call) *call {
@@ -176,7 +182,7 @@ func (r *Router) newCall(f *flow, in *Call) *call {
 	c.flow, c.number, c.firstSent, c.deadline = f, in.Number, in.FirstSent, in.Deadline
 	c.payload = append(append(slices.Grow(c.payload, len(in.Method)+len(in.Body)), in.Method...), in.Body...)
 	c.methodLen, c.refusal, c.backoff = len(in.Method), outcome.Unavailable, r.limits.FirstResend.Get()
-	c.ack = in.Received == in.Number
+	c.ack, c.eras, c.era = in.Received == in.Number, in.Eras, f.service.eraFor(in)
 	c.arrived, c.sentAt, c.late = r.now, r.now, r.pastDeadline(c)
 	return c
 }
@@ -211,7 +217,7 @@ func (r *Router) send(c *call) {
 	attempt := grid.ClientCall{
 		To: s.id, Epoch: s.route.Epoch, Gateway: r.cfg.Gateway, Attempt: r.openAttempt(c),
 		Session: c.session, Number: c.number, Received: min(c.received, c.number-1), FirstSent: c.firstSent,
-		Deadline: c.deadline, Method: method,
+		Era: c.era, Deadline: c.deadline, Method: method,
 	}
 	if c.ack {
 		attempt.Received = c.number
@@ -220,7 +226,7 @@ func (r *Router) send(c *call) {
 		attempt.Waited = r.now - c.takenAt
 	}
 	// The body ends the encoding, so only the head has to be encoded aside to learn the length.
-	var buffer [112 + grid.MaxMethodBytes]byte
+	var buffer [128 + grid.MaxMethodBytes]byte
 	head := attempt.Append(buffer[:0])
 	g.frame = append(append(binary.AppendUvarint(g.frame, uint64(len(head)+len(body))), head...), body...)
 	if r.limits.FrameBytes.Reached(len(g.frame)) {
@@ -283,6 +289,7 @@ func (r *Router) takeAnswer(from *group, a *grid.Answer) {
 }
 
 func (r *Router) settle(c *call, a *grid.Answer) {
+	c.service.era = cmp.Or(a.Era, c.service.era)
 	switch a.Status {
 	case grid.Replied:
 		r.answered(c, outcome.Replied, a)
@@ -307,7 +314,7 @@ func (r *Router) settle(c *call, a *grid.Answer) {
 func (r *Router) turnedAway(c *call, a *grid.Answer) {
 	switch a.Status {
 	case grid.Expired:
-		r.answered(c, outcome.Expired, a)
+		r.expired(c, a)
 		return
 	case grid.Moved:
 		// Learning the route resends the whole queue once. Later bounces only close their attempts.
@@ -347,6 +354,9 @@ func (r *Router) answered(c *call, code outcome.Code, a *grid.Answer) {
 	o := Outcome{Code: code, Body: a.Body, TurnedAway: !code.Ran() && !c.mayRun()}
 	if code.Ran() { // any other answer names the present owner
 		o.Route = a.Route
+	}
+	if c.eras != NoEras {
+		o.Era = a.Era
 	}
 	r.finish(c, o)
 }

@@ -13,7 +13,9 @@ func (r *Router) Resign() {
 		r.resigned = true
 		for _, s := range r.active {
 			for c := s.calls.first; c != nil; c = s.calls.first {
-				r.finish(c, returned(0, c.payload[c.methodLen:], c.mayRun()))
+				o := returned(0, c.payload[c.methodLen:], c.mayRun())
+				o.Era = c.era
+				r.finish(c, o)
 			}
 		}
 	})

@@ -13,7 +13,8 @@ type service struct {
 	address string
 	id      grid.ServiceID // 0 until it is resolved
 	route   grid.Route
-	group   *group // the owner; nil until it is resolved
+	era     grid.Era // the last that it has given
+	group   *group   // the owner; nil until it is resolved
 
 	calls  list // each has a place that is no lower than that of the one before it
 	flying list // in the order of their latest attempts

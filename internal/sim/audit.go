@@ -15,9 +15,10 @@ import (
 type service struct {
 	address   string
 	born      grid.GroupID
-	confirmed uint64 // the highest line that a client's reply has quoted
-	edition   uint8  // the last that was ordered
-	doomed    bool   // its deletion has been ordered
+	confirmed uint64   // the highest line that a client's reply has quoted
+	era       grid.Era // the last that a client was given
+	edition   uint8    // the last that was ordered
+	doomed    bool     // its deletion has been ordered
 	// diary is read through a gateway at the end. A deleted service takes its diary with it.
 	diary  []witness.Line
 	route  grid.Route // where it was read

@@ -30,6 +30,7 @@ type session struct {
 	gateway *gateway // that it tries first
 	began   grid.Time
 	skew    time.Duration // of its clock
+	eras    router.EraSource
 	numbers uint64
 	pending []*call // by number
 	over    bool    // it has been told that a record has expired, and makes no more calls
@@ -43,7 +44,9 @@ type call struct {
 	body      []byte
 	firstSent grid.Time
 	sentAt    time.Duration
+	era       grid.Era
 	attempts  int
+	refusals  int  // of those attempts
 	forgotten bool // its handler puts the reply off, and never gives it
 	outcome   *outcome
 	done      func(*outcome)
@@ -54,6 +57,9 @@ func (s *simulation) newSession(to *service) *session {
 	c := &session{
 		name: fmt.Sprint("client ", n), id: grid.SessionID{uint64(n), s.Rand.Uint64()},
 		service: to, gateway: pick(s.Rand, s.gateways...), began: s.TrueTime(),
+	}
+	if s.Chance(s.setup.eras) {
+		c.eras = router.ClientsEra
 	}
 	s.clients.sessions = append(s.clients.sessions, c)
 	return c
@@ -95,6 +101,9 @@ func (s *simulation) performBy(deadline grid.Time, from *session, task witness.T
 func (s *simulation) call(from *session, method string, body []byte, done func(*outcome)) *call {
 	from.numbers++
 	c := &call{session: from, number: from.numbers, method: method, body: body, firstSent: s.TrueTime().Add(from.skew), sentAt: s.Now(), done: done}
+	if from.eras == router.ClientsEra {
+		c.era = from.service.era
+	}
 	from.pending = append(from.pending, c)
 	s.clients.open++
 	s.attempt(c)
@@ -118,10 +127,10 @@ func (s *simulation) attempt(c *call) {
 	from.gateway.router.Call([]router.Call{{
 		Address: []byte(from.service.address), Method: []byte(c.method), Body: body, Timeout: timeout,
 		Session: from.id, Number: c.number, Received: min(from.received(), c.number-1), FirstSent: c.firstSent,
-		Deadline: s.deadlines.of[callID{from.name, c.number}],
+		Eras: from.eras, Era: c.era, Deadline: s.deadlines.of[callID{from.name, c.number}],
 	}}, func(o router.Outcome) {
 		s.checkNotStale(c, madeAt, o)
-		if hear(o); !s.take(c, o) {
+		if hear(o); !s.take(c, s.takeEra(c, o)) {
 			s.After(s.Between(20*time.Millisecond, 500*time.Millisecond), again)
 		}
 	})

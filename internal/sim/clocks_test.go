@@ -33,7 +33,8 @@ func (s *simulation) resend(c *call) code.Code {
 	var said *router.Outcome
 	s.gateways[0].router.Call([]router.Call{{
 		Address: []byte(c.session.service.address), Method: []byte(c.method), Body: c.body, Timeout: patience / 2,
-		Session: c.session.id, Number: c.number, FirstSent: c.firstSent, Deadline: s.deadlines.of[callID{c.session.name, c.number}],
+		Session: c.session.id, Number: c.number, FirstSent: c.firstSent, Eras: c.session.eras, Era: c.era,
+		Deadline: s.deadlines.of[callID{c.session.name, c.number}],
 	}}, func(o router.Outcome) { said = &o })
 	s.await(patience, func() string { return unless(said != nil, "a resend has no answer") })
 	return said.Code

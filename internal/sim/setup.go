@@ -34,6 +34,7 @@ type setup struct {
 	// deadlines is the chance that a client gives a call a deadline, and that a task gives its own calls one.
 	deadlines float64
 	timeouts  float64 // the chance that a reply which a timer would give comes from its own timeout
+	eras      float64 // the chance that a session uses eras
 	hitches   float64 // the chance that a step takes a leader far longer than it is charged
 	steal     bool    // machines say that they are denied CPU time, now and then
 
@@ -95,7 +96,7 @@ func drawSetup(u *simworld.Universe) setup {
 	s.steal = u.Chance(0.1)
 	s.oneOldDisk = u.Chance(0.5)
 	s.stubborn, s.swayed = u.Chance(0.5), u.Chance(0.5)
-	s.timeouts = 0.5
+	s.timeouts, s.eras = 0.5, 0.7
 	return s
 }
 

@@ -36,6 +36,7 @@ func allTrials() []trial {
 		{"presumed dead", (*simulation).addGroupToFew, (*simulation).presumeDead},
 		{"divergences", (*simulation).employScribes, (*simulation).divergences},
 		{"lone holder", (*simulation).keepRoomForRecords, (*simulation).loneHolder},
+		{"clocks were ahead", (*simulation).forgetSoon, (*simulation).clocksWereAhead},
 	}
 }
 

@@ -249,6 +249,11 @@ var wideMutants = []mutant{
 		"	if !ok || c.askAt == grid.Never {",
 		"	if !ok || true {",
 	}}},
+	{"an-era-stays-recent", []edit{{ // L31
+		"internal/host/eras.go",
+		"*eraLength) < s.crew",
+		"*eraLength)/1e6 < s.crew",
+	}}},
 	{"count-an-outage-against-a-reply", []edit{{ // L18
 		"internal/host/tickets.go",
 		"	if s.tickets.len() > 0 && to > s.countedTo &&",
