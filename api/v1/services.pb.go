@@ -34,6 +34,7 @@ type Service struct {
 	Move          uint64                 `protobuf:"varint,8,opt,name=move,proto3" json:"move,omitempty"`         // the move that it is in, if any
 	Tenant        string                 `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`      // empty if it has none
 	Audience      *Audience              `protobuf:"bytes,10,opt,name=audience,proto3" json:"audience,omitempty"` // unset if it is private
+	Owner         string                 `protobuf:"bytes,11,opt,name=owner,proto3" json:"owner,omitempty"`       // the subject that may change it. Only its exports and imports are told that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +137,13 @@ func (x *Service) GetAudience() *Audience {
 		return x.Audience
 	}
 	return nil
+}
+
+func (x *Service) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // A Module is WebAssembly code. Give the code, or the hash of code that the grid already has.
@@ -598,7 +606,9 @@ type NewService struct {
 	Importing bool                   `protobuf:"varint,3,opt,name=importing,proto3" json:"importing,omitempty"` // it takes no calls until an Import has opened it
 	// With importing: a name for what will be imported. If the address has been deployed with this name, and is alone
 	// in its request, that service is returned, so that an import can go on.
-	Export        string `protobuf:"bytes,4,opt,name=export,proto3" json:"export,omitempty"`
+	Export string `protobuf:"bytes,4,opt,name=export,proto3" json:"export,omitempty"`
+	// The subject that may upgrade, export and delete it. The default is your own, and only an operator may name another.
+	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +667,13 @@ func (x *NewService) GetImporting() bool {
 func (x *NewService) GetExport() string {
 	if x != nil {
 		return x.Export
+	}
+	return ""
+}
+
+func (x *NewService) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -1221,6 +1238,7 @@ type ExportHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Module        *Module                `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"` // both code and hash
+	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`   // see NewService
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1285,13 @@ func (x *ExportHead) GetModule() *Module {
 		return x.Module
 	}
 	return nil
+}
+
+func (x *ExportHead) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // Unfinished counts the work that a service has under way.
@@ -1501,7 +1526,7 @@ var File_api_v1_services_proto protoreflect.FileDescriptor
 
 const file_api_v1_services_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\x88\x02\n" +
+	"\x15api/v1/services.proto\x12\vmeridian.v1\x1a\x14api/v1/tenants.proto\"\x9e\x02\n" +
 	"\aService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1513,7 +1538,8 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04move\x18\b \x01(\x04R\x04move\x12\x16\n" +
 	"\x06tenant\x18\t \x01(\tR\x06tenant\x121\n" +
 	"\baudience\x18\n" +
-	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\"0\n" +
+	" \x01(\v2\x15.meridian.v1.AudienceR\baudience\x12\x14\n" +
+	"\x05owner\x18\v \x01(\tR\x05owner\"0\n" +
 	"\x06Module\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\fR\x04code\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xb4\x01\n" +
@@ -1547,13 +1573,14 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\rDeployRequest\x12+\n" +
 	"\x06module\x18\x01 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x123\n" +
 	"\bservices\x18\x02 \x03(\v2\x17.meridian.v1.NewServiceR\bservices\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"\x81\x01\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\x97\x01\n" +
 	"\n" +
 	"NewService\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\rH\x00R\x05group\x88\x01\x01\x12\x1c\n" +
 	"\timporting\x18\x03 \x01(\bR\timporting\x12\x16\n" +
-	"\x06export\x18\x04 \x01(\tR\x06exportB\b\n" +
+	"\x06export\x18\x04 \x01(\tR\x06export\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05ownerB\b\n" +
 	"\x06_group\"t\n" +
 	"\x0eDeployResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x18\n" +
@@ -1589,11 +1616,12 @@ const file_api_v1_services_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\v2\x17.meridian.v1.ExportHeadH\x00R\x04head\x12\x14\n" +
 	"\x04page\x18\x02 \x01(\fH\x00R\x04page\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x16.meridian.v1.ExportEndH\x00R\x03endB\x06\n" +
-	"\x04part\"S\n" +
+	"\x04part\"i\n" +
 	"\n" +
 	"ExportHead\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
-	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\"T\n" +
+	"\x06module\x18\x02 \x01(\v2\x13.meridian.v1.ModuleR\x06module\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"T\n" +
 	"\n" +
 	"Unfinished\x12\x16\n" +
 	"\x06timers\x18\x01 \x01(\rR\x06timers\x12\x14\n" +

@@ -26,9 +26,6 @@ const pageTimeout = 30 * time.Second
 // Export reads one image of a service from the leader of its group, and vouches for it only at the end.
 func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequest], out *connect.ServerStream[apiv1.ExportResponse]) error {
 	address := r.Msg.Address
-	if err := s.mayChange(ctx, address); err != nil {
-		return err
-	}
 	source, page, err := s.beginExport(ctx, address)
 	if err != nil {
 		return err
@@ -46,7 +43,7 @@ func (s *Server) Export(ctx context.Context, r *connect.Request[apiv1.ExportRequ
 		return err
 	}
 	s.note(ctx, "export", address)
-	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module}}}); err != nil {
+	if err := out.Send(&apiv1.ExportResponse{Part: &apiv1.ExportResponse_Head{Head: &apiv1.ExportHead{Address: address, Module: module, Owner: source.owner}}}); err != nil {
 		return err
 	}
 	var sum store.Sum
@@ -90,15 +87,17 @@ type exportSource struct {
 	node    grid.NodeID
 	service uint32
 	reader  uint64
+	owner   string
 }
 
 // beginExport follows the service, and its group's leadership, until a replica has pinned an image.
+// The registry refuses a caller who may not change the service.
 func (s *Server) beginExport(ctx context.Context, address string) (source exportSource, page *control.ExportPage, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	for {
 		where := new(apiv1.WhereResponse)
-		if err := s.submit(ctx, &request.Command{Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}}, where, commandTimeout); err != nil {
+		if err := s.submit(ctx, &request.Command{ToChange: true, Kind: &request.Command_Where{Where: &apiv1.WhereRequest{Address: address}}}, where, commandTimeout); err != nil {
 			return source, nil, err
 		}
 		group := grid.GroupID(where.Group)
@@ -106,7 +105,7 @@ func (s *Server) beginExport(ctx context.Context, address string) (source export
 			leader, _ := await(ctx, func(done func(grid.Leadership, error)) {
 				s.cfg.Router.Leader(group, func(l grid.Leadership) { done(l, nil) })
 			})
-			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1}
+			source = exportSource{grid.NodeID{Group: group, Index: leader.Index}, where.Service.Id, random.Uint64() | 1, where.Service.Owner}
 			page, err = s.exportPage(ctx, source, 0, nil)
 		}
 		if err == nil || !process.Sleep(ctx, 200*time.Millisecond) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,13 +124,16 @@ func writeWhole(path string, write func(io.Writer) error) error {
 }
 
 func importCommand() *cobra.Command {
-	var address string
+	var address, owner string
 	var group groupFlag
 	cmd := &cobra.Command{
 		Use:   "import FILE [--address A]",
 		Short: "Make a new service from an export",
 		Long: `Import creates a service with an export's code and state. It takes no calls until the grid
-has checked the state's digest. An import that was interrupted can be run again.`,
+has checked the state's digest. An import that was interrupted can be run again.
+
+If an operator imports it, it belongs to the subject that owned the exported service.
+Anyone else's import is their own.`,
 		Example: "  meridian import visits.export --address visits-copy",
 		Args:    arguments("FILE"),
 		RunE: online(func(ctx context.Context, r *remote, args []string) error {
@@ -141,14 +145,23 @@ has checked the state's digest. An import that was interrupted can be run again.
 			if address == "" {
 				address = summary.Head.Address
 			}
-			service, err := r.load(ctx, args[0], summary, &apiv1.NewService{Address: address, Group: group.number, Importing: true})
+			wanted := &apiv1.NewService{Address: address, Group: group.number, Importing: true, Owner: cmp.Or(owner, summary.Head.Owner)}
+			service, err := r.beginImport(ctx, summary, wanted)
+			if connect.CodeOf(err) == connect.CodePermissionDenied && wanted.Owner != owner { // it is no operator's import
+				wanted.Owner = ""
+				service, err = r.beginImport(ctx, summary, wanted)
+			}
 			if err != nil {
 				return err
 			}
-			return r.say(service, "%s runs on group %d: %s", address, service.Group, contentsText(summary.End))
+			if err := r.load(ctx, args[0], summary, service); err != nil {
+				return err
+			}
+			return r.say(service, "%s runs on group %d: %s. It belongs to %q.", address, service.Group, contentsText(summary.End), service.Owner)
 		}),
 	}
 	cmd.Flags().StringVar(&address, "address", "", "the new service's address (default: the exported one's)")
+	cmd.Flags().StringVar(&owner, "owner", "", "the `subject` that it is to belong to; only for operators")
 	group.add(cmd, "group", "the group to run it on (default: the one with the fewest services)")
 	return cmd
 }
@@ -166,8 +179,8 @@ func readArchive(path string, page func([]byte) error) (archive.Summary, error) 
 	return summary, err
 }
 
-// load creates a service and fills it from an archive that has been checked.
-func (r *remote) load(ctx context.Context, path string, summary archive.Summary, service *apiv1.NewService) (*apiv1.Service, error) {
+// beginImport creates the service that an archive is to fill.
+func (r *remote) beginImport(ctx context.Context, summary archive.Summary, service *apiv1.NewService) (*apiv1.Service, error) {
 	service.Export = summary.Key(service.Address) // so that a second try finds the service of the first
 	deployed, err := ask(ctx, r, r.api.Deploy, &apiv1.DeployRequest{
 		Module:   &apiv1.Module{Code: summary.Head.Module.GetCode()},
@@ -176,9 +189,14 @@ func (r *remote) load(ctx context.Context, path string, summary archive.Summary,
 	if err != nil {
 		return nil, err
 	}
+	return deployed.Services[0], nil
+}
+
+// load fills a new service from an archive that has been checked, and opens it.
+func (r *remote) load(ctx context.Context, path string, summary archive.Summary, service *apiv1.Service) error {
 	progress := r.newGauge("imported", summary.PageBytes)
 	defer progress.close()
-	_, err = readArchive(path, func(page []byte) error {
+	_, err := readArchive(path, func(page []byte) error {
 		_, err := ask(ctx, r, r.api.Import, &apiv1.ImportRequest{Address: service.Address, Page: page})
 		progress.add(len(page))
 		return err
@@ -190,10 +208,7 @@ func (r *remote) load(ctx context.Context, path string, summary archive.Summary,
 			err = opening
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return deployed.Services[0], nil
+	return err
 }
 
 // open ends an import. The service takes calls from the first copy of the request on, so a resend may find that it has

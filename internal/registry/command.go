@@ -26,8 +26,8 @@ func (r *Registry) Request(in machine.Request) {
 		return
 	}
 	if where := c.GetWhere(); where != nil { // a read: answering it again is right
-		if err := r.mayChange(c, where.Address); c.ToChange && err != nil {
-			r.respond(asker, request.NewResponse(nil, err))
+		if c.ToChange {
+			r.respond(asker, request.NewResponse(r.whereToChange(c, where)))
 		} else {
 			r.respond(asker, request.NewResponse(r.where(where)))
 		}
