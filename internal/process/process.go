@@ -40,6 +40,7 @@ type World struct {
 	network   Network
 	clock     *Clock
 	born      time.Time
+	uptime    *uptime
 	stopped   atomic.Bool
 	congested atomic.Int32 // lanes
 
@@ -55,14 +56,15 @@ var _ world.World = (*World)(nil)
 
 // New returns a World that sends on a network, and reads the wall time from a clock.
 func New(network Network, clock *Clock) *World {
-	return &World{network: network, clock: clock, born: time.Now()}
+	born := time.Now()
+	return &World{network: network, clock: clock, born: born, uptime: newUptime(realClocks{born})}
 }
 
 // Now implements world.World.
 func (w *World) Now() grid.Time { return w.clock.Now() }
 
 // Elapsed implements world.World.
-func (w *World) Elapsed() time.Duration { return time.Since(w.born) }
+func (w *World) Elapsed() time.Duration { return w.uptime.elapsed() }
 
 // Random implements world.World. The runtime's generator is ChaCha8, seeded by the kernel.
 func (w *World) Random() uint64 { return rand.Uint64() }
@@ -216,10 +218,10 @@ func (l *lane) drain(limit time.Duration) {
 
 // run is drain, from the middle of what has been taken.
 func (l *lane) run(next int, limit time.Duration) {
-	deadline := l.world.Elapsed() + limit
+	deadline := time.Since(l.world.born) + limit
 	for {
 		for ; next < len(l.taken) && !l.world.stopped.Load(); next++ {
-			if limit > 0 && l.world.Elapsed() > deadline {
+			if limit > 0 && time.Since(l.world.born) > deadline {
 				go l.run(next, 0)
 				return
 			}

@@ -37,7 +37,7 @@ const (
 type World interface {
 	// Now is the wall clock, which may jump.
 	Now() grid.Time
-	// Elapsed is the time since some fixed moment. It never goes back.
+	// Elapsed is the time since some fixed moment. It never goes back, and it counts pauses and suspensions.
 	Elapsed() time.Duration
 	// Random returns bits that no other life of any node will draw.
 	Random() uint64
