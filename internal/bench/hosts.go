@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"meridian/internal/localgrid"
+	"meridian/internal/provision"
 	"meridian/internal/workload"
 )
 
@@ -20,23 +20,22 @@ type Hosts struct {
 // ParseHosts reads a hosts file. Each line has a name, and then any of generator, gateway, registry and replica.
 func ParseHosts(text string) (h Hosts, err error) {
 	roles := map[string]*[]string{"generator": &h.Generators, "gateway": &h.Gateways, "registry": &h.Registry, "replica": &h.Replicas}
-	for number, line := range strings.Split(text, "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		words := strings.Fields(strings.ReplaceAll(line, ",", " "))
-		if len(words) == 0 {
-			continue
+	lines, err := provision.ParseHostLines(text)
+	if err != nil {
+		return h, err
+	}
+	for _, line := range lines {
+		name := line.Host
+		if slices.Contains(h.all(), name) {
+			return h, fmt.Errorf("line %d: %s is listed twice", line.Number, name)
 		}
-		name := words[0]
-		if slices.Contains(h.all(), name) || strings.ContainsAny(name, "/?%") {
-			return h, fmt.Errorf("line %d: %s is listed twice, or is no host's name", number+1, name)
-		}
-		if len(words) == 1 {
+		if len(line.Words) == 0 {
 			h.Plain = append(h.Plain, name)
 		}
-		for _, role := range slices.Compact(slices.Sorted(slices.Values(words[1:]))) {
+		for _, role := range slices.Compact(slices.Sorted(slices.Values(line.Words))) {
 			list := roles[role]
 			if list == nil {
-				return h, fmt.Errorf("line %d: %q is not a role: write generator, gateway, registry or replica", number+1, role)
+				return h, fmt.Errorf("line %d: %q is not a role: write generator, gateway, registry or replica", line.Number, role)
 			}
 			*list = append(*list, name)
 		}

@@ -24,35 +24,6 @@ import (
 
 const announcePatience = 30 * time.Second
 
-// hostFlags take hosts from the command line, a file, or both.
-type hostFlags struct {
-	listed []string
-	file   string
-}
-
-func (h *hostFlags) add(cmd *cobra.Command) {
-	cmd.Flags().StringSliceVar(&h.listed, "hosts", nil, "hosts for the replicas, separated by commas; they are dealt in turn")
-	cmd.Flags().StringVar(&h.file, "hosts-file", "", "a file of such hosts, one a line")
-}
-
-func (h *hostFlags) read() ([]string, error) {
-	hosts := h.listed
-	if h.file != "" {
-		text, err := os.ReadFile(h.file)
-		if err != nil {
-			return nil, err
-		}
-		for line := range strings.Lines(string(text)) {
-			line, _, _ = strings.Cut(line, "#")
-			hosts = append(hosts, strings.Fields(line)...)
-		}
-	}
-	if len(hosts) == 0 {
-		return nil, errors.New("name the machines with --hosts or --hosts-file")
-	}
-	return hosts, nil
-}
-
 func provisionCommand() *cobra.Command {
 	var spec provision.Spec
 	var hosts hostFlags
@@ -65,14 +36,14 @@ holds the grid's keys, which add-group and replace need. docs/deploy.md has the 
 		Example: `  meridian provision --dir grid --groups 3 --hosts-file hosts --gateway-hosts gw1,gw2 --data /var/lib/meridian`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if spec.Hosts, err = hosts.read(); err != nil {
+			if spec.Hosts, err = hosts.read(cmd); err != nil {
+				return misuse(cmd, err)
+			}
+			if spec.Gateways, err = parseHosts("--gateway-hosts", spec.Gateways); err != nil {
 				return misuse(cmd, err)
 			}
 			if len(spec.Gateways) == 0 {
 				spec.Gateways = spec.Hosts[:1]
-			}
-			if len(spec.Hosts) < spec.Replicas {
-				fmt.Fprintln(cmd.ErrOrStderr(), "Replicas of one group will share a host, so losing one machine loses several.")
 			}
 			if err := os.MkdirAll(gridDir(cmd), 0o700); err != nil {
 				return err
@@ -123,6 +94,9 @@ func addOldDisksFlag(cmd *cobra.Command, chosen **int) {
 
 // handOut founds the disks that travel in their node's folder, and says where the folders go.
 func handOut(cmd *cobra.Command, plan *provision.Plan, members []topology.Member, then string) error {
+	if warning := plan.Crowding(members); warning != "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), warning)
+	}
 	var nodes []map[string]any
 	var text strings.Builder
 	table, founding := newTable(&text, "NODE", "ADDRESS", "FOLDER"), ""
@@ -244,7 +218,7 @@ Both ask the running grid first, so that no group's number is given out twice.`,
 			case plan.Local():
 				return addLocalGroup(cmd)
 			}
-			machines, err := hosts.read()
+			machines, err := hosts.read(cmd)
 			if err != nil {
 				return misuse(cmd, err)
 			}
@@ -337,7 +311,10 @@ confirmed calls can be lost.`,
 			}, id)
 		},
 	}
-	cmd.Flags().StringVar(&host, "host", "", "the new machine (default: one with the old one's name)")
+	cmd.Flags().Func("host", "the new machine's `name` (default: the old one's)", func(text string) (err error) {
+		host, err = provision.ParseHost(text)
+		return err
+	})
 	// Gains a way to replace a replica while no gateway or registry answers; the time saved was not measured. Off, since without
 	// the check a group can lose a replica that it can't spare. Turn it on only if those are down, and you know that the rest of
 	// the group is a sound majority. See journal/L10-replace-ends-a-needed-replica.md.
