@@ -48,7 +48,7 @@ func TestHostsAreReadAsPeopleSaveThem(t *testing.T) {
 		{"10.0.0.1\n[fd00::1]\nfd00::2\n", "10.0.0.1 fd00::1 fd00::2", ""},
 		{"a1\na1\na2\na3\n", "a1 a2 a3", "counts once: a1"},
 		{"a1\nA1.\na2\na3\n", "a1 a2 a3", "counts once: A1."},
-		{"a1\na2\na1\n", "a2 a1 a2", "a1 has 2 of the 3 of group registry, so losing that machine stops the group, and can lose"},
+		{"a1\na2\na1\n", "a2 a1 a2", "a2 has 2 of the 3 of group 0, so losing that machine stops the group, and can lose"},
 	} {
 		hosts, warnings, err := provisionOn(t, c.text)
 		if err != nil || hosts != c.hosts || !strings.Contains(warnings, c.warning) || c.warning == "" && warnings != "" {

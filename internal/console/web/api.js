@@ -10,9 +10,8 @@ export const session = {
 // takeTokenFromURL keeps the token out of the address bar, bookmarks and screenshots.
 export function takeTokenFromURL() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  session.open(token);
-  history.replaceState(null, "", location.pathname);
+  if (token) history.replaceState(null, "", location.pathname);
+  return token;
 }
 
 export class APIError extends Error {
@@ -24,12 +23,29 @@ export class APIError extends Error {
 
 const timeoutMs = 15_000;
 
-export async function ask(procedure, request = {}) {
+// ask never gives one user the answer that was meant for the last.
+export async function ask(procedure, request = {}, headers = {}) {
+  const { token } = session;
+  try {
+    return await post(token, procedure, request, headers);
+  } finally {
+    if (token !== session.token) throw new APIError("signed_out", "Signed out.");
+  }
+}
+
+// change asks for a change that the grid must refuse if it arrives after a later one.
+export async function change(procedure, request) {
+  const { sequence = "0" } = await ask("ListMoves", { limit: 1 });
+  return ask(procedure, request, { "Meridian-As-Of": sequence });
+}
+
+async function post(token, procedure, request, headers) {
+  if (!/^[ -~]+$/.test(token)) throw new APIError("unauthenticated", "That is not a token: it has a character that no token has.");
   let response;
   try {
     response = await fetch(`meridian.v1.Grid/${procedure}`, {
       method: "POST",
-      headers: { "Content-Type": "application/json", Authorization: `Bearer ${session.token}` },
+      headers: { "Content-Type": "application/json", Authorization: `Bearer ${token}`, ...headers },
       body: JSON.stringify(request),
       signal: AbortSignal.timeout(timeoutMs),
     });

@@ -1,7 +1,7 @@
 // The console keeps one state. Feeds refresh it from the grid, actions change it, and show draws it.
 
-import { ask, session, takeTokenFromURL } from "./api.js";
-import { $ } from "./dom.js";
+import { ask, change, session, takeTokenFromURL } from "./api.js";
+import { $, erase } from "./dom.js";
 import { counted } from "./format.js";
 import { showHeatmap, showReplicas, showTotals } from "./groups.js";
 import { fetchWaits, showMove } from "./move.js";
@@ -10,7 +10,7 @@ import { planBack, planMove, planRebalance, showPlan } from "./plan.js";
 import { fetchServices, showServices, steady } from "./services.js";
 import { fetchSlowest } from "./waits.js";
 
-const state = {
+const blank = () => ({
   status: undefined,
   trouble: "", // why the last refresh failed
   measure: "cpu",
@@ -23,7 +23,8 @@ const state = {
   move: undefined, // the move in view
   waits: undefined, // its callers'
   slowest: undefined, // the slowest call of that move, or of the one in view before
-};
+});
+const state = blank();
 
 function show() {
   $("sign-in").hidden = Boolean(session.token);
@@ -38,13 +39,12 @@ const troubles = new Map();
 // slow grid is asked less often. It returns a function that runs it at once.
 function feed(pauseMs, refresh) {
   async function once() {
-    const { token } = session;
-    if (!token) return;
+    if (!session.token) return;
     try {
       await refresh();
       troubles.delete(refresh);
     } catch (error) {
-      if (token !== session.token) return; // a late refusal of the last token must not end this one
+      if (error.code === "signed_out") return;
       if (["unauthenticated", "permission_denied"].includes(error.code)) signOut(error.message);
       else troubles.set(refresh, error.message.replace(/\.?$/, "."));
     }
@@ -60,7 +60,8 @@ function feed(pauseMs, refresh) {
   return once;
 }
 
-takeTokenFromURL();
+const firstToken = takeTokenFromURL();
+if (firstToken) session.open(firstToken);
 
 const refreshStatus = feed(1000, async () => { state.status = await ask("Status", { now: new Date().toISOString() }); });
 
@@ -85,24 +86,38 @@ feed(500, async () => {
 
 function signOut(why = "") {
   session.close();
+  Object.assign(state, blank());
+  troubles.clear();
+  erase();
   $("plan").close();
+  $("search").value = $("toast").textContent = "";
+  $("toast").hidden = true;
   $("sign-in-error").textContent = why;
 }
 
-function look(change) {
-  Object.assign(state, change, { list: undefined });
+function signIn(token) {
+  if (!token) return;
+  signOut();
+  session.open(token);
+  for (const refresh of [refreshStatus, refreshServices, refreshMoves]) refresh();
+}
+
+function look(view) {
+  Object.assign(state, view, { list: undefined });
   $("search").value = state.search;
   refreshServices();
 }
 
-function openPlan(plan) {
+// openPlan puts a plan in the last one's place before its preview is fetched, so only what the dialog shows can be ordered.
+async function openPlan(plan) {
   state.plan = plan;
   show();
   if (!$("plan").open) $("plan").showModal();
+  Object.assign(plan, await plan.fetch().catch((error) => ({ trouble: error.message })));
 }
 
 async function steer(procedure, request) {
-  const { moves = [], refusals = [] } = await ask(procedure, request);
+  const { moves = [], refusals = [] } = await change(procedure, request);
   if (moves.length === 0 && refusals.length > 0) toast(refusals[0].reason);
   await refreshMoves();
 }
@@ -132,15 +147,20 @@ const actions = {
     for (const s of services) all ? state.chosen.delete(s.address) : state.chosen.set(s.address, s);
   },
   "choose-none": () => state.chosen.clear(),
-  preview: async (to = "spread") => openPlan(await planMove(state, to)),
-  rebalance: async () => openPlan(await planRebalance()),
-  back: async (order) => openPlan(await planBack(order)),
+  preview: (to = "spread") => openPlan(planMove(state, to)),
+  rebalance: () => openPlan(planRebalance()),
+  back: (order) => openPlan(planBack(order)),
   "close-plan": () => $("plan").close(),
   async apply() {
-    const { moves = [], refusals = [] } = await ask(state.plan.procedure, state.plan.request);
+    const { plan } = state;
+    plan.ordering = true;
+    show();
+    const { moves = [], refusals = [] } = await change(plan.procedure, plan.request).finally(() => { plan.ordering = false; });
     if (refusals.length > 0) toast(`${counted(refusals.length, "move")} refused: ${refusals[0].reason}`);
-    $("plan").close();
-    state.chosen.clear();
+    if (plan === state.plan) {
+      $("plan").close();
+      state.chosen.clear();
+    }
     Object.assign(state, { move: moves[0], waits: undefined });
     await refreshMoves();
   },
@@ -158,7 +178,7 @@ async function act(action, subject) {
   try {
     await actions[action](subject);
   } catch (error) {
-    toast(error.message);
+    if (error.code !== "signed_out") toast(error.message);
   }
   show();
 }
@@ -174,11 +194,10 @@ $("plan").addEventListener("change", ({ target }) => act("preview", target.value
 $("search").addEventListener("input", ({ target }) => look({ search: target.value.trim(), group: undefined }));
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  session.open($("token").value.trim());
+  signIn($("token").value.trim());
   $("token").value = "";
-  for (const refresh of [refreshStatus, refreshServices, refreshMoves]) refresh();
 });
-addEventListener("hashchange", takeTokenFromURL);
+addEventListener("hashchange", () => signIn(takeTokenFromURL()));
 addEventListener("resize", show);
 
 if (localStorage.theme) document.documentElement.dataset.theme = localStorage.theme;

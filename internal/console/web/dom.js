@@ -25,8 +25,16 @@ export function svg(tag, attributes = {}, ...children) {
 
 export const $ = (id) => document.getElementById(id);
 
+const rendered = new Set();
+
 export function render(id, ...children) {
+  rendered.add(id);
   patchChildren($(id), h("div", {}, children));
+}
+
+// erase takes all that has been rendered off the page.
+export function erase() {
+  for (const id of rendered) $(id).replaceChildren();
 }
 
 function patchChildren(old, fresh) {
@@ -52,8 +60,11 @@ function patch(old, fresh) {
     if (name === "style") old.style.cssText = value;
     else old.setAttribute(name, value);
   }
-  if (old.type === "checkbox") old.checked = fresh.checked;
+  // Once a user has touched a control, it no longer follows its attributes.
+  const { checked, value } = fresh;
   patchChildren(old, fresh);
+  if (old.type === "checkbox") old.checked = checked;
+  if (old.nodeName === "SELECT" && old.value !== value) old.value = value;
 }
 
 // does makes an element run one of app.js's actions on a subject.

@@ -20,33 +20,42 @@ function spread(services, status) {
   });
 }
 
-async function preview(title, procedure, request, more = {}) {
+async function preview(procedure, request) {
   const dry = await ask(procedure, { ...request, dryRun: true });
-  return { title, procedure, request: { ...request, key: newKey() }, dry, ...more };
+  return { procedure, request: { ...request, key: newKey() }, dry };
 }
 
-export async function planMove({ chosen, status }, to) {
+// A plan begins with what the dialog can show at once. Its fetch returns the rest, without which it can't be ordered.
+
+// Services that are in place are named too, so that an older order which comes late can't take them away.
+export function planMove({ chosen, status }, to) {
   const services = [...chosen.values()];
   const moves = to === "spread" ? spread(services, status) : services.map((s) => ({ address: s.address, group: num(to) }));
-  return preview(`Move ${counted(services.length, "service")}`, "Order", { moves }, { to });
+  return { title: `Move ${counted(services.length, "service")}`, to, fetch: () => preview("Order", { moves, acceptInPlace: to !== "spread" }) };
 }
 
-export async function planRebalance() {
-  const { moves, notes } = await ask("Plan", { rebalance: {} });
-  if (!moves) return { title: "Rebalance", dry: {}, notes: notes ?? ["No group is hot."] };
-  return preview("Rebalance", "Order", { moves }, { notes });
-}
+export const planRebalance = () => ({
+  title: "Rebalance",
+  async fetch() {
+    const { moves, notes, keepOthers } = await ask("Plan", { rebalance: {} });
+    const order = moves || keepOthers ? await preview("Order", { moves, keepOthers }) : { dry: {} };
+    return { ...order, notes: notes ?? (moves ? [] : ["No group is hot."]) };
+  },
+});
 
-export const planBack = (order) => preview(`Move order ${order} back`, "MoveBack", { order });
+export const planBack = (order) => ({ title: `Move order ${order} back`, fetch: () => preview("MoveBack", { order }) });
 
 export function showPlan({ plan, status }) {
   if (!plan) return;
-  const { moves = [], refusals = [], forecast = {} } = plan.dry;
+  const { moves = [], refusals = [], forecast = {} } = plan.dry ?? {};
+  const { acceptInPlace, keepOthers, moves: named = [] } = plan.request ?? {};
+  const keeps = moves.length === 0 && (keepOthers || acceptInPlace && named.length > refusals.length);
   const changed = (forecast.groups ?? []).filter((g) =>
     moves.some((m) => num(m.source) === num(g.group) || num(m.destination) === num(g.group)));
   render("plan",
-    h("div.title", {}, h("h2", {}, plan.title), plan.to !== undefined && destinations(plan.to, status)),
+    h("div.title", {}, h("h2", {}, plan.title), plan.to !== undefined && destinations(plan, status)),
     h("div.scroll", {},
+      plan.trouble ? h("p.bad", {}, plan.trouble) : !plan.dry && h("p.quiet", {}, "Asking the grid…"),
       moves.length > 0 && h("p.lead", {}, `${counted(moves.length, "move")} · ${size(forecast.bytes)} to copy · about ${time(ms(forecast.time))}`),
       (plan.notes ?? []).map((note) => h("p.quiet", {}, note)),
       refusals.map((r) => h("p.warn", {}, `${r.address} is refused: ${r.reason}`)),
@@ -58,12 +67,16 @@ export function showPlan({ plan, status }) {
         h("li", {}, h("span.address", {}, m.address), ` ${num(m.source)} → ${num(m.destination)}`)))),
     h("div.buttons", {},
       h("button", does("close-plan"), "Close"),
-      h("button.primary", { ...does("apply"), id: "apply", disabled: moves.length === 0 }, `Move ${counted(moves.length, "service")}`)));
+      h("button.primary", { ...does("apply"), id: "apply", disabled: Boolean(plan.ordering) || moves.length === 0 && !keeps },
+        plan.ordering ? "Ordering…" : keeps ? "Keep in place" : plan.dry ? `Move ${counted(moves.length, "service")}` : "Move")));
 }
 
-const destinations = (to, status) => h("select", { id: "destination", "aria-label": "Destination" },
-  h("option", { value: "spread", selected: to === "spread" }, "to the coolest groups"),
-  candidates(status).map((g) => h("option", { value: g.name, selected: to === g.name }, `to group ${g.name}`)));
+// The chosen group stays on the list though it has gone down since, or the list would show another.
+function destinations({ to, ordering }, status) {
+  const names = new Set(["spread", ...candidates(status).map((g) => g.name), to]);
+  return h("select", { id: "destination", "aria-label": "Destination", disabled: Boolean(ordering) }, [...names].map((name) =>
+    h("option", { value: name, selected: to === name }, name === "spread" ? "to the coolest groups" : `to group ${name}`)));
+}
 
 const groupRow = (g) => h("tr", {},
   h("td", {}, num(g.group)),
