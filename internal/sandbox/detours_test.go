@@ -29,18 +29,19 @@ func TestASeatIsSoldOnce(t *testing.T) {
 var detourLinks = []struct {
 	name   string
 	link   Code
-	cycles int64 // about what the replacement takes, from operand to result
+	cycles int64 // about what the link takes on an AMD EPYC: see BenchmarkDetours
 }{
-	{"i64.clz", Code{}.Op(I64Clz), 16},
-	{"i32.clz", Code{}.Op(I32WrapI64).Op(I32Clz).Op(I64ExtendI32U), 17},
-	{"i64.ctz", Code{}.Op(I64Ctz), 5},
-	{"i32.ctz", Code{}.Op(I32WrapI64).Op(I32Ctz).Op(I64ExtendI32U), 6},
-	{"i32.popcnt", Code{}.Op(I32WrapI64).Op(I32Popcnt).Op(I64ExtendI32U), 3},
+	{"i64.clz", Code{}.Op(I64Clz), 15},
+	{"i32.clz", Code{}.Op(I32WrapI64).Op(I32Clz).Op(I64ExtendI32U), 16},
+	{"i64.ctz", Code{}.Op(I64Ctz), 3},
+	{"i32.ctz", Code{}.Op(I32WrapI64).Op(I32Ctz).Op(I64ExtendI32U), 4},
+	{"i32.popcnt", Code{}.Op(I32WrapI64).Op(I32Popcnt).Op(I64ExtendI32U), 1},
 	{"i64.lt_s", Code{}.I64(0).Op(I64LtS).Op(I64ExtendI32U), 3},
-	{"i64.rem_s", Code{}.I64(math.MaxInt64 - 7).Op(I64Or).I64(7).Op(I64RemS), 22},
-	{"f64.select", Code{}.Op(F64ReinterpretI64).F64(1).Get(localSize).Op(Select).Op(I64ReinterpretF64), 11},
-	{"f64.copysign", Code{}.Op(F64ReinterpretI64).F64(1).Op(F64Copysign).Op(I64ReinterpretF64), 12},
-	{"f64.convert_i64_u", Code{}.Op(F64ConvertI64U).Op(I64ReinterpretF64), 15},
+	{"i64.rem_s", Code{}.I64(math.MaxInt64 - 7).Op(I64Or).I64(7).Op(I64RemS), 24},
+	{"f64.add", append(Code{}.Op(F64ReinterpretI64), slices.Repeat(Code{}.F64(1<<62).Op(F64Add), 4)...).Op(I64ReinterpretF64), 80},
+	{"f64.select", Code{}.Op(F64ReinterpretI64).F64(1).Get(localSize).Op(Select).Op(I64ReinterpretF64), 18},
+	{"f64.copysign", Code{}.Op(F64ReinterpretI64).F64(1).Op(F64Copysign).Op(I64ReinterpretF64), 19},
+	{"f64.convert_i64_u", Code{}.Op(F64ConvertI64U).Op(I64ReinterpretF64), 16},
 }
 
 func chainOf(link Code, links int) Code {
@@ -48,12 +49,12 @@ func chainOf(link Code, links int) Code {
 	return slices.Concat(first, slices.Repeat(link, links)).Op(I32WrapI64).Op(LocalTee, localScratch).Op(GlobalSet, 0)
 }
 
-// A unit of fuel may stand for a cycle at worst, as in a chain of additions.
-func TestDetoursCostTheCyclesThatTheyTake(t *testing.T) {
+// A unit of fuel may stand for two cycles at worst. In a chain of multiplications, which has no detour, it stands for one and a half.
+func TestDetoursPayForTheirTime(t *testing.T) {
 	const links = 100
 	none := runCall(load(t, guest(chainOf(nil, 0))), "m", "")
 	for _, d := range detourLinks {
-		if got := runCall(load(t, guest(chainOf(d.link, links))), "m", ""); got.err != "" || got.used-none.used < links*d.cycles {
+		if got := runCall(load(t, guest(chainOf(d.link, links))), "m", ""); got.err != "" || 2*(got.used-none.used) < links*d.cycles {
 			t.Errorf("%d of %s gave %+v, and none %+v", links, d.name, got, none)
 		}
 	}

@@ -56,6 +56,20 @@ func (g *calculator) useVariables() *term {
 	return all
 }
 
+// A value that is live through a loop keeps its register in the function's last block, even if it is dead by then. Enough
+// of those leave the compiler a single register, so it sends to the frame the very value that it needs next.
+var emptyLoop, emptyBlock = do(wasm.Loop).I32(0).Op(wasm.BrIf, 0).Op(wasm.End), do(wasm.Block).Op(wasm.End)
+
+// amongDeadValues runs some instructions in such a block.
+func (g *calculator) amongDeadValues() *term {
+	all := termOf(statement, nil, termOf(statement, emptyLoop), g.useVariables(), termOf(statement, emptyBlock))
+	for range 1 + g.IntN(4) {
+		t := pick(g.generator, valueTypes...)
+		all.parts = append(all.parts, g.record(pick(g.generator, g.numeric(t, 0), g.numeric(t, 0), g.value(t, 1))))
+	}
+	return all
+}
+
 // record stores a value in a place of its own.
 func (g *calculator) record(value *term) *term {
 	g.records++
